@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_config::{Budget, Config};
 use ledgerline_engine::{
     Checkpoint, ChunkBuilder, Epoch, Input, Inquiry, LaneId, Layout, LogCommand, MeshCommand,
     Message, NodeId, Output, Partition, Position, Post, PostOutcome, PostReply, Progress, Read,
     Replica, Request, RequestKey, Results, Settings, Setup, ShardId, Ticket,
 };
+use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::boundary::Boundary;
 
 const UNSAVED_BYTES: u64 = 4 << 20;
 const READS: usize = 300;
@@ -310,4 +312,34 @@ fn reads_that_wait_for_the_checkpoint_store_keep_to_their_share_of_memory_and_th
     let kept_bytes = bench.answered.len() * Read::MAX_KEYS * size_of::<Vec<u8>>();
     assert!(kept_bytes <= MEMORY_BYTES / 64, "{} reads were kept", bench.answered.len());
     assert!(bench.answered.contains(&(READS as u64 - 1)));
+}
+
+#[test]
+fn a_batch_that_is_slow_to_show_in_the_log_is_appended_again_ever_more_rarely() {
+    let mut bench = Bench::new(Settings::default());
+    bench.reading.clear();
+    bench.give(Bench::event(0, 0, 2));
+    (0..1000).for_each(|_| bench.give(Input::Backlog(false)));
+    assert!((4..10).contains(&bench.appended), "{} copies in 20 s", bench.appended);
+}
+
+#[test]
+fn a_replica_soon_stops_cutting_rivals_to_the_batches_of_a_sibling_whose_log_is_slow() {
+    // This replica follows in lane 1. A batch takes two seconds there, and its sibling's all win.
+    let (lane, sibling) = (LaneId(1), NodeId { replica: 1, ..NODE });
+    let (mut bench, mut follows, mut rivals) = (Bench::with_lanes(2, Settings::default()), 0, 0);
+    for epoch in (1..=20).map(Epoch) {
+        bench.reading.remove(&lane);
+        for _ in 0..100 {
+            bench.give(Input::Peer(sibling, Message::Appending(lane, epoch)));
+        }
+        rivals += usize::from(bench.unread.remove(&lane).is_some());
+        let (boundary, time) = (Boundary::None, LedgerTime::START);
+        let header =
+            Header { configuration: 0, lane, epoch, follows, leading_replica: 1, boundary, time };
+        let (batch, digest) = Batch::encode(1, header, &[], &[], &[], &Default::default());
+        follows = digest;
+        bench.give(log_end(lane, vec![(epoch.0 as i64, batch)]));
+    }
+    assert!((1..5).contains(&rivals), "it cut rivals to {rivals} batches of 20");
 }

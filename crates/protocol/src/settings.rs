@@ -45,7 +45,8 @@ pub struct Settings {
     pub inquire_after: Duration,
     /// How long a lane's leading replica may be silent before a sibling appends in its place.
     pub takeover_after: Duration,
-    /// How long an appended batch may take to show in the log before it is appended again.
+    /// How long an appended batch may take to show in the log before it is appended again. The
+    /// wait doubles with each repeat.
     pub append_again_after: Duration,
     /// A payload of this size or more goes to one replica of its receiver, and is only offered to
     /// the rest. While epochs are small, it must be several times as large.

@@ -16,6 +16,9 @@ use crate::{Epoch, LaneId, NodeId};
 /// off from the log. It may also be the log that is slow, so each wrong guess doubles this, up to a
 /// limit.
 const PATIENCE_WITH_THE_LOG: RangeInclusive<u32> = 4..=32;
+/// Nor is a batch late before twice the time that batches have lately taken. That time counts up
+/// to this many times the allowed silence.
+const SLOWEST_LOG: u32 = 128;
 /// Wrong guesses are forgotten after this many times the allowed silence.
 const GRUDGE: u32 = 80;
 
@@ -29,6 +32,10 @@ pub(super) struct Leadership {
     /// Since when a batch has been due or under way without a word from the leading replica.
     silent_since: Option<Duration>,
     patience_with_the_log: u32,
+    /// When a batch last counted.
+    ordered_at: Duration,
+    /// The longest recent wait for the next announced batch. It shrinks with every quicker one.
+    log_delay: Duration,
     /// When this replica last stepped in for a batch that was late.
     doubted_at: Duration,
 }
@@ -43,6 +50,8 @@ impl Leadership {
             announced: VecDeque::new(),
             silent_since: None,
             patience_with_the_log: *PATIENCE_WITH_THE_LOG.start(),
+            ordered_at: context.now,
+            log_delay: Duration::ZERO,
             doubted_at: context.now,
         }
     }
@@ -61,6 +70,16 @@ impl Leadership {
         !self.announced.is_empty()
     }
 
+    /// Since when the log has owed the next announced batch. Batches wait behind one another.
+    fn owed_since(&self) -> Option<Duration> {
+        self.announced.front().map(|&(_, at)| at.max(self.ordered_at))
+    }
+
+    /// For how long the leading replica's work has been hidden, because it waits for the log.
+    pub fn hidden_for(&self, now: Duration) -> Duration {
+        self.owed_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
         // A replica that is cut off from the log announces for ever. So an announcement may end a
         // silence only if it also starts the wait for the log.
@@ -75,7 +94,10 @@ impl Leadership {
         }
     }
 
-    pub fn handle_ordered(&mut self, epoch: Epoch, replica: u8) {
+    pub fn handle_ordered(&mut self, epoch: Epoch, replica: u8, context: &Context) {
+        let slowest = context.settings().takeover_after * SLOWEST_LOG;
+        self.log_delay = self.hidden_for(context.now).min(slowest).max(self.log_delay * 7 / 8);
+        self.ordered_at = context.now;
         self.replica = replica;
         self.silent_since = None;
         self.announced.retain(|(announced, _)| *announced > epoch);
@@ -97,8 +119,8 @@ impl Leadership {
         if self.doubted_at + patience * GRUDGE <= now {
             self.patience_with_the_log = *PATIENCE_WITH_THE_LOG.start();
         }
-        let lost =
-            self.announced.front().map(|(_, at)| *at + patience * self.patience_with_the_log);
+        let late_after = (patience * self.patience_with_the_log).max(self.log_delay * 2 * turn);
+        let lost = self.owed_since().map(|since| since + late_after);
         let step_in_at = silent_too_long.into_iter().chain(lost).min().unwrap_or(Duration::MAX);
         if lost.is_some_and(|lost| lost <= now) {
             // If the guess is right, this replica takes the lead and has no need of patience.

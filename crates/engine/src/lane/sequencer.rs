@@ -34,6 +34,9 @@ const FIRST_BATCH_EVENTS: usize = 256;
 /// though this replica holds records of it, the leading replica probably cannot reach that source.
 const PATIENCE_WITH_A_SOURCE: u32 = 40;
 
+/// The wait before batches are appended again doubles each time, but no more often than this.
+const MOST_DOUBLINGS: u32 = 4;
+
 /// While requests wait for keys to be forgotten, an epoch moves the time on this often.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -68,6 +71,8 @@ pub(crate) struct Sequencer {
     under_way: VecDeque<UnderWay>,
     /// When `under_way` last made headway or was appended again.
     appended_at: Duration,
+    /// How often that wait has doubled. As in TCP, only a batch that needed no repeat ends this.
+    doublings: u32,
     /// When siblings last heard of it.
     announced_at: Duration,
     batch_events: usize,
@@ -88,6 +93,7 @@ struct UnderWay {
     record: Bytes,
     runs: Vec<Vec<Chunk>>,
     reads: Vec<Read>,
+    is_repeated: bool,
 }
 
 impl Sequencer {
@@ -104,6 +110,7 @@ impl Sequencer {
             clock: Clock::resuming(state.time, context.now),
             under_way: VecDeque::new(),
             appended_at: context.now,
+            doublings: 0,
             announced_at: context.now,
             batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
             runnable_events: usize::MAX,
@@ -165,13 +172,17 @@ impl Sequencer {
     }
 
     pub(super) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
-        if self.under_way.pop_front_if(|ours| ours.digest == batch.digest).is_none() {
+        let ours = self.under_way.pop_front_if(|ours| ours.digest == batch.digest);
+        if ours.as_ref().is_some_and(|ours| !ours.is_repeated) {
+            self.doublings = 0;
+        }
+        if ours.is_none() {
             self.give_up_under_way(context.now);
             self.last_turn = context.complete;
             self.clock = Clock::resuming(batch.header.time, context.now);
         }
         self.appended_at = context.now;
-        self.leadership.handle_ordered(batch.header.epoch, batch.header.leading_replica);
+        self.leadership.handle_ordered(batch.header.epoch, batch.header.leading_replica, context);
         if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
         }
@@ -250,7 +261,8 @@ impl Sequencer {
             false => self.due_at(head.epoch.next(), head, pace, context),
         };
         self.deadline = self.leadership.watch(due_at, context);
-        let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
+        let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE
+            + self.leadership.hidden_for(context.now);
         let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
         if !self.holds_sources(pace, context)
             && unserved_since.is_some_and(|since| since + patience <= context.now)
@@ -275,10 +287,11 @@ impl Sequencer {
     /// Keeps the batches under way from being forgotten, by the log or by siblings.
     fn repeat_under_way(&mut self, context: &mut Context) {
         let Some(newest) = self.under_way.back().map(|batch| batch.header.epoch) else { return };
-        let append_every = context.settings().append_again_after;
-        if self.appended_at + append_every <= context.now {
+        if self.append_again_at(context) <= context.now {
             self.appended_at = context.now;
-            for UnderWay { record, .. } in &self.under_way {
+            self.doublings = (self.doublings + 1).min(MOST_DOUBLINGS);
+            for UnderWay { record, is_repeated, .. } in &mut self.under_way {
+                *is_repeated = true;
                 context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
             }
         }
@@ -286,8 +299,12 @@ impl Sequencer {
         if self.announced_at + announce_every <= context.now {
             self.announce(newest, context);
         }
-        let repeat_at = (self.appended_at + append_every).min(self.announced_at + announce_every);
+        let repeat_at = self.append_again_at(context).min(self.announced_at + announce_every);
         self.deadline = self.deadline.min(repeat_at);
+    }
+
+    fn append_again_at(&self, context: &Context) -> Duration {
+        self.appended_at + context.settings().append_again_after * (1 << self.doublings)
     }
 
     fn announce(&mut self, epoch: Epoch, context: &mut Context) {
@@ -397,7 +414,14 @@ impl Sequencer {
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }
-        self.under_way.push_back(UnderWay { header, digest, record, runs, reads });
+        self.under_way.push_back(UnderWay {
+            header,
+            digest,
+            record,
+            runs,
+            reads,
+            is_repeated: false,
+        });
     }
 
     /// Reads get up to half of a batch.

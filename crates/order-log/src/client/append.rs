@@ -24,6 +24,9 @@ const WINDOW_BYTES: usize = 8 << 20;
 const WINDOW_RECORDS: usize = 512;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// The wait for a commit doubles up to this each time it runs out, so that a link which is too slow
+/// for one record does not carry that record for ever.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(40);
 /// A wait is a problem to report once it has lasted this long.
 const PROBLEM_AFTER: Duration = Duration::from_secs(2);
 
@@ -48,6 +51,10 @@ impl Queue {
             return tracing::error!("the order log takes no record of {} bytes", record.len());
         }
         let mut state = self.state.lock();
+        // A copy of a record that still waits would only delay the records after it.
+        if state.records.contains(&record) {
+            return;
+        }
         if state.bytes + record.len() <= QUEUE_BYTES && state.records.len() < QUEUE_RECORDS {
             state.bytes += record.len();
             state.records.push_back(record);
@@ -87,7 +94,7 @@ fn held_up(lane: Lane, why: impl std::fmt::Display) -> String {
 pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) {
     let mut directory = shared.directory.subscribe();
     let link_to = |name: &str| shared.peers.link(name, Channel::Records(lane));
-    let mut pause = SHORTEST_PAUSE;
+    let (mut pause, mut patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
     loop {
         let leader = directory.borrow().leader(lane);
         let link = leader.as_ref().map(|(name, _)| link_to(name));
@@ -111,7 +118,10 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
                 queue.state.lock().obstacle = Some(no_leader(lane));
                 return std::future::pending().await;
             };
-            let failure = offer(link, lane, &queue, &mut pause).await;
+            let failure = offer(link, lane, &queue, patience, &mut pause).await;
+            if link.has_timed_out() {
+                patience = (2 * patience).min(LONGEST_PATIENCE);
+            }
             queue.state.lock().obstacle = Some(held_up(lane, failure));
             sleep(pause).await;
             pause = (2 * pause).min(LONGEST_PAUSE);
@@ -119,7 +129,7 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
         tokio::select! {
             () = offered => {}
             _ = replaced => {
-                pause = SHORTEST_PAUSE;
+                (pause, patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
                 link.iter().for_each(Link::close);
             }
         }
@@ -127,7 +137,13 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
 }
 
 /// Sends the queue from its start, and all that joins it, until something fails.
-async fn offer(link: &Link, lane: Lane, queue: &Queue, pause: &mut Duration) -> Failure {
+async fn offer(
+    link: &Link,
+    lane: Lane,
+    queue: &Queue,
+    patience: Duration,
+    pause: &mut Duration,
+) -> Failure {
     let (mut sent, mut bytes) = (FuturesOrdered::new(), 0);
     loop {
         while bytes < WINDOW_BYTES
@@ -135,7 +151,7 @@ async fn offer(link: &Link, lane: Lane, queue: &Queue, pause: &mut Duration) -> 
             && let Some(record) = queue.get(sent.len())
         {
             bytes += record.len();
-            sent.push_back(link.call(Request::Append { lane, record }, CALL_TIMEOUT));
+            sent.push_back(link.call(Request::Append { lane, record }, patience));
         }
         tokio::select! {
             () = queue.pushed.notified() => {}

@@ -91,8 +91,8 @@ impl Client {
     /// Offers a record to the lane's leader, after those offered before, until it is committed.
     ///
     /// It never blocks. After a change of leader the record may be committed twice, or after a
-    /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], or if 64 MiB
-    /// are waiting for the lane already.
+    /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], if an equal one
+    /// still waits, or if 64 MiB are waiting for the lane already.
     pub fn append(&self, lane: Lane, record: Bytes) {
         let mut queues = self.shared.queues.lock();
         let queue = queues.entry(lane).or_insert_with(|| {

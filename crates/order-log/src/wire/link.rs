@@ -149,7 +149,7 @@ impl Peers {
             _ => handshake::FOR_REQUESTS,
         };
         let server = self.member(name);
-        let link = Link::open(server.clone(), self.dial(server, purpose));
+        let link = Link::open(server.clone(), channel, self.dial(server, purpose));
         links.insert(key, link.clone());
         link
     }
@@ -183,6 +183,7 @@ pub(crate) struct Link(Arc<Connection>);
 
 struct Connection {
     server: Member,
+    channel: Channel,
     queue: mpsc::UnboundedSender<(u64, Request)>,
     calls: Mutex<Calls>,
     closed: CancellationToken,
@@ -192,17 +193,20 @@ struct Connection {
 struct Calls {
     next: u64,
     waiting: HashMap<u64, oneshot::Sender<Response>>,
+    answered_at: Option<Instant>,
+    has_timed_out: bool,
     failure: Option<Failure>,
 }
 
 impl Link {
     fn open(
         server: Member,
+        channel: Channel,
         dial: impl Future<Output = Result<(Socket, u64), Failure>> + Send + 'static,
     ) -> Link {
         let (queue, requests) = mpsc::unbounded_channel();
         let (calls, closed) = (Mutex::default(), CancellationToken::new());
-        let link = Link(Arc::new(Connection { server, queue, calls, closed }));
+        let link = Link(Arc::new(Connection { server, channel, queue, calls, closed }));
         let running = link.clone();
         tokio::spawn(async move {
             let run = async {
@@ -226,7 +230,9 @@ impl Link {
         let receive = async {
             loop {
                 let (number, response): (u64, Response) = frame::read(&mut reader).await?;
-                if let Some(caller) = self.0.calls.lock().waiting.remove(&number) {
+                let mut calls = self.0.calls.lock();
+                calls.answered_at = Some(Instant::now());
+                if let Some(caller) = calls.waiting.remove(&number) {
                     _ = caller.send(response);
                 }
             }
@@ -239,13 +245,16 @@ impl Link {
     }
 
     /// Queues the request at once, so requests leave in the order of the calls.
+    ///
+    /// Records wait behind one another, so their time runs from the connection's last answer.
+    /// Otherwise a slow connection would be closed, and all that it carries sent again.
     pub fn call(
         &self,
         request: Request,
         limit: Duration,
     ) -> impl Future<Output = Result<Response, Failure>> + use<> {
-        let (caller, answer) = oneshot::channel();
-        let (link, deadline) = (self.clone(), Instant::now() + limit);
+        let (caller, mut answer) = oneshot::channel();
+        let (link, mut deadline) = (self.clone(), Instant::now() + limit);
         let mut calls = self.0.calls.lock();
         if calls.failure.is_none() {
             calls.next += 1;
@@ -254,12 +263,30 @@ impl Link {
             _ = self.0.queue.send((number, request));
         }
         async move {
-            match timeout_at(deadline, answer).await {
-                Ok(Ok(Response::Refused(why))) => Err(Failure::Refused(why)),
-                Ok(Ok(response)) => Ok(response),
-                _ => Err(link.fail_with(&io::ErrorKind::TimedOut.into())),
+            loop {
+                match timeout_at(deadline, &mut answer).await {
+                    Ok(Ok(Response::Refused(why))) => return Err(Failure::Refused(why)),
+                    Ok(Ok(response)) => return Ok(response),
+                    Ok(Err(_closed)) => break,
+                    Err(_elapsed) => {}
+                }
+                let mut calls = link.0.calls.lock();
+                let is_pipelined = matches!(link.0.channel, Channel::Records(_));
+                match calls.answered_at.filter(|&at| is_pipelined && at + limit > deadline) {
+                    Some(at) => deadline = at + limit,
+                    None => {
+                        calls.has_timed_out = true;
+                        break;
+                    }
+                }
             }
+            Err(link.fail_with(&io::ErrorKind::TimedOut.into()))
         }
+    }
+
+    /// Whether it was closed because an answer took too long.
+    pub fn has_timed_out(&self) -> bool {
+        self.0.calls.lock().has_timed_out
     }
 
     pub fn close(&self) {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ledgerline_order_log::LogStatus;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::harness::{A_WHILE, CLIENTS, Cluster, Load, Order, Settings};
+use crate::harness::{A_WHILE, CLIENTS, Cluster, Load, Order, PATIENCE, Settings};
 
 /// With this, a busy test machine cannot be the cause of an election.
 fn patient() -> Settings {
@@ -122,8 +122,8 @@ async fn overload_on_slow_disks_causes_no_election_and_takes_bounded_memory() {
     let term = highest_term(&cluster.whole().await);
     (0..3).for_each(|server| cluster.order(server, Order::SyncMillis(3000)));
     let clients = [(); 8].map(|()| cluster.new_client());
-    let record = bytes::Bytes::from(vec![1; 256 << 10]);
-    for _ in 0..800 {
+    for number in 0..800u32 {
+        let record = bytes::Bytes::from(number.to_le_bytes().repeat(64 << 10));
         clients.iter().for_each(|client| client.append(0, record.clone()));
         sleep(Duration::from_millis(10)).await;
     }
@@ -136,4 +136,32 @@ async fn overload_on_slow_disks_causes_no_election_and_takes_bounded_memory() {
         assert!(kib < 400 << 10, "1,600 MiB were offered, and a server took {kib} KiB");
     }
     assert_eq!(highest_term(&cluster.whole().await), term);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_record_that_is_appended_again_while_it_waits_is_queued_only_once() {
+    let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let client = cluster.new_client();
+    (0..3).for_each(|server| cluster.cut(CLIENTS, server));
+    (0..100).for_each(|_| client.append(0, "slow".into()));
+    client.append(0, "last".into());
+    cluster.heal();
+    let (mut reader, mut read) = (client.read(0, 0), Vec::new());
+    while read.last().is_none_or(|(_, record)| record != "last") {
+        read.extend(timeout(PATIENCE, reader.next()).await.unwrap().unwrap().records);
+    }
+    // A change of leader may still double one.
+    assert!(read.len() < 10, "two records were committed {} times", read.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_whose_appends_take_longer_than_its_timeout_still_gets_on() {
+    let mut cluster = Cluster::created(1, 1, 1, patient()).await;
+    cluster.order(0, Order::SyncMillis(6000));
+    sleep(Duration::from_millis(100)).await;
+    cluster.client.append(0, "slow".into());
+    while cluster.client.problems().is_empty() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    cluster.until("the record has left the queue", |_| cluster.client.problems().is_empty()).await;
 }

@@ -390,7 +390,7 @@ async fn a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_
         cluster.back_up(third).await;
         append_and_read(&client, "under this leader").await;
         [second, third].into_iter().for_each(|other| cluster.cut(first, other));
-        (0..TAIL).for_each(|_| client.append(0, "never committed".into()));
+        (0..TAIL).for_each(|n| client.append(0, format!("never committed {n}").into()));
         sleep(Duration::from_millis(50)).await;
         drop(client);
         cluster.isolate(first);

@@ -43,7 +43,7 @@ impl Default for Retention {
 /// What a call to [`CheckpointStore::collect_garbage`] did.
 #[derive(Clone, Debug)]
 pub struct Collected {
-    /// The oldest checkpoint that is kept. Nothing needs the order log before it.
+    /// The oldest checkpoint that is kept.
     pub oldest: Manifest,
     /// How many row and results files were deleted.
     pub files: usize,
@@ -100,6 +100,22 @@ impl CheckpointStore {
             self.objects.sweep(folder, survey.stale_before).await?;
         }
         Ok(Collected { oldest: survey.oldest, files, bytes })
+    }
+
+    /// The checkpoint before which nothing needs the order log, unless that is `known` or older.
+    ///
+    /// Pins do not count. A reader of an old checkpoint needs only its files, and a node that has
+    /// restored one goes on from the newest.
+    pub async fn start_of_order_log(
+        &self,
+        retention: Retention,
+        known: Option<Epoch>,
+    ) -> Result<Option<Manifest>> {
+        let epochs = self.checkpoints().await?;
+        match epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1))) {
+            Some(&epoch) if known < Some(epoch) => self.manifest(epoch).await.map(Some),
+            _ => Ok(None),
+        }
     }
 
     /// The folders of files whose slots start within `slots`: each is one shard's to look after.

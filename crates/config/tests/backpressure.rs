@@ -343,3 +343,20 @@ fn a_replica_soon_stops_cutting_rivals_to_the_batches_of_a_sibling_whose_log_is_
     }
     assert!((1..5).contains(&rivals), "it cut rivals to {rivals} batches of 20");
 }
+
+#[test]
+fn while_the_order_log_is_full_events_and_reads_wait_and_checkpoints_go_on() {
+    let mut bench = Bench::new(Settings::default());
+    bench.give(Input::LogIsFull(true));
+    bench.give(Bench::event(0, 0, 2));
+    bench.give(Input::Post { post: post(NODE, 1000, (1, 0), b"{}"), is_new: true });
+    (0..300).for_each(|_| bench.give(Input::Backlog(false)));
+    assert_eq!(bench.appended, 1, "only a checkpoint's batch, while the checkpoint store is out");
+    bench.bring_checkpoint_store_back();
+    bench.send_reads();
+    assert!(bench.saved.len() > 3 && bench.published.is_empty() && bench.answered.is_empty());
+
+    bench.give(Input::LogIsFull(false));
+    bench.bring_checkpoint_store_back();
+    assert_eq!((bench.published.len(), bench.answered.len()), (2, READS));
+}

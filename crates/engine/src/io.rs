@@ -69,6 +69,8 @@ pub enum Input {
     PostedTopicsLost(Vec<StreamId>),
     /// Whether the publisher holds so many unpublished results that the sources must wait.
     Backlog(bool),
+    /// Whether the order log is full. Events and reads then wait, and checkpoints make room.
+    LogIsFull(bool),
 }
 
 /// Something for the shell to do. None of it may block the replica.

@@ -40,6 +40,9 @@ const MOST_DOUBLINGS: u32 = 4;
 /// While requests wait for keys to be forgotten, an epoch moves the time on this often.
 const TICK: Duration = Duration::from_millis(100);
 
+/// The time between checkpoints while the order log is full. It takes several to let go of it.
+const CHECKPOINTS_WHILE_FULL: Duration = Duration::from_secs(1);
+
 /// The most decisions that wait for a batch. Whoever proposed one that is dropped asks again.
 const MOST_PROPOSALS: usize = 256;
 
@@ -49,6 +52,8 @@ pub(crate) struct Pace {
     pub has_backlog: bool,
     /// Some node has no room for more until a checkpoint is complete, so new events wait for that.
     pub is_full: bool,
+    /// The order log has room only for the batches that are under way, and for checkpoints.
+    pub log_is_full: bool,
     /// No reads either, as their rows and payloads are kept too.
     pub backpressure_on_reads: bool,
     /// The time to leave between two epochs.
@@ -248,7 +253,7 @@ impl Sequencer {
     /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
     /// up the room that it made.
     fn holds_events(&self, pace: &Pace, context: &Context) -> bool {
-        pace.is_full && self.last_turn == context.complete
+        pace.log_is_full || (pace.is_full && self.last_turn == context.complete)
     }
 
     fn holds_sources(&self, pace: &Pace, context: &Context) -> bool {
@@ -366,7 +371,8 @@ impl Sequencer {
         } else {
             let usual = (epoch > last.next()).then_some(context.settings().checkpoint_interval);
             let idle = context.setup.application.expiring_tables().next().map(|_| IDLE_STEP);
-            usual.into_iter().chain(idle).min().map(|interval| last_at + interval)
+            let full = pace.log_is_full.then_some(CHECKPOINTS_WHILE_FULL);
+            usual.into_iter().chain(idle).chain(full).min().map(|interval| last_at + interval)
         }
     }
 

@@ -45,6 +45,7 @@ pub struct Replica {
     ends_configuration: bool,
     /// Whether the publisher is full.
     backlog: bool,
+    log_is_full: bool,
     /// Since when new events have waited for a checkpoint.
     full_since: Option<Duration>,
     /// For how long they have, since the last epoch was done.
@@ -90,6 +91,7 @@ impl Replica {
             checkpoint_wanted: done,
             ends_configuration: false,
             backlog: false,
+            log_is_full: false,
             full_since: None,
             held_back: Duration::ZERO,
             tell_progress_at: now,
@@ -291,7 +293,9 @@ impl Replica {
             interval: self.cadence.interval(context.settings().epoch_interval),
             has_backlog: self.backlog,
             is_full: unsaved_bytes > most,
-            backpressure_on_reads: unsaved_bytes > most.saturating_add(most / 4),
+            log_is_full: self.log_is_full,
+            backpressure_on_reads: self.log_is_full
+                || unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_configuration: self.ends_configuration,
         }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::{CALL_TIMEOUT, Shared, no_leader};
-use crate::wire::{Channel, Failure, Link, Request};
+use crate::wire::{Channel, Failure, Link, Request, Terms};
 use crate::{Lane, MAX_RECORD_BYTES};
 
 const QUEUE_BYTES: usize = 64 << 20;
@@ -118,7 +119,7 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
                 queue.state.lock().obstacle = Some(no_leader(lane));
                 return std::future::pending().await;
             };
-            let failure = offer(link, lane, &queue, patience, &mut pause).await;
+            let failure = offer(&shared, link, lane, &queue, patience, &mut pause).await;
             if link.has_timed_out() {
                 patience = (2 * patience).min(LONGEST_PATIENCE);
             }
@@ -138,6 +139,7 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
 
 /// Sends the queue from its start, and all that joins it, until something fails.
 async fn offer(
+    shared: &Shared,
     link: &Link,
     lane: Lane,
     queue: &Queue,
@@ -151,7 +153,8 @@ async fn offer(
             && let Some(record) = queue.get(sent.len())
         {
             bytes += record.len();
-            sent.push_back(link.call(Request::Append { lane, record }, patience));
+            let terms = Terms { may_use_reserve: shared.may_use_reserve.load(Relaxed) };
+            sent.push_back(link.call(Request::Append { lane, record, terms }, patience));
         }
         tokio::select! {
             () = queue.pushed.notified() => {}

@@ -3,7 +3,7 @@
 //! The client keeps a request waiting at every server, which the server answers as soon as it
 //! gains or loses a lane. So a new leader is known at once, and without asking the old one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ pub(super) struct Directory {
     servers: BTreeMap<String, Option<Result<View, Failure>>>,
     /// When a server last claimed each lane.
     led_at: BTreeMap<Lane, Instant>,
+    /// The lanes that were full when they last had a leader.
+    pub full: BTreeSet<Lane>,
     /// What each server's clock last showed, and when that was.
     clocks: BTreeMap<String, (Duration, Instant)>,
 }
@@ -39,6 +41,19 @@ impl Directory {
         let claims =
             self.views().filter_map(|(name, view)| Some((name, (*view.lanes.get(&lane)?)?)));
         claims.max_by_key(|&(_, id)| id).map(|(name, id)| (name.clone(), id))
+    }
+
+    /// Takes this server's word on the lanes that it leads.
+    fn note_fullness(&mut self, name: &str) {
+        let Some(Some(Ok(view))) = self.servers.get(name) else { return };
+        for &lane in view.lanes.keys() {
+            if self.leader(lane).is_some_and(|(leader, _)| leader == name) {
+                match view.full.contains(&lane) {
+                    true => self.full.insert(lane),
+                    false => self.full.remove(&lane),
+                };
+            }
+        }
     }
 
     pub fn was_led_lately(&self, lane: Lane) -> bool {
@@ -124,12 +139,14 @@ impl Shared {
                     directory.clocks.insert(name.clone(), (view.clock, Instant::now()));
                 }
                 directory.servers.insert(name.clone(), Some(view));
+                let full = directory.full.clone();
+                directory.note_fullness(&name);
                 is_forgotten = has_failed && !is_configured() && directory.has_forgotten(&name);
                 if is_forgotten {
                     directory.servers.remove(&name);
                     directory.clocks.remove(&name);
                 }
-                version != last_version
+                version != last_version || full != directory.full
             });
             if has_failed && last_version != 0 {
                 self.peers.disconnect(&name);

@@ -9,6 +9,7 @@ mod status;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -31,6 +32,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 const TRIM_PATIENCE: Duration = Duration::from_secs(10);
+const FULL: &str = "the order log is full, so new events wait; look at the log servers' status for \
+                    a full disk, and see \"A full disk\" in docs/order-log.md";
 
 /// How a client finds the log.
 #[derive(Clone)]
@@ -54,6 +57,7 @@ struct Shared {
     peers: Peers,
     directory: watch::Sender<Directory>,
     queues: Mutex<HashMap<Lane, Arc<Queue>>>,
+    may_use_reserve: AtomicBool,
     runtime: Handle,
     stopped: CancellationToken,
 }
@@ -65,6 +69,7 @@ impl Client {
             peers: Peers::new(config.ledger, config.connector, &config.servers),
             directory: watch::Sender::default(),
             queues: Mutex::default(),
+            may_use_reserve: AtomicBool::new(false),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
         });
@@ -103,6 +108,18 @@ impl Client {
         queue.push(record);
     }
 
+    /// Waits until one of the first `lanes` lacks a majority of disks with room, or until none does.
+    pub async fn await_fullness(&self, lanes: u16, is_full: bool) {
+        let holds = |now: &Directory| now.full.range(..lanes).next().is_some() == is_full;
+        _ = self.shared.directory.subscribe().wait_for(holds).await;
+    }
+
+    /// Says whether records, also those that wait, may use the reserve of a disk that is full. The
+    /// caller must then append no more than it takes to have the log trimmed.
+    pub fn use_reserve(&self, may_use_reserve: bool) {
+        self.shared.may_use_reserve.store(may_use_reserve, Relaxed);
+    }
+
     /// Reads the lane's committed records, from the first at or after this offset.
     pub fn read(&self, lane: Lane, from: i64) -> Reader {
         Reader::start(self.clone(), lane, from.max(0) as u64)
@@ -137,6 +154,9 @@ impl Client {
     /// What keeps this client from working just now, each with its remedy.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.shared.directory.borrow().problems();
+        if self.shared.may_use_reserve.load(Relaxed) {
+            problems.push(FULL.to_owned());
+        }
         let queues = self.shared.queues.lock();
         problems.extend(queues.iter().filter_map(|(&lane, queue)| queue.problem(lane)));
         problems.sort();

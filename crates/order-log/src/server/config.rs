@@ -44,7 +44,8 @@ pub struct Tuning {
     /// How long a leader may miss heartbeats before an election. It lengthens by itself while
     /// elections follow one another.
     pub election_timeout: Duration,
-    /// New records wait while the disk has less free space than this.
+    /// New records wait while the disk has less free space than this, unless they may
+    /// [use the reserve](crate::Client::use_reserve).
     pub reserve_bytes: u64,
     /// New records also wait while the server's copies are larger than this. It must be well
     /// above two segments for each lane, which trimming may leave behind.

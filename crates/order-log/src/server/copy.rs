@@ -70,6 +70,8 @@ pub(super) struct Standing {
     pub first: u64,
     pub committed: u64,
     pub delay_ms: u32,
+    /// Whether full disks leave the lane without a majority that has room.
+    pub is_full: bool,
     /// The election timeout, with its back-off.
     pub patience: Duration,
     /// The servers in the membership, and those assigned.
@@ -93,6 +95,7 @@ impl LaneCopy {
                 first: 0,
                 committed: 0,
                 delay_ms: 0,
+                is_full: false,
                 patience: shared.config.tuning.election_timeout,
                 servers: Vec::new(),
                 stuck: None,

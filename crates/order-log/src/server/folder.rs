@@ -26,6 +26,8 @@ const BALLAST_BYTES: u64 = 4 << 20;
 pub(super) enum Room {
     None,
     ForFollowers,
+    /// The disk counts as full, and takes only what leads to a checkpoint.
+    Reserve,
     Plenty,
 }
 
@@ -109,7 +111,8 @@ impl Folder {
     }
 
     pub fn room(&self) -> Room {
-        [Room::None, Room::ForFollowers, Room::Plenty][usize::from(self.room.load(Relaxed))]
+        let all = [Room::None, Room::ForFollowers, Room::Reserve, Room::Plenty];
+        all[usize::from(self.room.load(Relaxed))]
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -121,10 +124,12 @@ impl Folder {
         let disk = rustix::fs::statvfs(&self.path)?;
         let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
         let (reserve, limit) = (tuning.reserve_bytes, tuning.max_bytes.unwrap_or(u64::MAX));
-        let room = if free_bytes < reserve / 2 || used_bytes > limit.saturating_add(limit / 4) {
+        let room = if free_bytes < reserve / 4 || used_bytes > limit.saturating_add(limit / 4) {
             Room::None
-        } else if free_bytes < reserve || used_bytes > limit {
+        } else if free_bytes < reserve * 3 / 8 || used_bytes > limit.saturating_add(limit / 5) {
             Room::ForFollowers
+        } else if free_bytes < reserve || used_bytes > limit {
+            Room::Reserve
         } else {
             Room::Plenty
         };

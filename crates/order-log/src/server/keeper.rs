@@ -11,6 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::copy::{Fate, LEASE, LaneCopy, Raft, WEDGED_AFTER};
+use super::folder::Room;
 use super::follower::Follower;
 use super::leader::Leader;
 use super::{Shared, membership, resume};
@@ -185,8 +186,11 @@ impl Keeper {
         let servers = connect(shared, copy, membership);
         let (first, committed, delay_ms) =
             (copy.store.first(), copy.committed(), copy.delay_ms(shared));
+        let is_full = is_full(shared, copy, membership);
         let mut standing = copy.standing.lock();
-        let is_news = standing.leads != leads || standing.servers != servers;
+        let is_news =
+            standing.leads != leads || standing.servers != servers || standing.is_full != is_full;
+        standing.is_full = is_full;
         standing.checked_at = Instant::now();
         standing.current_at = standing.current_at.max(current_at);
         (standing.leads, standing.leader) = (leads, followed);
@@ -246,6 +250,21 @@ fn has_majority(
         }
     };
     membership.membership().get_joint_config().iter().all(|half| is_majority(half, is_in_touch))
+}
+
+/// Whether some voter's disk is full, and those that have room are no majority.
+fn is_full(shared: &Shared, copy: &LaneCopy, membership: &StoredMembership) -> bool {
+    let fullness = |id| match membership.get_node(&id).filter(|_| id != copy.id) {
+        None => Some(shared.folder.room() < Room::Plenty),
+        Some(node) => {
+            let beat = shared.heartbeats.heard(&node.member.name, copy.lane).beat;
+            beat.filter(|beat| beat.id == id).map(|beat| beat.is_full)
+        }
+    };
+    membership.membership().get_joint_config().iter().any(|half| {
+        half.iter().any(|&id| fullness(id) == Some(true))
+            && !is_majority(half, |id| fullness(id) == Some(false))
+    })
 }
 
 /// Lists the lane's servers, and keeps connections to them open, so that a failover need not dial.

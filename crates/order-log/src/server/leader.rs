@@ -140,8 +140,11 @@ fn successors(shared: &Shared, copy: &LaneCopy, metrics: &RaftMetrics<Types>) ->
 
 impl LaneCopy {
     /// How long this server's disk and network take just now. One that is full or about to stop
-    /// is the worst of leaders.
+    /// is unfit to lead, and one that has used up its reserve gives way even to those.
     pub fn delay_ms(&self, shared: &Shared) -> u32 {
+        if shared.folder.room() < Room::Reserve {
+            return 8 * UNFIT_DELAY_MS;
+        }
         if shared.folder.room() < Room::Plenty || shared.is_leaving.load(Relaxed) {
             return UNFIT_DELAY_MS;
         }

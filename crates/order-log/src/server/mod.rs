@@ -252,6 +252,7 @@ impl Shared {
             for copy in self.copies().iter().filter(|copy| copy.raft().is_some()) {
                 let standing = copy.standing.lock();
                 next.lanes.insert(copy.lane, standing.leads);
+                next.full.extend(standing.is_full.then_some(copy.lane));
                 next.servers.extend(standing.servers.iter().cloned());
             }
             if next.servers.is_empty() {

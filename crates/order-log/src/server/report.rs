@@ -25,10 +25,11 @@ const COUNTS_FOR: Duration = Duration::from_secs(2);
 
 impl Shared {
     pub fn pulse(&self) -> Pulse {
+        let is_full = self.folder.room() < Room::Plenty;
         let beat = |copy: &LaneCopy| {
             let leads = copy.leads();
             let Standing { first, committed, delay_ms, .. } = *copy.standing.lock();
-            Beat { id: copy.id, leads, first, committed, delay_ms }
+            Beat { id: copy.id, leads, first, committed, delay_ms, is_full }
         };
         self.copies().iter().map(|copy| (copy.lane, beat(copy))).collect()
     }

@@ -153,15 +153,17 @@ fn is_routine(request: &Request) -> bool {
 
 /// Waits until there is room for the request's records, in memory and on disk.
 async fn hold_back(shared: &Shared, request: &Request) {
-    let (lane, is_new) = match request {
-        Request::Append { lane, .. } => (*lane, true),
+    let (lane, needed) = match request {
+        Request::Append { lane, terms, .. } if terms.may_use_reserve => (*lane, Room::Reserve),
+        Request::Append { lane, .. } => (*lane, Room::Plenty),
         Request::Raft { lane, message: RaftMessage::Append(append), .. }
             if record_bytes(&append.entries) > 0 =>
         {
-            (*lane, false)
+            (*lane, Room::ForFollowers)
         }
         _ => return,
     };
+    let is_new = matches!(request, Request::Append { .. });
     while let Some(copy) = shared.copy(lane) {
         let (store, committed) = (&copy.store, copy.committed());
         let is_backlogged = || {
@@ -169,7 +171,7 @@ async fn hold_back(shared: &Shared, request: &Request) {
                 || store.id_at(committed + BACKLOG_ENTRIES).is_some()
         };
         let has_room = store.unsynced_bytes() < BACKLOG_BYTES
-            && shared.folder.room() >= if is_new { Room::Plenty } else { Room::ForFollowers }
+            && shared.folder.room() >= needed
             && !(is_new && (is_backlogged() || is_unconfirmed(&copy)));
         if has_room || (is_new && !copy.raft().is_some_and(Raft::is_leader)) {
             return;
@@ -236,7 +238,9 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             }
             Ok(Response::Done)
         }
-        Request::Append { lane, record } => commit(&*held(lane)?, Command::Record(record)).await,
+        Request::Append { lane, record, .. } => {
+            commit(&*held(lane)?, Command::Record(record)).await
+        }
         Request::Assign { lane, members } => {
             check_servers(&members).map_err(text)?;
             commit(&*held(lane)?, Command::Assign(members)).await

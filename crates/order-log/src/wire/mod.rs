@@ -6,7 +6,7 @@ mod link;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,6 +47,7 @@ pub(crate) enum Request {
         lane: Lane,
         #[serde(with = "record")]
         record: Bytes,
+        terms: Terms,
     },
     /// Turns the connection into a stream of [`Batch`]es. `seen` is the reader's last record.
     Read {
@@ -92,6 +93,13 @@ pub(crate) enum Request {
         names: Vec<String>,
         is_trial: bool,
     },
+}
+
+/// On what conditions a record is appended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// It does not wait for a disk that is full, while that has some of its reserve left.
+    pub may_use_reserve: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,6 +176,7 @@ pub(crate) struct Beat {
     pub committed: u64,
     /// How long its disk and its network take just now.
     pub delay_ms: u32,
+    pub is_full: bool,
 }
 
 /// What it takes to decide whether a copy may join a group, or found it again.
@@ -213,6 +222,8 @@ pub(crate) struct View {
     pub version: u64,
     /// The lanes that can be read there, with its leadership of those that it leads.
     pub lanes: BTreeMap<Lane, Option<LeaderId>>,
+    /// Those of them that lack a majority with room.
+    pub full: BTreeSet<Lane>,
     /// The servers in its groups. One that is in no group gives all that it has heard of.
     pub servers: Vec<Member>,
     /// What its wall clock showed as it answered, since 1970.

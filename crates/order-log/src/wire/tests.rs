@@ -48,11 +48,18 @@ fn samples() -> Vec<Vec<u8>> {
     ];
     let requests =
         raft.into_iter().map(|message| Request::Raft { lane: 1, to: 2, message }).chain([
-            Request::Append { lane: 1, record: record.clone() },
+            Request::Append { lane: 1, record: record.clone(), terms: Terms::default() },
             Request::Read { lane: 1, from: 3, seen: Some(id(1, 2)) },
             Request::Create { lane: 0, lanes: 1, members: members.clone(), absent: Vec::new() },
         ]);
-    let beat = Beat { id: 1, leads: Some(vote.leader_id), first: 0, committed: 9, delay_ms: 1 };
+    let beat = Beat {
+        id: 1,
+        leads: Some(vote.leader_id),
+        first: 0,
+        committed: 9,
+        delay_ms: 1,
+        is_full: true,
+    };
     let records = vec![Record { id: id(1, 2), bytes: record }];
     let responses = [
         Response::Pulse(Pulse::from([(0, beat)])),
@@ -144,6 +151,6 @@ fn a_record_that_is_evicted_or_too_large_never_crosses_the_wire() {
     let evicted = append(None, &[id(1, 0)], Command::Evicted);
     assert!(frame::encode(&evicted, &mut Frames::default()).is_err());
     let record = vec![0; crate::MAX_RECORD_BYTES + 1].into();
-    let bytes = framed(&Request::Append { lane: 0, record });
+    let bytes = framed(&Request::Append { lane: 0, record, terms: Terms::default() });
     assert!(block_on(frame::read::<(u64, Request)>(&mut &bytes[..])).is_err());
 }

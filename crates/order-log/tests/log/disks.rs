@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_order_log::{LogStatus, Plan, ServerReport};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Load, Order, PATIENCE, Settings, disk};
 
@@ -80,6 +80,36 @@ async fn full_disks_make_appends_wait_until_the_log_is_trimmed() {
     load.trim(0).await.unwrap();
     cluster.until("there is room", |status| !status.servers.iter().any(is_full)).await;
     load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_hears_of_a_full_lane_and_can_use_its_reserve() {
+    let settings = Settings { max_bytes: Some(4 << 20), ..Settings::default() };
+    let cluster = Cluster::created(3, 3, 1, settings).await;
+    let (client, mut reader) = (&cluster.client, cluster.client.read(0, 0));
+    let mut commit = async |record: Vec<u8>| {
+        client.append(0, record.clone().into());
+        loop {
+            let read = timeout(PATIENCE, reader.next()).await.unwrap().unwrap();
+            if let Some((offset, _)) = read.records.iter().find(|(_, it)| *it == record) {
+                return *offset;
+            }
+        }
+    };
+    let fill = async {
+        for number in 0u32.. {
+            commit(number.to_le_bytes().repeat(4 << 10)).await;
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = fill => {}
+        () = client.await_fullness(1, true) => {}
+    }
+    client.use_reserve(true);
+    let checkpoint = commit(b"a checkpoint".to_vec()).await;
+    client.trim(0, checkpoint).await.unwrap();
+    timeout(PATIENCE, client.await_fullness(1, false)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

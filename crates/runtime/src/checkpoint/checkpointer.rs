@@ -57,7 +57,7 @@ pub struct Setup {
     pub retention: Retention,
     /// Gets [`Input::CheckpointComplete`], [`Input::CheckpointStored`] and fatal errors.
     pub inputs: Inputs,
-    /// Is told of the oldest checkpoint that is kept, whenever that moves.
+    /// Is told of the checkpoint before which nothing needs the order log, whenever that moves.
     pub retire: Retire,
 }
 
@@ -110,7 +110,9 @@ impl Checkpointer {
             turns.clone(),
         );
         tasks.spawn(supervise(merge, checkpoint_store.clone(), inputs.clone()));
-        let collect = compaction::collect(checkpoint_store.clone(), node, retention, retire, turns);
+        let trim = compaction::trim(checkpoint_store.clone(), retention, retire, turns.clone());
+        tasks.spawn(supervise(trim, checkpoint_store.clone(), inputs.clone()));
+        let collect = compaction::collect(checkpoint_store.clone(), node, retention, turns);
         tasks.spawn(supervise(collect, checkpoint_store, inputs));
         Checkpointer { parts, complete, _tasks: tasks }
     }

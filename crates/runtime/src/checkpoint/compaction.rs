@@ -12,7 +12,7 @@ use ledgerline_engine::{Checkpoint, NodeId};
 use ledgerline_state::Resources;
 use ledgerline_support::background;
 use tokio::sync::watch::{self, error::RecvError};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,9 +33,10 @@ const SHARDS_AT_ONCE: u16 = 8;
 /// The most checkpoints between two of a shard's turns, which bounds how far its layer chains and
 /// the order log grow meanwhile.
 const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
+const TRIM_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
 
-/// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
-/// on the runtime, and must not block.
+/// Called with the checkpoint before which nothing needs the order log. It runs on the runtime, and
+/// must not block.
 pub type Retire = Box<dyn Fn(&Checkpoint) + Send>;
 
 /// Schedules a node's compaction and garbage collection. A turn lists what every shard has written,
@@ -122,21 +123,32 @@ pub(super) async fn collect(
     checkpoint_store: CheckpointStore,
     node: NodeId,
     retention: Retention,
+    mut turns: Turns,
+) -> Result<(), Failure> {
+    while turns.next(|| false).await.is_ok() {
+        unless_passing(checkpoint_store.collect_garbage(node.shard, retention).await)?;
+    }
+    Ok(())
+}
+
+/// Lets go of the order log. It does not wait for a new checkpoint, which needs room in that log.
+pub(super) async fn trim(
+    checkpoint_store: CheckpointStore,
+    retention: Retention,
     retire: Retire,
     mut turns: Turns,
 ) -> Result<(), Failure> {
     let mut retired = None;
-    while turns.next(|| false).await.is_ok() {
-        let collected =
-            unless_passing(checkpoint_store.collect_garbage(node.shard, retention).await)?;
-        if let Some(oldest) = collected.map(|collected| collected.oldest)
-            && retired < Some(oldest.epoch())
-        {
-            retired = Some(oldest.epoch());
-            retire(&oldest.checkpoint);
+    loop {
+        let start = checkpoint_store.start_of_order_log(retention, retired).await;
+        if let Some(start) = unless_passing(start)?.flatten() {
+            retired = Some(start.epoch());
+            retire(&start.checkpoint);
+        }
+        if let Ok(Err(_stopped)) = timeout(TRIM_AT_LEAST_EVERY, turns.next(|| false)).await {
+            return Ok(());
         }
     }
-    Ok(())
 }
 
 /// Turns a transient failure into `None`: an outage, or a missing object, which another collector

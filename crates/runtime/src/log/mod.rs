@@ -34,8 +34,8 @@ pub trait Log: Send + Sync {
     /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
     fn completed(&self, _checkpoint: Epoch) {}
 
-    /// Deletes, in the background, what the order log holds before `oldest_kept`. No node will
-    /// ever start from an older checkpoint. Failing to delete is not an error.
+    /// Deletes, in the background, what the order log holds before `oldest_kept`. A node that
+    /// starts from an older checkpoint does a state sync. Failing to delete is not an error.
     fn retire(&self, oldest_kept: &Checkpoint);
 
     /// Says how far the source partitions have results.

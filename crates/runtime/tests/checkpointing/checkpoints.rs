@@ -14,7 +14,7 @@ async fn both_replicas_store_every_checkpoint_in_order_and_old_ones_are_retired(
     let ledger = Ledger::create(folder.path(), 1).await;
     let replicas = [ledger.replica(0).await, ledger.replica(1).await];
     let mut retired = 0;
-    // A reader's pin may hold retirement back for a while, so the ledger goes on until it has moved.
+    // A reader's pin may hold collection back for a while, so the ledger goes on until it has moved.
     for epoch in (1..200).step_by(2) {
         for replica in &replicas {
             replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
@@ -167,4 +167,30 @@ async fn the_threads_that_a_checkpoint_waits_for_keep_the_usual_priority() {
         }
     }
     assert!(seen > 0);
+}
+
+#[tokio::test]
+async fn a_reader_of_an_old_checkpoint_keeps_that_checkpoint_but_not_the_order_log() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    let (replica, store) = (ledger.replica(0).await, &ledger.checkpoint_store);
+    let genesis = store.newest_manifest().await.unwrap();
+    let _pinned = store.plan_by_table(0..4096, |_| None, &genesis).await.unwrap();
+    for epoch in 1..=8 {
+        replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
+        assert_eq!(replica.stored().await.unwrap(), epoch);
+    }
+    while next(&replica.retired).await < 6 {}
+    assert_eq!(store.checkpoints().await.unwrap()[0], Epoch(0));
+}
+
+#[tokio::test]
+async fn the_order_log_is_trimmed_without_waiting_for_another_checkpoint() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=5).await;
+    let replica = ledger.replica(0).await;
+    assert_eq!(next(&replica.retired).await, 3);
+    ledger.upload(6..=6).await;
+    assert_eq!(next(&replica.retired).await, 4);
 }

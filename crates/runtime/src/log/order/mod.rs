@@ -22,7 +22,7 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServers};
-use ledgerline_engine::{Checkpoint, LaneId};
+use ledgerline_engine::{Checkpoint, Input, LaneId};
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, Plan};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
@@ -43,6 +43,7 @@ const MAX_QUEUED_BATCHES: usize = 32;
 /// How long to wait for every log server of a new ledger before saying which are missing.
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
+const TRIM_RETRY: Duration = Duration::from_secs(5);
 
 /// The lanes of one shard.
 pub struct OrderLog {
@@ -106,7 +107,8 @@ impl OrderLog {
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
-        tasks.spawn(trim_retired(client.clone(), retired.subscribe()));
+        tasks.spawn(trim_retired(witnesses, retired.subscribe()));
+        tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog { client, lanes, caught_up, provenance, retired })
     }
 
@@ -193,19 +195,37 @@ async fn append_packed(
     Ok(())
 }
 
-/// A trim that fails is made good by the next one.
+/// Only a checkpoint makes room in a full log, and its batch must follow those that are under way. So
+/// the replica takes no new events, and what it still appends may use the log servers' reserve.
+///
+/// Any full lane holds all others too, since each of their epochs needs a batch of it.
+async fn hold_events_while_full(client: Client, setup: Arc<Setup>) -> Result<()> {
+    let mut is_full = true;
+    loop {
+        client.await_fullness(setup.identity.layout.lanes, is_full).await;
+        setup.inputs.send(Input::LogIsFull(is_full));
+        client.use_reserve(is_full);
+        is_full = !is_full;
+    }
+}
+
 async fn trim_retired(
-    client: Client,
+    witnesses: Arc<Witnesses>,
     mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
 ) -> Result<()> {
     while retired.changed().await.is_ok() {
+        // A trim would hide what a restored log holds in place of the checkpoint's batches.
+        witnesses.admit(None).await;
         let lanes = retired.borrow_and_update().clone();
         let trims = lanes.into_iter().map(async |(lane, offset)| {
-            if let Err(error) = client.trim(lane.0, offset).await {
+            witnesses.client.trim(lane.0, offset).await.inspect_err(|error| {
                 tracing::warn!("the retired records of lane {lane} stay for now: {error}");
-            }
+            })
         });
-        join_all(trims).await;
+        if join_all(trims).await.iter().any(Result::is_err) {
+            tokio::time::sleep(TRIM_RETRY).await;
+            retired.mark_changed();
+        }
     }
     Ok(())
 }

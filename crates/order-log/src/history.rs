@@ -82,6 +82,11 @@ impl History {
         self.timelines.last().filter(|last| last.id != self.creation).map(|last| last.start)
     }
 
+    /// The id of the timeline that it is in now.
+    pub fn timeline(&self) -> u64 {
+        self.timelines.last().map_or(self.creation, |last| last.id)
+    }
+
     /// The ids of all its timelines.
     pub fn timelines(&self) -> impl Iterator<Item = u64> {
         self.timelines.iter().map(|timeline| timeline.id)

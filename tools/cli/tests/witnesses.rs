@@ -152,6 +152,31 @@ impl Cluster {
         }
     }
 
+    /// Stops everything, and takes the batch of a published result's epoch from the lane that did
+    /// not order it. Gives that lane.
+    fn lose_the_other_lanes_batch(&self) -> i64 {
+        self.back_up("old");
+        self.transfer(NODES[0], "only");
+        eventually("it is published", || self.posted(0) + self.posted(1) == 1);
+        let other = self.posted(0);
+        self.kill(&[&NODES[..], &LOGS].concat());
+        for folder in LOGS.map(|name| format!("{name}/lanes/lane-{other}")) {
+            self.wipe(&[&folder]);
+            copy(&self.path("old").join(&folder), &self.path(&folder));
+        }
+        self.wipe(&NODES);
+        other
+    }
+
+    fn assert_waits_for_kafka(&self, node: &str) {
+        let refuses = || assert_eq!(self.try_transfer(node, "early"), None, "it did not wait");
+        eventually("it says that it waits", || {
+            refuses();
+            self.status().to_string().contains("until it has been checked against Kafka")
+        });
+        refuses();
+    }
+
     /// Waits until every node has stopped, and returns the reason that a start is then refused with.
     fn await_halt(&self) -> String {
         eventually("the nodes have stopped", || NODES.iter().all(|it| self.process(it).is_none()));
@@ -336,7 +361,7 @@ fn a_checkpoint_halts_a_restored_log_though_no_node_remembers_it() {
 }
 
 #[test]
-fn kafka_is_not_waited_for_and_halts_a_restored_log_when_it_returns() {
+fn kafka_is_waited_for_and_halts_a_restored_log_before_any_client_sees_it() {
     let (cluster, node) = (Cluster::start(1), NODES[0]);
     cluster.run_past_a_backup();
     eventually("the results are published", || cluster.posted(0) == 21);
@@ -344,8 +369,7 @@ fn kafka_is_not_waited_for_and_halts_a_restored_log_when_it_returns() {
     cluster.restore("old");
     cluster.wipe(&NODES);
     cluster.launch(&NODES);
-    (0..60).for_each(|round| cluster.transfer(node, &format!("other-{round}")));
-    cluster.trim(node);
+    cluster.assert_waits_for_kafka(node);
 
     cluster.signal_broker("-CONT");
     assert_says(&cluster.await_halt(), "the last result in transfers.posted-0");
@@ -380,18 +404,39 @@ fn a_node_that_keeps_running_and_has_seen_nothing_that_is_lost_checks_a_resumed_
 #[test]
 fn a_result_is_a_witness_of_the_other_lanes_batches_of_its_epoch() {
     let cluster = Cluster::with_lanes(1, 2);
-    cluster.back_up("old");
-    cluster.transfer(NODES[0], "only");
-    eventually("it is published", || cluster.posted(0) + cluster.posted(1) == 1);
-    let other = cluster.posted(0);
-    cluster.kill(&[&NODES[..], &LOGS].concat());
-    for folder in LOGS.map(|name| format!("{name}/lanes/lane-{other}")) {
-        cluster.wipe(&[&folder]);
-        copy(&cluster.path("old").join(&folder), &cluster.path(&folder));
-    }
-    cluster.wipe(&NODES);
+    let other = cluster.lose_the_other_lanes_batch();
     cluster.launch(&[&NODES[..], &LOGS].concat());
     assert_says(&cluster.await_halt(), &format!("lane {other} no longer holds the batch"));
+}
+
+#[test]
+fn a_result_is_a_witness_of_the_other_lanes_batches_though_kafka_answers_late() {
+    let cluster = Cluster::with_lanes(1, 2);
+    let other = cluster.lose_the_other_lanes_batch();
+    cluster.signal_broker("-STOP");
+    cluster.launch(&[&NODES[..], &LOGS].concat());
+    cluster.assert_waits_for_kafka(NODES[0]);
+    cluster.signal_broker("-CONT");
+    assert_says(&cluster.await_halt(), &format!("lane {other} no longer holds the batch"));
+}
+
+#[test]
+fn a_whole_log_waits_for_kafka_only_until_it_has_been_checked_once() {
+    let (cluster, node) = (Cluster::start(1), NODES[0]);
+    cluster.transfer(node, "first");
+    cluster.signal_broker("-STOP");
+    cluster.kill(&LOGS);
+    cluster.launch(&LOGS);
+    cluster.assert_waits_for_kafka(node);
+    cluster.signal_broker("-CONT");
+    cluster.transfer(node, "second");
+
+    cluster.signal_broker("-STOP");
+    cluster.kill(&NODES);
+    cluster.wipe(&NODES);
+    cluster.launch(&NODES);
+    cluster.transfer(node, "third");
+    cluster.signal_broker("-CONT");
 }
 
 #[test]

@@ -44,9 +44,14 @@ struct State {
     /// Since when the first record has been the first.
     waiting_since: Option<Instant>,
     obstacle: Option<String>,
+    timeline: Option<u64>,
 }
 
 impl Queue {
+    pub fn confine(&self, timeline: u64) {
+        self.state.lock().timeline = Some(timeline);
+    }
+
     pub fn push(&self, record: Bytes) {
         if record.len() > MAX_RECORD_BYTES {
             return tracing::error!("the order log takes no record of {} bytes", record.len());
@@ -153,7 +158,10 @@ async fn offer(
             && let Some(record) = queue.get(sent.len())
         {
             bytes += record.len();
-            let terms = Terms { may_use_reserve: shared.may_use_reserve.load(Relaxed) };
+            let terms = Terms {
+                may_use_reserve: shared.may_use_reserve.load(Relaxed),
+                timeline: queue.state.lock().timeline,
+            };
             sent.push_back(link.call(Request::Append { lane, record, terms }, patience));
         }
         tokio::select! {

@@ -99,13 +99,23 @@ impl Client {
     /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], if an equal one
     /// still waits, or if 64 MiB are waiting for the lane already.
     pub fn append(&self, lane: Lane, record: Bytes) {
+        self.queue(lane).push(record);
+    }
+
+    /// Has the lane's records, also those that wait, committed in this timeline and in no other.
+    /// Once the lane has resumed, they wait for the next call.
+    pub fn confine(&self, lane: Lane, timeline: u64) {
+        self.queue(lane).confine(timeline);
+    }
+
+    fn queue(&self, lane: Lane) -> Arc<Queue> {
         let mut queues = self.shared.queues.lock();
         let queue = queues.entry(lane).or_insert_with(|| {
             let queue = Arc::<Queue>::default();
             self.shared.spawn(append::deliver(self.shared.clone(), lane, queue.clone()));
             queue
         });
-        queue.push(record);
+        queue.clone()
     }
 
     /// Waits until one of the first `lanes` lacks a majority of disks with room, or until none does.
@@ -134,6 +144,18 @@ impl Client {
                 Ok(Response::History(history)) => return history,
                 _ => _ = timeout(RETRY_PAUSE, directory.changed()).await,
             }
+        }
+    }
+
+    /// Waits until the lane is in a timeline that is not among these.
+    pub async fn await_new_timeline(&self, lane: Lane, known: &BTreeSet<u64>) {
+        let mut directory = self.shared.directory.subscribe();
+        loop {
+            let leader = directory.borrow().leader(lane);
+            if !known.contains(&self.history(lane).await.timeline()) {
+                return;
+            }
+            _ = directory.wait_for(|now| now.leader(lane) != leader).await;
         }
     }
 

@@ -6,8 +6,8 @@
 //! id promised can be broken by a disk that comes back old.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use openraft::rt::WatchReceiver;
@@ -45,6 +45,7 @@ pub(super) struct LaneCopy {
     pub poke: Notify,
     is_awake: AtomicBool,
     raft: OnceCell<Raft>,
+    timeline: OnceLock<u64>,
 }
 
 /// What becomes of a retired copy's files.
@@ -105,6 +106,7 @@ impl LaneCopy {
             poke: Notify::new(),
             is_awake: AtomicBool::new(false),
             raft: OnceCell::new(),
+            timeline: OnceLock::new(),
         }
     }
 
@@ -183,6 +185,13 @@ impl LaneCopy {
     pub fn leads(&self) -> Option<LeaderId> {
         let standing = self.standing.lock();
         standing.leads.filter(|_| standing.checked_at.elapsed() < WEDGED_AFTER)
+    }
+
+    /// The lane's timeline, if this copy leads. A founding retires every id, so an id only ever leads
+    /// in one.
+    pub fn leads_in(&self) -> Option<u64> {
+        let timeline = || *self.timeline.get_or_init(|| self.latest().history.timeline());
+        self.raft()?.is_leader().then(timeline)
     }
 
     /// Whether a committed membership gives this id a vote, and no longer its predecessor.

@@ -35,6 +35,7 @@ const BACKLOG_ENTRIES: u64 = 8192;
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
 const LONGEST_WATCH: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(1);
+const NOT_LEADING: &str = "the server does not lead that lane";
 
 type Answer = Result<Response, String>;
 type Answers = mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>;
@@ -238,8 +239,13 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             }
             Ok(Response::Done)
         }
-        Request::Append { lane, record, .. } => {
-            commit(&*held(lane)?, Command::Record(record)).await
+        Request::Append { lane, record, terms } => {
+            let copy = held(lane)?;
+            let timeline = copy.leads_in().ok_or(NOT_LEADING)?;
+            if terms.timeline.is_some_and(|checked| checked != timeline) {
+                return Err("the lane has resumed, and has yet to be checked".to_owned());
+            }
+            commit(&copy, Command::Record(record)).await
         }
         Request::Assign { lane, members } => {
             check_servers(&members).map_err(text)?;
@@ -297,7 +303,7 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
 }
 
 async fn commit(copy: &LaneCopy, command: Command) -> Answer {
-    let raft = copy.raft().ok_or("the server does not lead that lane")?;
+    let raft = copy.raft().ok_or(NOT_LEADING)?;
     raft.client_write(command).await.map(|_| Response::Done).map_err(text)
 }
 

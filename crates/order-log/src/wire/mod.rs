@@ -100,6 +100,8 @@ pub(crate) enum Request {
 pub(crate) struct Terms {
     /// It does not wait for a disk that is full, while that has some of its reserve left.
     pub may_use_reserve: bool,
+    /// It is refused if the lane is in another timeline than this.
+    pub timeline: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -365,6 +365,23 @@ async fn a_change_of_servers_is_not_done_while_a_successor_of_the_same_name_is_e
     cluster.client.set_servers(&cluster.members, 3, PATIENCE).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_confined_clients_records_stay_out_of_a_new_timeline_until_it_names_that() {
+    let mut cluster = Cluster::of_three(1).await;
+    let (client, first) = (cluster.new_client(), cluster.client.history(0).await.timeline());
+    client.confine(0, first);
+    (0..3).for_each(|server| cluster.kill(server));
+    client.append(0, "under way".into());
+    cluster.start_all();
+    timeout(PATIENCE, client.await_new_timeline(0, &[first].into())).await.unwrap();
+    sleep(crate::harness::A_WHILE).await;
+    let history = client.history(0).await;
+    assert_eq!(history.end(), 0);
+    client.confine(0, history.timeline());
+    let read = async { while read_to_end(&client, 0, 0).await.unwrap().is_empty() {} };
+    timeout(PATIENCE, read).await.unwrap();
+}
+
 /// The offset and the timeline are the same in both histories, and only the leader tells them apart.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_it() {

@@ -2,7 +2,8 @@
 //!
 //! Only the order log must be there for a replica to run. Its use of Kafka begins in the
 //! background, once the brokers have answered and the topics are found safe. So an outage of Kafka
-//! delays neither a node's start nor its answers to HTTP clients.
+//! delays neither a node's start nor its answers to HTTP clients, unless a lane has just resumed and
+//! must be checked against the results there.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};

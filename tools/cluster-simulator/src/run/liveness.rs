@@ -93,13 +93,24 @@ pub async fn survive(scenario: &'static Scenario) {
         nodes.doomed.iter().for_each(|&index| world.machines[index].is_doomed = true);
     });
     let is_kafka_lost = scenario.brokers > 0 && world(|world| world.dice.one_in(4));
-    let kafka = world(|world| if is_kafka_lost { world.lose_kafka() } else { Vec::new() });
+    let mut kafka = world(|world| if is_kafka_lost { world.lose_kafka() } else { Vec::new() });
     sleep(world(|world| world.dice.any_scale_up_to(millis(5_000)))).await;
     for sleeper in sleepers {
         let remedies = sleeper.await.expect("it does not panic");
         world(|world| world.apply_all(remedies));
     }
     regain_majority(&log_servers, loss).await;
+    // A lane that has resumed needs Kafka once, as a witness, and after that no longer.
+    if is_kafka_lost
+        && world(|world| {
+            world.witness.has_noted("order logs resumed")
+                || world.witness.has_noted("log servers given up")
+        })
+    {
+        world(|world| world.apply_all(std::mem::take(&mut kafka)));
+        expect_answers().await;
+        kafka = world(World::lose_kafka);
+    }
     expect_answers().await;
     world(|world| {
         world.apply_all(kafka);

@@ -102,6 +102,10 @@ impl Witness {
         self.seen().coverage.add(coverage);
     }
 
+    pub fn has_noted(&self, what: &str) -> bool {
+        self.seen().coverage.0.contains_key(what)
+    }
+
     pub fn newest_epoch(&self) -> Epoch {
         self.seen().newest_epoch
     }

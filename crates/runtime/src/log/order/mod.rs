@@ -14,6 +14,7 @@ mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -44,10 +45,15 @@ const MAX_QUEUED_BATCHES: usize = 32;
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
 const TRIM_RETRY: Duration = Duration::from_secs(5);
+const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
+                         until it has been checked against Kafka and the checkpoint store; bring \
+                         back every results partition and the store, as \"When old disks come back\" \
+                         in docs/order-log.md describes";
 
 /// The lanes of one shard.
 pub struct OrderLog {
     client: Client,
+    witnesses: Arc<Witnesses>,
     lanes: BTreeMap<LaneId, Lane>,
     caught_up: CaughtUp,
     provenance: watch::Receiver<Provenance>,
@@ -89,6 +95,7 @@ impl OrderLog {
             provenance: noted,
             checked: watch::Sender::default(),
             wanted,
+            is_waiting: Default::default(),
         });
         tasks.spawn(last_read.keep(provenance.clone()));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
@@ -107,9 +114,9 @@ impl OrderLog {
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
-        tasks.spawn(trim_retired(witnesses, retired.subscribe()));
+        tasks.spawn(trim_retired(witnesses.clone(), retired.subscribe()));
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
-        Ok(OrderLog { client, lanes, caught_up, provenance, retired })
+        Ok(OrderLog { client, witnesses, lanes, caught_up, provenance, retired })
     }
 
     pub(super) fn append(&self, lane: LaneId, batch: Bytes) {
@@ -155,7 +162,8 @@ impl OrderLog {
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
-        self.client.problems().into_iter().map(|message| Alert {
+        let unchecked = self.witnesses.is_waiting.load(Relaxed).then(|| UNCHECKED.to_owned());
+        self.client.problems().into_iter().chain(unchecked).map(|message| Alert {
             kind: "order_log".into(),
             subject: "log servers".into(),
             message,

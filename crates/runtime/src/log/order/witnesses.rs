@@ -1,29 +1,37 @@
 //! Checking a replica's lanes against their witnesses: when it starts, and whenever one resumes.
 //!
-//! Log servers cannot tell a restart from disks that were restored from a backup. So the replica gets
-//! no record of a lane's new timeline until the lane has been checked against this node's disk, and
-//! the other witnesses have had a moment to speak. One that is down is heard when it returns. A
-//! proven loss halts the ledger, and each node looks for that halt.
+//! Log servers cannot tell a restart from disks that were restored from a backup. So a replica neither
+//! reads nor appends in a lane's new timeline until the lane has been checked against this node's disk,
+//! the checkpoint store and Kafka, and the other nodes have had a moment to speak. A node that is down
+//! is heard when it returns. A proven loss halts the ledger, and each node looks for that halt.
+//!
+//! The wait matters, as some witnesses only name an epoch, and a lane that goes on soon has a batch
+//! for that epoch again. It also means that a timeline with a record in it has been checked.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
+use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_engine::LogPosition;
+use ledgerline_engine::{LaneId, LogPosition};
 use ledgerline_kafka_connector::{Provenance, Published};
 use ledgerline_order_log::{Client, Origin};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::judge::{Judge, Loss, Saved};
 use crate::log::cluster::Setup;
 
-/// How long a lane that has resumed waits for the witnesses that are up, other nodes among them.
+/// How long a lane that has resumed waits for the other nodes that are up.
 const HEARING: Duration = Duration::from_secs(1);
+/// A replay answers no client, and must be able to save a ledger whose Kafka is gone for good.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
 const HALT_POLL: Duration = Duration::from_secs(1);
 
 /// One replica's checks.
@@ -36,6 +44,8 @@ pub(super) struct Witnesses {
     pub checked: watch::Sender<BTreeSet<u64>>,
     /// Records that were read from other timelines than those.
     pub wanted: mpsc::UnboundedSender<LogPosition>,
+    /// Whether a lane has resumed, and is held for want of Kafka or the checkpoint store.
+    pub is_waiting: AtomicBool,
 }
 
 impl Witnesses {
@@ -89,9 +99,18 @@ impl Witnesses {
                     return self.halt(&loss.to_string(), loss.position).await;
                 }
                 position = resumption => vec![position],
+                () = self.until_resumed() => Vec::new(),
             };
             self.checked.send_replace(BTreeSet::new());
         }
+    }
+
+    async fn until_resumed(&self) {
+        let _ = self.checked.subscribe().wait_for(|it| !it.is_empty()).await;
+        let checked = self.checked.borrow().clone();
+        let lanes = self.setup.identity.layout.lanes_of(self.setup.shard);
+        let resumes = |lane: LaneId| Box::pin(self.client.await_new_timeline(lane.0, &checked));
+        select_all(lanes.map(resumes)).await;
     }
 
     async fn are_lanes_dealt_anew(&self) -> Result<bool> {
@@ -112,6 +131,7 @@ impl Witnesses {
             return Ok(());
         }
         let (mut timelines, mut has_resumed) = (BTreeSet::new(), false);
+        let (mut current, mut unused) = (Vec::new(), Vec::new());
         for (&lane, known) in &judge.lanes {
             // Results that are published from the checkpoint go this far.
             let offset = checkpoint.lanes[usize::from(lane.0)].log_offset - 1;
@@ -121,6 +141,9 @@ impl Witnesses {
             let end = self.provenance.borrow().read.get(&lane).map_or(0, |it| it.offset + 1);
             has_resumed |= known.history.resumed_at() >= Some(end);
             timelines.extend(known.history.timelines());
+            current.push((lane, known.history.timeline()));
+            let resumed_at = known.history.resumed_at();
+            unused.extend(resumed_at.filter(|&at| at == known.history.end()).map(|at| (lane, at)));
         }
 
         let judge = Mutex::new(judge);
@@ -128,16 +151,43 @@ impl Witnesses {
             let saved = Saved::ask(checkpoint_store).await?;
             judge.lock().await.saved(saved).await
         };
+        let heard = CancellationToken::new();
+        let hear = async {
+            tokio::try_join!(store, self.check_kafka(&judge, has_resumed))?;
+            heard.cancel();
+            Ok(())
+        };
         let go_on = async {
             if has_resumed {
                 tracing::info!("the order log has resumed; checking it against its witnesses");
                 sleep(HEARING).await;
                 fail_if_halted(checkpoint_store, HEARING / 4).await?;
             }
+            if !unused.is_empty() {
+                self.is_waiting.store(true, Relaxed);
+                tokio::select! {
+                    () = heard.cancelled() => {}
+                    () = self.until_used(&unused) => {}
+                    () = sleep(REPLAY_PATIENCE), if self.setup.only_replays => {}
+                }
+                patiently(|| checkpoint_store.check_not_halted()).await?;
+                self.is_waiting.store(false, Relaxed);
+            }
+            current.iter().for_each(|&(lane, timeline)| self.client.confine(lane.0, timeline));
             self.checked.send_replace(timelines);
             Ok(())
         };
-        tokio::try_join!(store, self.check_kafka(&judge, has_resumed), go_on).map(drop)
+        tokio::try_join!(hear, go_on).map(drop)
+    }
+
+    /// Returns once each lane has grown beyond this end, which shows that a sibling has checked it.
+    async fn until_used(&self, lanes: &[(LaneId, i64)]) {
+        let grows = async |(lane, end): (LaneId, i64)| {
+            while self.client.history(lane.0).await.end() <= end {
+                sleep(HEARING).await;
+            }
+        };
+        join_all(lanes.iter().copied().map(grows)).await;
     }
 
     /// Other lanes' results say which epochs this shard's lanes have had, which matters only just

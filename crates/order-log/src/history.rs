@@ -99,6 +99,11 @@ impl History {
         Some(Origin { timeline: timeline.id, leader: leader.map_or(0, |(_, leader)| *leader) })
     }
 
+    /// The offset and the origin of the last record.
+    pub(crate) fn last(&self) -> Option<(i64, Origin)> {
+        Some((self.end - 1, self.origin_of(self.end - 1)?))
+    }
+
     /// Whether the lane holds the record that was once read at this offset.
     pub fn holds(&self, offset: i64, read: Origin) -> bool {
         self.origin_of(offset).is_some_and(|Origin { timeline, leader }| {

@@ -137,7 +137,8 @@ async fn admit(
     if theirs > ours && !is_foreign {
         return None;
     }
-    let has_diverged = is_foreign || report.committed.is_some_and(|id| !copy.store.covers(id));
+    let has_diverged =
+        is_foreign || copy.lacks_commits_of(&report) || copy.has_resumed_without(&report);
     if has_diverged {
         // A leader that has been deposed also lacks committed entries.
         copy.raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

@@ -120,6 +120,7 @@ impl LaneCopy {
         let (latest, leads) = (self.latest(), self.leads().is_some());
         let halves = latest.meta.last_membership.membership().get_joint_config();
         let committed = self.machine.committed.borrow().clone();
+        let noted = self.store.noted_committed();
         Report {
             id: self.id,
             disk: self.store.disk,
@@ -127,13 +128,32 @@ impl LaneCopy {
             leads,
             term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
             last: latest.meta.last_log_id,
-            committed: committed.meta.last_log_id.max(self.store.noted_committed()),
+            committed: committed.meta.last_log_id.max(noted),
+            last_record: latest.history.last(),
+            committed_record: self.store.advance(committed.clone(), end_of(noted)).history.last(),
             voters: halves.iter().map(|half| half.iter().copied().collect()).collect(),
             settled: leads && is_settled(&committed),
             assigned: committed.assigned,
             // Read last, so that a copy that is reported as dormant was so all along.
             awake: self.is_awake(),
         }
+    }
+
+    /// Whether another copy has committed entries that this one lacks. Past a trim, only the history
+    /// can tell.
+    pub fn lacks_commits_of(&self, other: &Report) -> bool {
+        let holds = |(offset, origin)| self.latest().history.holds(offset, origin);
+        other.committed.is_some_and(|id| !self.store.covers(id))
+            || other.committed_record.is_some_and(|record| !holds(record))
+    }
+
+    /// Whether the lane has resumed without another copy's last record. That may be a committed one,
+    /// as a copy notes its commits late. Within a timeline, Raft drops no committed record.
+    pub fn has_resumed_without(&self, other: &Report) -> bool {
+        let history = self.latest().history;
+        other.last_record.is_some_and(|(offset, origin)| {
+            origin.timeline != history.timeline() && !history.holds(offset, origin)
+        })
     }
 
     /// How many committed entries this copy lacks, if it is in touch with a leader.

@@ -213,8 +213,18 @@ async fn found_again(
     reports.retain(|name, _| names.contains(name) || name == me);
     let term = quiesce(shared, copy, &reports).await?;
     // Only after a restore from backups, or a recovery, can the most up-to-date copy lack a committed entry.
-    let has_diverged = |report: &Report| report.committed.is_some_and(|id| !copy.store.covers(id));
-    if let Some((name, report)) = reports.iter().find(|(name, it)| *name != me && has_diverged(it))
+    // A tail that was never committed can look the same, so a mere doubt must not cost the majority.
+    let can_spare = |name: &String| {
+        let mut others = reports.clone();
+        others.remove(name);
+        terms == Terms::AcceptDataLoss
+            || (terms == Terms::LoseNothing && check_disks(lane, membership, &others).is_ok())
+    };
+    let has_diverged = |name, report| {
+        copy.lacks_commits_of(report) || (copy.has_resumed_without(report) && can_spare(name))
+    };
+    if let Some((name, report)) =
+        reports.iter().find(|(name, it)| *name != me && has_diverged(*name, *it))
     {
         let retire = Request::Retire { lane, id: report.id, set_aside: true };
         _ = shared.peers.call(name, retire, CALL_TIMEOUT).await;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use link::{Channel, Failure, Link, Peers};
 
 use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, record};
-use crate::{History, Lane, Member, ReadError, ServerStatus};
+use crate::{History, Lane, Member, Origin, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -194,6 +194,9 @@ pub(crate) struct Report {
     pub term: u64,
     pub last: Option<LogId>,
     pub committed: Option<LogId>,
+    /// The last record in its log, and the last that it knows to be committed.
+    pub last_record: Option<(i64, Origin)>,
+    pub committed_record: Option<(i64, Origin)>,
     /// The voters of the last membership in its log, in two sets during a change.
     pub voters: Vec<Vec<RaftId>>,
     pub assigned: Vec<Member>,
@@ -206,7 +209,7 @@ pub(crate) struct Report {
 pub(crate) struct Batch {
     pub records: Vec<Record>,
     /// Where the last record came from.
-    pub origin: crate::Origin,
+    pub origin: Origin,
     pub end: u64,
     pub at_end: bool,
 }

@@ -10,6 +10,7 @@ mod failover;
 mod harness;
 mod membership;
 mod mistakes;
+mod old_disks;
 mod restarts;
 mod seeded;
 mod speed;

@@ -175,15 +175,7 @@ async fn found_again(
     let latest = copy.latest();
     let membership = latest.meta.last_membership.membership();
     let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
-    if let Some((name, _)) =
-        reports.iter().find(|(_, r)| r.creation.is_some_and(|c| c != latest.history.creation))
-    {
-        let [one, other] = if name < me { [name, me] } else { [me, name] };
-        return Err(Obstacle::Stuck(format!(
-            "lane {lane} has been created twice, and log servers {one} and {other} hold different \
-             ones; empty the folder of whichever missed the later creation"
-        )));
-    }
+    choose_creation(shared, copy, &reports).await?;
     let best = reports.iter().max_by_key(|(name, r)| (r.last, names.contains(name), *name));
     if let Some((name, _)) = best.filter(|(name, _)| *name != me) {
         return passing(format!("{name} has the most up-to-date copy of lane {lane}"));
@@ -254,6 +246,32 @@ async fn found_again(
         _ => tracing::info!(lane, "all members run, and this copy is the most up to date"),
     }
     Ok(absent)
+}
+
+/// Fails while another copy is of another creation of the lane. A founder that died at once leaves
+/// one behind. Such a copy has never held a record, so it is set aside.
+async fn choose_creation(
+    shared: &Shared,
+    copy: &LaneCopy,
+    reports: &Reports,
+) -> Result<(), Obstacle> {
+    let (lane, me) = (copy.lane, &shared.config.name);
+    let own = &reports[me];
+    let is_foreign = |report: &Report| report.creation.is_some() && report.creation != own.creation;
+    let Some((name, other)) = reports.iter().find(|(_, it)| is_foreign(it)) else { return Ok(()) };
+    if own.last_record.is_some() && other.last_record.is_some() {
+        let [one, other] = if name < me { [name, me] } else { [me, name] };
+        return Err(Obstacle::Stuck(format!(
+            "lane {lane} has been created twice, and log servers {one} and {other} hold different \
+             ones; empty the folder of whichever missed the later creation"
+        )));
+    }
+    let best = reports.values().max_by_key(|it| (it.last_record.is_some(), it.last));
+    if best.is_some_and(|best| best.id == own.id) && !could_be_elected(other, reports) {
+        let retire = Request::Retire { lane, id: other.id, set_aside: true };
+        _ = shared.peers.call(name, retire, CALL_TIMEOUT).await;
+    }
+    passing(format!("lane {lane} was founded twice, and the unused copy is being set aside"))
 }
 
 /// Whether this copy votes in a membership that still has a majority of live ids.

@@ -76,3 +76,29 @@ async fn a_newer_disk_is_set_aside_though_it_had_not_noted_its_last_commit() {
     assert!(is_newer_disk_set_aside(false, false).await, "a leader overwrote it");
     assert!(is_newer_disk_set_aside(false, true).await, "a founder overwrote it");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_that_was_founded_again_without_its_first_founder_resumes_after_a_power_cut() {
+    let mut cluster = Cluster::of_three(1).await;
+    let servers = cluster.members.clone();
+    for server in 0..3 {
+        cluster.back_up(server).await;
+    }
+    cluster.client.add_lanes(1..2, &servers, 3, PATIENCE).await.unwrap();
+    // Only the first server has anything of that creation, and it is down for the second.
+    let (lane, first) = (cluster.folder(0).join("lane-1"), cluster.folder(0).with_extension("1"));
+    (0..3).for_each(|server| cluster.kill(server));
+    fs::rename(&lane, &first).unwrap();
+    (0..3).for_each(|server| cluster.restore(server));
+    cluster.start_all();
+    cluster.whole().await;
+    cluster.kill(0);
+    fs::rename(&first, &lane).unwrap();
+    cluster.client.add_lanes(1..2, &servers, 3, PATIENCE).await.unwrap();
+    let offset = commit(&cluster.new_client(), 1, 0, "kept".into()).await;
+
+    cluster.lose_power(&[1, 2]);
+    cluster.start_all();
+    assert_eq!(cluster.whole().await.lanes[1].members.len(), 3);
+    assert!(cluster.client.history(1).await.end() > offset);
+}

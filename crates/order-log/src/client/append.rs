@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::directory::Route;
 use super::{CALL_TIMEOUT, Shared, no_leader};
-use crate::wire::{Channel, Failure, Link, Request, Terms};
+use crate::wire::{Channel, Errand, Failure, Link, Terms};
 use crate::{Lane, MAX_RECORD_BYTES};
 
 const QUEUE_BYTES: usize = 64 << 20;
@@ -102,15 +103,15 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
     let link_to = |name: &str| shared.peers.link(name, Channel::Records(lane));
     let (mut pause, mut patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
     loop {
-        let leader = directory.borrow().leader(lane);
-        let link = leader.as_ref().map(|(name, _)| link_to(name));
+        let route = directory.borrow().route(lane);
+        let link = route.as_ref().map(|route| link_to(&route.server));
         let replaced = async {
             loop {
                 let (now, holders) = {
                     let directory = directory.borrow_and_update();
-                    (directory.leader(lane), directory.holders(lane))
+                    (directory.route(lane), directory.holders(lane))
                 };
-                if now != leader {
+                if now != route {
                     return now;
                 }
                 // Connect to all of the lane's servers now, so that a failover does not wait for a
@@ -120,11 +121,11 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
             }
         };
         let offered = async {
-            let Some(link) = &link else {
+            let (Some(link), Some(route)) = (&link, &route) else {
                 queue.state.lock().obstacle = Some(no_leader(lane));
                 return std::future::pending().await;
             };
-            let failure = offer(&shared, link, lane, &queue, patience, &mut pause).await;
+            let failure = offer(&shared, (link, route), lane, &queue, patience, &mut pause).await;
             if link.has_timed_out() {
                 patience = (2 * patience).min(LONGEST_PATIENCE);
             }
@@ -145,7 +146,7 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
 /// Sends the queue from its start, and all that joins it, until something fails.
 async fn offer(
     shared: &Shared,
-    link: &Link,
+    (link, route): (&Link, &Route),
     lane: Lane,
     queue: &Queue,
     patience: Duration,
@@ -162,7 +163,7 @@ async fn offer(
                 may_use_reserve: shared.may_use_reserve.load(Relaxed),
                 timeline: queue.state.lock().timeline,
             };
-            sent.push_back(link.call(Request::Append { lane, record, terms }, patience));
+            sent.push_back(link.call(route.request(lane, Errand::Append(record, terms)), patience));
         }
         tokio::select! {
             () = queue.pushed.notified() => {}

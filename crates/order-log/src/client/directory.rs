@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::{RETRY_PAUSE, Shared};
 use crate::raft::LeaderId;
-use crate::wire::{Failure, Request, Response, View};
+use crate::wire::{Errand, Failure, Request, Response, View};
 use crate::{Lane, Member};
 
 /// A server answers within a second even if nothing changes.
@@ -23,12 +23,27 @@ const RECENT: Duration = Duration::from_secs(10);
 pub(super) struct Directory {
     /// Each server's last answer, if it has given any.
     servers: BTreeMap<String, Option<Result<View, Failure>>>,
-    /// When a server last claimed each lane.
+    /// When each lane last had a route.
     led_at: BTreeMap<Lane, Instant>,
     /// The lanes that were full when they last had a leader.
     pub full: BTreeSet<Lane>,
     /// What each server's clock last showed, and when that was.
     clocks: BTreeMap<String, (Duration, Instant)>,
+}
+
+/// How a client gets to a lane's leader.
+#[derive(Clone, PartialEq)]
+pub(super) struct Route {
+    /// The leader itself, or a follower that relays.
+    pub server: String,
+    leader: LeaderId,
+    is_relayed: bool,
+}
+
+impl Route {
+    pub fn request(&self, lane: Lane, errand: Errand) -> Request {
+        if self.is_relayed { Request::Relay { lane, errand } } else { errand.request(lane) }
+    }
 }
 
 impl Directory {
@@ -43,11 +58,27 @@ impl Directory {
         claims.max_by_key(|&(_, id)| id).map(|(name, id)| (name.clone(), id))
     }
 
-    /// Takes this server's word on the lanes that it leads.
-    fn note_fullness(&mut self, name: &str) {
+    /// Straight to the leader, or else through a follower of a leader that does not answer here.
+    pub fn route(&self, lane: Lane) -> Option<Route> {
+        let direct = self.leader(lane);
+        let direct = direct.map(|(server, leader)| Route { server, leader, is_relayed: false });
+        let relayed = self.views().filter_map(|(server, view)| {
+            let (name, leader) = view.follows.get(&lane)?;
+            matches!(self.servers.get(name), Some(Some(Err(_)))).then(|| Route {
+                server: server.clone(),
+                leader: *leader,
+                is_relayed: true,
+            })
+        });
+        relayed.chain(direct).max_by_key(|route| route.leader)
+    }
+
+    /// Takes this server's word on the lanes whose routes go to it.
+    fn note_lanes(&mut self, name: &str) {
         let Some(Some(Ok(view))) = self.servers.get(name) else { return };
         for &lane in view.lanes.keys() {
-            if self.leader(lane).is_some_and(|(leader, _)| leader == name) {
+            if self.route(lane).is_some_and(|route| route.server == name) {
+                self.led_at.insert(lane, Instant::now());
                 match view.full.contains(&lane) {
                     true => self.full.insert(lane),
                     false => self.full.remove(&lane),
@@ -58,6 +89,7 @@ impl Directory {
 
     pub fn was_led_lately(&self, lane: Lane) -> bool {
         self.led_at.get(&lane).is_some_and(|at| at.elapsed() < WATCH_TIMEOUT)
+            || self.route(lane).is_some_and(|route| route.is_relayed)
     }
 
     /// The servers from which the lane can be read.
@@ -130,23 +162,22 @@ impl Shared {
             view.iter().flat_map(|view| &view.servers).for_each(|server| self.discover(server));
             let mut is_forgotten = false;
             self.directory.send_if_modified(|directory| {
-                let led = view.iter().flat_map(|view| &view.lanes).filter(|it| it.1.is_some());
-                directory.led_at.extend(led.map(|(&lane, _)| (lane, Instant::now())));
                 // An answer that has waited out a pause of this process tells an old time.
                 if let Ok(view) = &view
                     && asked_at.elapsed() < WATCH_TIMEOUT
                 {
                     directory.clocks.insert(name.clone(), (view.clock, Instant::now()));
                 }
-                directory.servers.insert(name.clone(), Some(view));
+                let is_first =
+                    matches!(directory.servers.insert(name.clone(), Some(view)), Some(None));
                 let full = directory.full.clone();
-                directory.note_fullness(&name);
+                directory.note_lanes(&name);
                 is_forgotten = has_failed && !is_configured() && directory.has_forgotten(&name);
                 if is_forgotten {
                     directory.servers.remove(&name);
                     directory.clocks.remove(&name);
                 }
-                version != last_version || full != directory.full
+                is_first || version != last_version || full != directory.full
             });
             if has_failed && last_version != 0 {
                 self.peers.disconnect(&name);

@@ -24,7 +24,7 @@ pub use self::admin::{Plan, Recovered};
 use self::append::Queue;
 use self::directory::Directory;
 pub use self::read::{Reader, Records};
-use crate::wire::{Failure, Peers, Request, Response};
+use crate::wire::{Errand, Failure, Peers, Request, Response};
 use crate::{Error, History, Lane, Member};
 
 /// For a request that may wait for a commit.
@@ -83,7 +83,8 @@ impl Client {
         servers.iter().for_each(|server| self.shared.discover(server));
     }
 
-    /// Whether this client has lately heard from a leader of the lane that has its majority.
+    /// Whether this client has lately heard from a leader of the lane that has its majority, or
+    /// from a follower that relays to one.
     pub fn reaches_leader(&self, lane: Lane) -> bool {
         self.shared.directory.borrow().was_led_lately(lane)
     }
@@ -140,7 +141,7 @@ impl Client {
     pub async fn history(&self, lane: Lane) -> History {
         let mut directory = self.shared.directory.subscribe();
         loop {
-            match self.shared.ask_leader(lane, Request::History { lane }).await {
+            match self.shared.run_errand(lane, Errand::History).await {
                 Ok(Response::History(history)) => return history,
                 _ => _ = timeout(RETRY_PAUSE, directory.changed()).await,
             }
@@ -151,19 +152,19 @@ impl Client {
     pub async fn await_new_timeline(&self, lane: Lane, known: &BTreeSet<u64>) {
         let mut directory = self.shared.directory.subscribe();
         loop {
-            let leader = directory.borrow().leader(lane);
+            let route = directory.borrow().route(lane);
             if !known.contains(&self.history(lane).await.timeline()) {
                 return;
             }
-            _ = directory.wait_for(|now| now.leader(lane) != leader).await;
+            _ = directory.wait_for(|now| now.route(lane) != route).await;
         }
     }
 
     /// Lets the servers drop the lane's records below this offset, which must be committed.
     pub async fn trim(&self, lane: Lane, before: i64) -> Result<(), Error> {
-        let request = Request::Trim { lane, before: before.max(0) as u64 };
+        let trim = Errand::Trim(before.max(0) as u64);
         let what = format!("trim lane {lane} of the order log");
-        persist(&what, TRIM_PATIENCE, || self.shared.ask_leader(lane, request.clone())).await?;
+        persist(&what, TRIM_PATIENCE, || self.shared.run_errand(lane, trim.clone())).await?;
         Ok(())
     }
 
@@ -193,6 +194,18 @@ impl Shared {
 
     async fn ask(&self, name: &str, request: Request) -> Result<Response, String> {
         self.peers.call(name, request, CALL_TIMEOUT).await.map_err(|failure| failure.to_string())
+    }
+
+    /// Asks the leader, through a follower if need be. Gives up as soon as the route changes.
+    async fn run_errand(&self, lane: Lane, errand: Errand) -> Result<Response, String> {
+        let mut directory = self.directory.subscribe();
+        let route = directory.borrow().route(lane).ok_or_else(|| no_leader(lane))?;
+        tokio::select! {
+            answer = self.ask(&route.server, route.request(lane, errand)) => answer,
+            _ = directory.wait_for(|now| now.route(lane).as_ref() != Some(&route)) => {
+                Err(format!("the leader of lane {lane} changed"))
+            }
+        }
     }
 
     /// Gives up as soon as another server leads.

@@ -65,6 +65,8 @@ pub(super) struct Standing {
     pub leads: Option<LeaderId>,
     /// The other server that leads, while it answers.
     pub leader: Option<String>,
+    /// The leadership that the other server claims.
+    pub follows: Option<LeaderId>,
     /// The copy holds all that a leader with a majority had committed at this time.
     pub current_at: Option<Instant>,
     /// What heartbeats say of the copy. Their thread must not wait for the store's lock.
@@ -92,6 +94,7 @@ impl LaneCopy {
                 checked_at: Instant::now(),
                 leads: None,
                 leader: None,
+                follows: None,
                 current_at: None,
                 first: 0,
                 committed: 0,

@@ -187,10 +187,13 @@ impl Keeper {
         let (first, committed, delay_ms) =
             (copy.store.first(), copy.committed(), copy.delay_ms(shared));
         let is_full = is_full(shared, copy, membership);
+        let follows =
+            followed.as_ref().and_then(|it| shared.heartbeats.heard(it, copy.lane).beat?.leads);
         let mut standing = copy.standing.lock();
-        let is_news =
-            standing.leads != leads || standing.servers != servers || standing.is_full != is_full;
-        standing.is_full = is_full;
+        let is_news = (standing.leads, standing.follows) != (leads, follows)
+            || standing.servers != servers
+            || standing.is_full != is_full;
+        (standing.follows, standing.is_full) = (follows, is_full);
         standing.checked_at = Instant::now();
         standing.current_at = standing.current_at.max(current_at);
         (standing.leads, standing.leader) = (leads, followed);

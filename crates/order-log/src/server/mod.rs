@@ -252,6 +252,8 @@ impl Shared {
             for copy in self.copies().iter().filter(|copy| copy.raft().is_some()) {
                 let standing = copy.standing.lock();
                 next.lanes.insert(copy.lane, standing.leads);
+                let followed = standing.leader.clone().zip(standing.follows);
+                next.follows.extend(followed.map(|leader| (copy.lane, leader)));
                 next.full.extend(standing.is_full.then_some(copy.lane));
                 next.servers.extend(standing.servers.iter().cloned());
             }

@@ -22,7 +22,7 @@ use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
 use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
-use crate::wire::{RaftMessage, Request, Response, View, frame};
+use crate::wire::{Channel, Errand, RaftMessage, Request, Response, View, frame};
 use crate::{Error, History, Lane};
 
 const MAX_CONNECTIONS: usize = 16_384;
@@ -34,6 +34,8 @@ const BACKLOG_ENTRIES: u64 = 8192;
 /// A connection whose records have waited this long is closed, in case its other end has gone.
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
 const LONGEST_WATCH: Duration = Duration::from_secs(1);
+/// No shorter than any client waits. A leader that falls silent is hung up on much sooner.
+const LONGEST_RELAY: Duration = Duration::from_secs(40);
 const POLL: Duration = Duration::from_millis(1);
 const NOT_LEADING: &str = "the server does not lead that lane";
 
@@ -246,6 +248,14 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
                 return Err("the lane has resumed, and has yet to be checked".to_owned());
             }
             commit(&copy, Command::Record(record)).await
+        }
+        Request::Relay { lane, errand } => {
+            let leader = held(lane)?.standing.lock().leader.clone();
+            let leader = leader.ok_or_else(|| not_held(shared, lane))?;
+            let is_append = matches!(errand, Errand::Append(..));
+            let channel = if is_append { Channel::Records(lane) } else { Channel::Control };
+            let link = shared.peers.link(&leader, channel);
+            link.call(errand.request(lane), LONGEST_RELAY).await.map_err(text)
         }
         Request::Assign { lane, members } => {
             check_servers(&members).map_err(text)?;

@@ -93,6 +93,30 @@ pub(crate) enum Request {
         names: Vec<String>,
         is_trial: bool,
     },
+    /// For a follower to pass on to its leader, which the client cannot reach.
+    Relay {
+        lane: Lane,
+        errand: Errand,
+    },
+}
+
+/// The requests that a node needs a lane's leader for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    Append(#[serde(with = "record")] Bytes, Terms),
+    Trim(u64),
+    History,
+}
+
+impl Errand {
+    /// The request as the leader gets it.
+    pub fn request(self, lane: Lane) -> Request {
+        match self {
+            Errand::Append(record, terms) => Request::Append { lane, record, terms },
+            Errand::Trim(before) => Request::Trim { lane, before },
+            Errand::History => Request::History { lane },
+        }
+    }
 }
 
 /// On what conditions a record is appended.
@@ -227,7 +251,9 @@ pub(crate) struct View {
     pub version: u64,
     /// The lanes that can be read there, with its leadership of those that it leads.
     pub lanes: BTreeMap<Lane, Option<LeaderId>>,
-    /// Those of them that lack a majority with room.
+    /// The leaders that it follows and hears from.
+    pub follows: BTreeMap<Lane, (String, LeaderId)>,
+    /// The lanes that lack a majority with room.
     pub full: BTreeSet<Lane>,
     /// The servers in its groups. One that is in no group gives all that it has heard of.
     pub servers: Vec<Member>,

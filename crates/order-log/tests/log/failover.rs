@@ -165,3 +165,18 @@ async fn a_client_whose_appends_take_longer_than_its_timeout_still_gets_on() {
     }
     cluster.until("the record has left the queue", |_| cluster.client.problems().is_empty()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_cannot_reach_the_leader_append_and_trim_through_a_follower() {
+    let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let load = Load::start(&cluster).await;
+    let [leader, ..] = cluster.roles(0).await;
+    cluster.cut(CLIENTS, leader);
+    cluster.cut(leader, CLIENTS);
+    load.progresses().await;
+    load.trim(40).await.unwrap();
+    let newcomer = cluster.new_client();
+    let history = timeout(PATIENCE, newcomer.history(0)).await.unwrap();
+    assert!(history.end() > 0 && newcomer.reaches_leader(0));
+    load.check(&cluster).await;
+}

@@ -10,7 +10,9 @@ record that had waited 5 s behind others closed its connection, so that all of t
 **The fix.** The client queues no record while an equal one waits. The sequencer's wait doubles with each repeat, up to 6.4 s, and only a batch that needed no
 repeat resets it. A sibling counts its wait from the lane's last batch, allows twice the time that batches have lately taken, and does not blame the
 leading replica for events while that waits for the log. A record's timeout runs from its connection's last answer, and doubles up to 40 s.
-Dropping copies and backing off cured a ledger with one replica only: with two, the servers were still sent 340 MB.
+Dropping copies and backing off cured a ledger with one replica only: with two, the servers were still sent 340 MB. A choked link also causes
+elections, after each of which all that was in flight is sent again, so the client now halves its window each time. On a very busy machine the backlog then took 25 s and 90 MB
+with one replica, and 72 s and 271 MB with two, in one run each.
 
 **What it costs.** Just after the log has been slow, a sibling may take up to 6.4 s to replace a leading replica that is cut off from it, where it took 0.8 s. A
 dead or paused replica is replaced as quickly as before. This is reasoned, not measured.

@@ -23,6 +23,7 @@ use crate::{Lane, MAX_RECORD_BYTES};
 const QUEUE_BYTES: usize = 64 << 20;
 const QUEUE_RECORDS: usize = 16_384;
 const WINDOW_BYTES: usize = 8 << 20;
+const LEAST_WINDOW_BYTES: usize = 128 << 10;
 const WINDOW_RECORDS: usize = 512;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -98,10 +99,22 @@ fn held_up(lane: Lane, why: impl std::fmt::Display) -> String {
     )
 }
 
+/// How hard a lane's records are offered.
+struct Pace {
+    /// Between a failure and the next offer.
+    pause: Duration,
+    /// For a commit.
+    patience: Duration,
+    /// What is in flight when an offer ends is sent again. On a choked link that causes the next
+    /// election, so this halves each time, and grows back slowly.
+    window_bytes: usize,
+}
+
 pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) {
     let mut directory = shared.directory.subscribe();
     let link_to = |name: &str| shared.peers.link(name, Channel::Records(lane));
-    let (mut pause, mut patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
+    let mut pace =
+        Pace { pause: SHORTEST_PAUSE, patience: CALL_TIMEOUT, window_bytes: WINDOW_BYTES };
     loop {
         let route = directory.borrow().route(lane);
         let link = route.as_ref().map(|route| link_to(&route.server));
@@ -125,20 +138,23 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
                 queue.state.lock().obstacle = Some(no_leader(lane));
                 return std::future::pending().await;
             };
-            let failure = offer(&shared, (link, route), lane, &queue, patience, &mut pause).await;
+            let failure = offer(&shared, (link, route), lane, &queue, &mut pace).await;
             if link.has_timed_out() {
-                patience = (2 * patience).min(LONGEST_PATIENCE);
+                pace.patience = (2 * pace.patience).min(LONGEST_PATIENCE);
             }
             queue.state.lock().obstacle = Some(held_up(lane, failure));
-            sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
+            sleep(pace.pause).await;
+            pace.pause = (2 * pace.pause).min(LONGEST_PAUSE);
         };
         tokio::select! {
             () = offered => {}
             _ = replaced => {
-                (pause, patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
+                (pace.pause, pace.patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
                 link.iter().for_each(Link::close);
             }
+        }
+        if link.is_some() && queue.get(0).is_some() {
+            pace.window_bytes = (pace.window_bytes / 2).max(LEAST_WINDOW_BYTES);
         }
     }
 }
@@ -149,12 +165,11 @@ async fn offer(
     (link, route): (&Link, &Route),
     lane: Lane,
     queue: &Queue,
-    patience: Duration,
-    pause: &mut Duration,
+    pace: &mut Pace,
 ) -> Failure {
     let (mut sent, mut bytes) = (FuturesOrdered::new(), 0);
     loop {
-        while bytes < WINDOW_BYTES
+        while bytes < pace.window_bytes
             && sent.len() < WINDOW_RECORDS
             && let Some(record) = queue.get(sent.len())
         {
@@ -163,7 +178,9 @@ async fn offer(
                 may_use_reserve: shared.may_use_reserve.load(Relaxed),
                 timeline: queue.state.lock().timeline,
             };
-            sent.push_back(link.call(route.request(lane, Errand::Append(record, terms)), patience));
+            sent.push_back(
+                link.call(route.request(lane, Errand::Append(record, terms)), pace.patience),
+            );
         }
         tokio::select! {
             () = queue.pushed.notified() => {}
@@ -174,8 +191,10 @@ async fn offer(
                     while sent.next().await.is_some() {}
                     return failure;
                 }
-                bytes -= queue.pop();
-                *pause = SHORTEST_PAUSE;
+                let committed_bytes = queue.pop();
+                bytes -= committed_bytes;
+                pace.pause = SHORTEST_PAUSE;
+                pace.window_bytes = (pace.window_bytes + committed_bytes / 8).min(WINDOW_BYTES);
             }
         }
     }

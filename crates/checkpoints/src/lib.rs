@@ -13,7 +13,7 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
-//! configurations/ each proposed reconfiguration, and its verdict
+//! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
 //! marks/         one per lane: how many results each partition holds, and before which offset

@@ -2,15 +2,34 @@
 //!
 //! A log server with an empty disk cannot know whether its ledger is new or its data is lost. This
 //! mark tells the two apart: lanes are created only while it is absent, and used only once it exists.
+//!
+//! Each change of the servers takes the next revision by a conditional create, so a command learns
+//! when another has overtaken it. The mark then gets a copy, which only saves readers a search.
 
 use ledgerline_config::LogServers;
 
-use super::{CheckpointStore, ORDER_LOG, Result, document};
+use super::{CONFIGURATIONS, CheckpointStore, ORDER_LOG, Result, document};
+
+fn revision_path(revision: u64) -> String {
+    format!("{CONFIGURATIONS}/{revision:010}.log-servers.json")
+}
 
 impl CheckpointStore {
     /// The servers that hold the order log, or `None` if its lanes have yet to be created.
     pub async fn log_servers(&self) -> Result<Option<LogServers>> {
-        self.objects.find(ORDER_LOG).await
+        let Some(mut servers) = self.objects.find::<LogServers>(ORDER_LOG).await? else {
+            return Ok(None);
+        };
+        for revision in servers.revision.saturating_add(1)..u64::MAX {
+            let Some(later) = self.objects.find(&revision_path(revision)).await? else { break };
+            servers = later;
+        }
+        Ok(Some(servers))
+    }
+
+    /// Whether the record of the log servers has a later revision than this.
+    pub async fn log_servers_changed_since(&self, revision: u64) -> Result<bool> {
+        Ok(self.objects.get(&revision_path(revision.saturating_add(1))).await?.is_some())
     }
 
     /// Marks the order log as created on these servers, unless somebody has.
@@ -18,8 +37,14 @@ impl CheckpointStore {
         self.objects.create(ORDER_LOG, document::encode(servers)).await.map(drop)
     }
 
-    /// Records a change of the servers of an order log that exists.
-    pub async fn replace_log_servers(&self, servers: &LogServers) -> Result<()> {
-        self.objects.put(ORDER_LOG, document::encode(servers)).await
+    /// Makes `servers` the revision after the one that it was read as. Returns `false`, and records
+    /// nothing, if somebody else has changed the record since.
+    pub async fn replace_log_servers(&self, servers: &mut LogServers) -> Result<bool> {
+        servers.revision = servers.revision.saturating_add(1);
+        let wanted = document::encode(servers);
+        if self.objects.create(&revision_path(servers.revision), wanted.clone()).await? != wanted {
+            return Ok(false);
+        }
+        self.objects.put(ORDER_LOG, wanted).await.map(|()| true)
     }
 }

@@ -55,6 +55,13 @@ pub struct LogServers {
     pub current: Vec<LogServerConfig>,
     /// Those that have been removed or moved since.
     former: Vec<Member>,
+    /// How many servers hold each lane. Earlier releases did not record it.
+    pub replication: Option<usize>,
+    /// The names that an `order-log apply` has listed, from its start until it has succeeded.
+    pub moving_to: Option<Vec<String>>,
+    /// How often this record has been replaced.
+    #[serde(default)]
+    pub revision: u64,
 }
 
 impl LogServers {

@@ -1,6 +1,8 @@
 //! Probes, replacements and lost machines, on a cluster without Kafka whose processes are started by
 //! hand, as an operator's scripts or Kubernetes would.
 
+mod layout_changes;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::{Child, Command, Stdio};

@@ -61,7 +61,8 @@ impl OrderLog {
 
 async fn apply(file: &Path) -> Result<()> {
     let config = Config::load(file)?;
-    order::apply(&config, &CheckpointStore::open(&config.checkpoints)?).await?;
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
+    order::apply(&config, &checkpoint_store).await?;
     print_servers(&config);
     Ok(())
 }

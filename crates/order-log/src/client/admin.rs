@@ -71,7 +71,7 @@ impl Client {
         persist("create the order log", wait, &attempt).await?
     }
 
-    /// Creates further lanes under load, on these servers. Fewer than half a group may be down.
+    /// Creates further lanes under load, on these servers. One may be down, unless a group has only one.
     ///
     /// It is safe to interrupt and to repeat. As with [`Client::create`], the caller must know that
     /// nothing has ever been appended to these lanes.
@@ -103,7 +103,8 @@ impl Client {
         let absent = status.servers.extract_if(.., |it| !it.status.as_ref().is_ok_and(is_in_touch));
         let absent: Vec<_> = absent.map(|it| it.member.name).collect();
         // With fewer than half a group absent, a lane that has ever had a leader shows in the status.
-        if 2 * absent.len() >= size {
+        // And only those that are there get a vote: three voters of five would commit on two disks.
+        if 2 * absent.len() >= size || absent.len() > 1 {
             return Err(format!("log server {} is down or cut off", absent.join(" and ")));
         }
         if is_created(&status, lane, &absent) {
@@ -136,6 +137,7 @@ impl Client {
     ) -> Result<(), String> {
         let first = members.iter().map(|it| it.name.clone()).find(|it| !absent.contains(it));
         let founder = self.most_up_to_date(status, lane).await.or(first).ok_or_else(unexpected)?;
+        self.pass_fence().await?;
         self.shared.ask(&founder, Request::Create { lane, lanes, members, absent }).await.map(drop)
     }
 
@@ -216,6 +218,7 @@ impl Client {
         }
         let names: Vec<_> = members.iter().map(|member| member.name.clone()).collect();
         if report.assigned != members {
+            self.pass_fence().await?;
             self.shared.ask_leader(lane, Request::Assign { lane, members }).await?;
         }
         Err(format!("lane {lane} is still moving to {}", names.join(", ")))

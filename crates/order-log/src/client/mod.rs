@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use ledgerline_security::Connector;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -47,8 +48,12 @@ pub struct ClientConfig {
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
+    fence: Option<Arc<Fence>>,
     _stop: Arc<DropGuard>,
 }
+
+/// Says why the caller may not give lanes to servers just now, if it may not.
+type Fence = dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync;
 
 struct Shared {
     peers: Peers,
@@ -69,7 +74,21 @@ impl Client {
             stopped: CancellationToken::new(),
         });
         config.servers.iter().for_each(|server| shared.discover(server));
-        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared }
+        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared, fence: None }
+    }
+
+    /// A client that asks `fence` just before it creates or reassigns a lane, and waits while that
+    /// objects. A command that was paused then does not act on a list of servers that is out of date.
+    pub fn fenced<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &self,
+        fence: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Client {
+        Client { fence: Some(Arc::new(move || Box::pin(fence()))), ..self.clone() }
+    }
+
+    async fn pass_fence(&self) -> Result<(), String> {
+        let Some(fence) = &self.fence else { return Ok(()) };
+        fence().await
     }
 
     /// Replaces [`ClientConfig::servers`].

@@ -58,6 +58,21 @@ async fn lanes_are_added_beside_a_dead_server_by_a_call_that_is_interrupted_and_
     load.check(&cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_of_five_copies_is_added_only_if_it_will_commit_on_three_disks() {
+    let mut cluster = Cluster::created(5, 5, 1, Settings::default()).await;
+    let servers = cluster.members.clone();
+    [3, 4].into_iter().for_each(|server| cluster.kill(server));
+    let refused = cluster.client.add_lanes(1..2, &servers, 5, A_WHILE).await.unwrap_err();
+    assert!(refused.to_string().contains("could not add lane 1"), "{refused}");
+    assert_eq!(cluster.client.status().await.lanes.len(), 1);
+
+    cluster.start(3);
+    cluster.client.add_lanes(1..2, &servers, 5, PATIENCE).await.unwrap();
+    let has_four = |status: &LogStatus| status.lanes.get(1).is_some_and(|it| it.counting == 4);
+    cluster.until("the new lane has four voters", has_four).await;
+}
+
 /// Leaves the lane as its founder would by dying at once: only one server has anything of it.
 fn keep_one_copy(cluster: &mut Cluster, lane: u16) {
     (0..3).for_each(|server| cluster.kill(server));

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::security::{Role, SecurityConfig};
-use ledgerline_config::{Config, LogServerConfig, NodeConfig};
+use ledgerline_config::{Config, LogServerConfig, LogServers, NodeConfig};
 use ledgerline_order_log::ServerStatus;
 use ledgerline_support::KafkaTimes;
 use serde::Serialize;
@@ -101,17 +101,16 @@ impl Surveyor {
     pub async fn survey(&self, nodes: &[NodeConfig]) -> Overview {
         let nodes = nodes.iter().map(async |node| NodeOverview::new(node, self.ask(node).await));
         let servers = async {
-            let current = self.current_log_servers().await;
-            let servers = current.as_ref().unwrap_or(&self.log_servers).iter();
-            join_all(
-                servers.map(async |it| LogServerOverview::new(it, self.ask_log_server(it).await)),
-            )
-            .await
+            let recorded = self.recorded_log_servers().await.unwrap_or_default();
+            let current = recorded.update(&self.log_servers);
+            let ask = async |it| LogServerOverview::new(it, self.ask_log_server(it).await);
+            (join_all(current.iter().map(ask)).await, recorded.replication.unwrap_or(0))
         };
-        let (nodes, servers, halt) = tokio::join!(join_all(nodes), servers, self.halt());
+        let (nodes, (servers, replication), halt) =
+            tokio::join!(join_all(nodes), servers, self.halt());
         let copies = servers.iter().flat_map(|it| &it.status).flat_map(|status| &status.lanes);
         let lanes = copies.map(|copy| copy.lanes).max().unwrap_or(self.lanes);
-        let mut overview = Overview::of(nodes, servers, lanes, self.replication);
+        let mut overview = Overview::of(nodes, servers, lanes, self.replication.max(replication));
         overview.findings.splice(..0, halt);
         overview
     }
@@ -123,9 +122,9 @@ impl Surveyor {
         Some(format!("No node may run, as {halted}."))
     }
 
-    async fn current_log_servers(&self) -> Option<Vec<LogServerConfig>> {
+    async fn recorded_log_servers(&self) -> Option<LogServers> {
         let recorded = timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.log_servers()).await;
-        Some(recorded.ok()?.ok()??.update(&self.log_servers))
+        recorded.ok()?.ok()?
     }
 
     async fn ask(&self, node: &NodeConfig) -> anyhow::Result<Status> {

@@ -170,6 +170,7 @@ async fn find_or_create(
     let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes };
     let mut servers = LogServers::default();
     servers.replace(config.log_servers.clone());
+    servers.replication = Some(plan.group_size);
     while patiently(|| checkpoint_store.log_servers()).await?.is_none() {
         match client.create(&plan, CREATE_PATIENCE).await {
             Ok(()) => return patiently(|| checkpoint_store.mark_order_log(&servers)).await,

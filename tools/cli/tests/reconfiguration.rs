@@ -7,6 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
+use ledgerline_checkpoints::{CheckpointStore, Verdict, block_on};
 use ledgerline_config::Config;
 use ledgerline_local::Ports;
 use serde_json::Value;
@@ -162,6 +163,25 @@ fn a_cluster_grows_and_shrinks_under_load_even_if_killed_during_a_reconfiguratio
     assert_eq!(Vec::from_iter(nodes), ["node-0-0", "node-0-1"]);
     let stores = site.folders_in("cluster/node-0-0");
     assert!(!stores.contains(&"store-0-1366".into()), "{stores:?}");
+}
+
+#[test]
+fn a_shrinking_cluster_that_is_stopped_between_the_approval_and_the_switch_comes_back() {
+    let site = Site::start(2, 1);
+    let listing = site.root.path().join("cluster/cluster.json");
+    let with_both_nodes = fs::read(&listing).unwrap();
+    drop(site.start_until("local resize --dir cluster --shards 1", "changing from"));
+    fs::write(listing, with_both_nodes).unwrap();
+    ["node-0-0", "node-1-0"].iter().for_each(|node| site.signal(node, "KILL"));
+    // The test approves in the command's place, so that the nodes cannot have acted on it.
+    let config = Config::load(&site.root.path().join("cluster/ledgerline.toml")).unwrap();
+    let store = CheckpointStore::open(&config.checkpoints).unwrap();
+    assert_eq!(block_on(store.decide(1, Verdict::Approved)).unwrap(), Verdict::Approved);
+
+    site.succeeds("local down --dir cluster");
+    site.succeeds("local up --dir cluster");
+    assert_eq!(site.post(0, "after").0, 200);
+    assert!(!site.folders_in("cluster").contains(&"node-1-0".into()));
 }
 
 #[test]

@@ -61,9 +61,15 @@ pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
     let Some(shape) = old.shape.next.clone() else { return Ok(old) };
     let new = Cluster::new(&old.dir, *shape);
     // A node reads the configuration only as it starts, and must find itself there.
-    if !is_approved(&new, application)? {
+    // The switch needs a replica of each old shard, also once it is approved.
+    if progress(&new, application)? != Progress::Switched {
         old.write_members()?;
-        start_without_waiting(&old.nodes)?;
+        // A node that leaves exits at the switch, perhaps before it was seen to run.
+        if let Err(error) = start_without_waiting(&old.nodes)
+            && progress(&new, application)? != Progress::Switched
+        {
+            return Err(error);
+        }
     }
     new.write_members()?;
     start_without_waiting(&new.nodes)?;
@@ -81,7 +87,7 @@ pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
 /// Cancels an interrupted resize, or finishes it if it is too late for that.
 fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
     let new = Cluster::new(&old.dir, *old.shape.next.clone().context("nothing was interrupted")?);
-    if is_approved(&new, application)? {
+    if progress(&new, application)? != Progress::Unapproved {
         return finish(old, application);
     }
     Handle::current()
@@ -91,21 +97,30 @@ fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> 
     settle_on(old, &new)
 }
 
-/// Whether the ledger has this cluster's layout, or is certain to get it.
-fn is_approved(new: &Cluster, application: &Application) -> Result<bool> {
+#[derive(PartialEq)]
+enum Progress {
+    Unapproved,
+    Approved,
+    Switched,
+}
+
+/// How far the ledger has got toward this cluster's layout.
+fn progress(new: &Cluster, application: &Application) -> Result<Progress> {
     let config = Config::load(&new.config_file())?;
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     Handle::current().block_on(async {
         let mut identity = checkpoint_store.current_identity().await?;
         identity.check(application, &config)?;
+        let mut progress = Progress::Switched;
         if let Some(next) = checkpoint_store.proposal_after(identity.configuration.number).await?
             && checkpoint_store.verdict(next.configuration()).await? == Some(Verdict::Approved)
         {
-            identity = next.identity;
+            (identity, progress) = (next.identity, Progress::Approved);
         }
         let (has, wanted) = (identity.layout, &new.shape);
-        Ok((has.shards, has.replicas.into(), has.lanes)
-            == (wanted.shards, wanted.replicas, wanted.lanes))
+        let is_wanted = (has.shards, has.replicas.into(), has.lanes)
+            == (wanted.shards, wanted.replicas, wanted.lanes);
+        Ok(if is_wanted { progress } else { Progress::Unapproved })
     })
 }
 

@@ -11,12 +11,14 @@
 //! configuration has at most one approved successor, and that was proposed with this configuration
 //! in view.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Epoch, Partition, Position, Replacement};
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;
+use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
 
@@ -39,6 +41,11 @@ impl Proposal {
     /// The number of the proposed configuration.
     pub fn configuration(&self) -> u32 {
         self.identity.configuration.number
+    }
+
+    /// Nobody would read a manifest with an impossible layout, so such a proposal counts as cancelled.
+    fn is_sound(&self) -> bool {
+        self.identity.layout.is_sound()
     }
 }
 
@@ -79,14 +86,26 @@ impl CheckpointStore {
         Ok(self.find_proposal(configuration).await?.1)
     }
 
-    /// Whether anybody has ever proposed a reconfiguration.
-    pub async fn has_proposals(&self) -> Result<bool> {
-        Ok(self.objects.get(&proposal_path(1)).await?.is_some())
+    /// The first identity, and that of every proposal, whatever became of it. The oldest comes first.
+    pub async fn all_identities(&self) -> Result<Vec<Identity>> {
+        let listed = self.objects.list(CONFIGURATIONS).await?;
+        let proposed = listed.iter().filter_map(|object| {
+            object.stem().parse().ok().filter(|&number| object.path == proposal_path(number))
+        });
+        let numbers: Vec<_> = [0].into_iter().chain(proposed).collect();
+        let identities = stream::iter(numbers).map(|number| self.identity_in(number));
+        identities.buffered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     /// Proposes a successor to `configuration`, under the next free number. Returns the proposal
     /// that then follows `configuration`, which may be somebody else's.
     pub async fn propose(&self, configuration: u32, mut proposal: Proposal) -> Result<Proposal> {
+        if !proposal.is_sound() {
+            return Err(CheckpointStoreError::Refused(format!(
+                "the layout {:?} is impossible, so it was not proposed",
+                proposal.identity.layout
+            )));
+        }
         let (number, found) = self.find_proposal(configuration).await?;
         if let Some(found) = found {
             return Ok(found);
@@ -108,6 +127,8 @@ impl CheckpointStore {
     /// Decides about a proposed configuration unless somebody has, and returns the verdict that
     /// stands.
     pub async fn decide(&self, configuration: u32, verdict: Verdict) -> Result<Verdict> {
+        let proposal: Proposal = self.objects.read(&proposal_path(configuration)).await?;
+        let verdict = if proposal.is_sound() { verdict } else { Verdict::Cancelled };
         let path = verdict_path(configuration);
         self.objects.decode(&path, &self.objects.create(&path, document::encode(&verdict)).await?)
     }
@@ -117,9 +138,12 @@ impl CheckpointStore {
     async fn find_proposal(&self, configuration: u32) -> Result<(u32, Option<Proposal>)> {
         let mut number = configuration + 1;
         loop {
-            let proposal = self.objects.find(&proposal_path(number)).await?;
-            if proposal.is_none() || self.verdict(number).await? != Some(Verdict::Cancelled) {
-                return Ok((number, proposal));
+            let Some(proposal) = self.objects.find::<Proposal>(&proposal_path(number)).await?
+            else {
+                return Ok((number, None));
+            };
+            if proposal.is_sound() && self.verdict(number).await? != Some(Verdict::Cancelled) {
+                return Ok((number, Some(proposal)));
             }
             number += 1;
         }

@@ -51,6 +51,31 @@ pub struct Member {
     pub mesh: Option<String>,
     /// Its HTTP address, likewise.
     pub http: String,
+    /// Its folder, for when it starts with a file that no longer lists it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dir: Option<String>,
+    /// The addresses that its name had before it last joined. A file that has one of them is old.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former: BTreeSet<String>,
+}
+
+impl Member {
+    /// Brings a file's entry up to date. An address that the ledger never had stays, since the file
+    /// may be newer than the ledger, or may name a proxy.
+    fn update(&self, listed: &NodeConfig) -> NodeConfig {
+        let mut node = listed.clone();
+        if node.mesh.as_ref().is_some_and(|mesh| self.former.contains(mesh)) {
+            node.mesh.clone_from(&self.mesh);
+        }
+        if self.former.contains(&node.http) {
+            node.http.clone_from(&self.http);
+        }
+        node
+    }
+
+    fn addresses(&self) -> impl Iterator<Item = &String> {
+        self.mesh.iter().chain([&self.http])
+    }
 }
 
 impl Configuration {
@@ -69,16 +94,35 @@ impl Configuration {
         let members = config.nodes.iter().zip(kept).map(|(node, kept)| {
             let id = kept.or_else(|| take(&|id| id.shard.0 == node.shard));
             let id = id.expect("a shard has an id for each of its nodes");
-            Member { id, name: node.name.clone(), mesh: node.mesh.clone(), http: node.http.clone() }
+            let known = self.member(&node.name);
+            let NodeConfig { name, dir, mesh, http, .. } =
+                known.map_or_else(|| node.clone(), |known| known.update(node));
+            let dir = dir.to_str().filter(|_| config.is_cluster()).map(str::to_owned);
+            let former = known.map(|known| known.former.clone()).unwrap_or_default();
+            Member { id, name, mesh, http, dir, former }
         });
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|member| member.id);
         Configuration { members, ..*self }
     }
 
+    /// Notes where the nodes that are not in `running` have been before, by the ledger's `history`.
+    pub fn note_former_addresses(&mut self, running: &Configuration, history: &[Identity]) {
+        for member in self.members.iter_mut().filter(|it| running.member(&it.name).is_none()) {
+            let earlier = history.iter().filter_map(|it| it.configuration.member(&member.name));
+            let is_left = |address: &&String| member.addresses().all(|own| own != *address);
+            member.former = earlier.flat_map(Member::addresses).filter(is_left).cloned().collect();
+        }
+    }
+
+    /// The node of this name, if it has a part.
+    pub fn member(&self, name: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
     /// The part that the node of this name has, if any.
     pub fn id_of(&self, name: &str) -> Option<NodeId> {
-        self.members.iter().find(|member| member.name == name).map(|member| member.id)
+        self.member(name).map(|member| member.id)
     }
 
     /// Whether both have the same nodes in the same parts, wherever they listen.
@@ -195,15 +239,15 @@ impl Identity {
 
     /// `config` with this configuration's nodes in place of the file's, since the file may be older
     /// or newer than the ledger. The ledger decides which node holds which shard. The file gives
-    /// the addresses of the nodes that it lists.
+    /// the addresses of the nodes that it lists, unless a name has left those and come back.
     pub fn configure(&self, config: &Config) -> Config {
-        let nodes = self.configuration.members.iter().map(|Member { id, name, mesh, http }| {
-            let listed = config.nodes.iter().find(|node| node.name == *name).cloned();
-            let node = listed.unwrap_or_else(|| {
-                let (name, mesh, http) = (name.clone(), mesh.clone(), http.clone());
-                NodeConfig { name, shard: 0, dir: Default::default(), mesh, http }
+        let nodes = self.configuration.members.iter().map(|member| {
+            let listed = config.nodes.iter().find(|node| node.name == member.name);
+            let node = listed.map(|node| member.update(node)).unwrap_or_else(|| {
+                let Member { name, mesh, http, dir, .. } = member.clone();
+                NodeConfig { name, shard: 0, dir: dir.unwrap_or_default().into(), mesh, http }
             });
-            NodeConfig { shard: id.shard.0, ..node }
+            NodeConfig { shard: member.id.shard.0, ..node }
         });
         Config { nodes: nodes.collect(), ..config.clone() }
     }

@@ -83,6 +83,26 @@ fn generate_waits_out_failing_uploads_and_shows_its_progress_but_fails_at_a_wron
 }
 
 #[test]
+fn layout_apply_waits_out_a_failing_upload() {
+    let (s3, takes_uploads) = (TestCluster::s3(), Arc::new(AtomicBool::new(true)));
+    let (dir, reaper) = (s3.dir(), Reaper::start().unwrap());
+    write_config(dir, &relay(s3.s3_endpoint().replace("http://", ""), takes_uploads.clone()));
+    assert!(ledgerline(dir, "init --config ledgerline.toml").output().unwrap().status.success());
+    let text = fs::read_to_string(dir.join("ledgerline.toml")).unwrap();
+    fs::write(dir.join("fewer.toml"), text + "[order_log]\nlanes = 2\n").unwrap();
+
+    takes_uploads.store(false, SeqCst);
+    let mut command = ledgerline(dir, "layout apply --config fewer.toml");
+    reaper.adopt(&mut command);
+    let mut apply = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(apply.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.any(|line| line.contains("trying s3://")), "it gave up");
+    takes_uploads.store(true, SeqCst);
+    assert!(log.any(|line| line.contains("changing from")), "it gave up");
+    let _ = (apply.kill(), apply.wait());
+}
+
+#[test]
 fn a_failure_on_one_machine_ends_the_others_wait_and_the_next_try_succeeds() {
     const HOSTS: [&str; 2] = ["127.0.0.1", "127.0.0.2"];
     let (root, reaper) = (TempDir::new().unwrap(), Reaper::start().unwrap());

@@ -51,6 +51,33 @@ fn a_configuration_has_one_successor_and_a_verdict_is_final() {
 }
 
 #[test]
+fn an_impossible_layout_is_never_proposed_approved_or_begun() {
+    let mut ledger = Ledger::in_folder(2, 1);
+    let checkpoint_store = ledger.checkpoint_store.clone();
+    let mut impossible = proposal(3, TABLES);
+    impossible.identity.layout.moved = vec![(PARTITION, LaneId(9))];
+    assert!(wait(checkpoint_store.propose(0, impossible.clone())).is_err());
+    assert_eq!(wait(checkpoint_store.proposal_after(0)).unwrap(), None);
+
+    // An earlier release may have left such a proposal, even an approved one.
+    let folder = std::path::Path::new(checkpoint_store.url()).join("configurations");
+    std::fs::create_dir_all(&folder).unwrap();
+    let plant = |name: &str, content: String| {
+        let checksum = xxhash_rust::xxh3::xxh3_64(content.as_bytes());
+        let document = format!(r#"{{"version":2,"checksum":{checksum},"content":{content}}}"#);
+        std::fs::write(folder.join(name), document).unwrap();
+    };
+    for number in [1, 2] {
+        impossible.identity.configuration.number = number;
+        plant(&format!("{number:010}.proposal.json"), serde_json::to_string(&impossible).unwrap());
+    }
+    assert_eq!(wait(checkpoint_store.decide(1, Verdict::Approved)).unwrap(), Verdict::Cancelled);
+    plant("0000000002.verdict.json", r#""approved""#.into());
+    assert_eq!(wait(checkpoint_store.proposal_after(0)).unwrap(), None);
+    reconfigure(&mut ledger, proposal(4, TABLES));
+}
+
+#[test]
 fn no_configuration_begins_without_approval() {
     let mut ledger = Ledger::in_folder(1, 2);
     wait(ledger.checkpoint_store.propose(0, proposal(3, TABLES))).unwrap();

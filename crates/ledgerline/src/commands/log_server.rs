@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use ledgerline_config::Config;
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::{Config, LogServerConfig};
 
 use crate::shutdown_signal;
 
@@ -22,9 +23,24 @@ pub struct LogServer {
 
 impl LogServer {
     pub(super) async fn run(self) -> anyhow::Result<()> {
-        let config = Config::load(&self.config)?;
+        let mut config = Config::load(&self.config)?;
+        if let Err(unlisted) = config.log_server(&self.name) {
+            let own = as_recorded(&config, &self.name).await.ok_or(unlisted)?;
+            config.log_servers.push(own);
+        }
         let own = config.log_server(&self.name)?;
         let listener = ledgerline_server::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
         ledgerline_server::log_server::run(&config, &self.name, listener, shutdown_signal()).await
     }
+}
+
+/// A file loses a server before `order-log apply` removes it, and until then its lanes may need it.
+/// The recorded folder must exist, as it may be a path of the machine that made the record.
+async fn as_recorded(config: &Config, name: &str) -> Option<LogServerConfig> {
+    let servers = CheckpointStore::open(&config.checkpoints).ok()?.log_servers().await.ok()??;
+    let own = servers.current.into_iter().find(|it| it.name == name && it.dir.is_dir())?;
+    tracing::warn!(
+        "the configuration file lacks `{name}`, which the ledger still has; following the ledger"
+    );
+    Some(own)
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 
 use crate::{Application, shutdown_signal};
@@ -24,12 +25,15 @@ pub struct Node {
 
 impl Node {
     pub(super) async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
-        let config = Config::load(&self.config)?;
+        let mut config = Config::load(&self.config)?;
         ensure!(
             config.is_cluster(),
             "{} has neither [[log_servers]] nor [kafka]; run an embedded ledger with `serve`",
             self.config.display()
         );
+        if let Err(unlisted) = config.member(&self.name) {
+            config = as_recorded(&config, &self.name).await.ok_or(unlisted)?;
+        }
         let (_, own) = config.member(&self.name)?;
         let listener = ledgerline_server::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
         tracing::info!("{} is at {}", self.name, config.security.url(listener.local_addr()?));
@@ -38,4 +42,17 @@ impl Node {
         crate::memory::stay_within(node.memory());
         node.run(shutdown_signal()).await
     }
+}
+
+/// A file loses a node before `layout apply` removes it, and until then the ledger may need that
+/// node. The recorded folder must exist, as it may be a path of the machine that made the record.
+async fn as_recorded(config: &Config, name: &str) -> Option<Config> {
+    let identity =
+        CheckpointStore::open(&config.checkpoints).ok()?.current_identity().await.ok()?;
+    let config = identity.configure(config);
+    config.member(name).ok().filter(|(_, own)| own.dir.is_dir())?;
+    tracing::warn!(
+        "the configuration file lacks `{name}`, which the ledger still has; following the ledger"
+    );
+    Some(config)
 }

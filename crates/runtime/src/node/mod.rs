@@ -159,11 +159,6 @@ impl Node {
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         let first_slots = first.slots_of(&self.own.name);
-        // Once a reconfiguration has been proposed, a file with another layout may be merely out of
-        // date or ahead of the ledger, and is no error.
-        if first_slots.is_some() && !patiently(|| checkpoint_store.has_proposals()).await? {
-            first.check_layout(&self.application, &self.config)?;
-        }
         let resources = Resources {
             memory_bytes: self.config.state_store_memory_bytes(),
             cores: self.config.cores(),

@@ -1,5 +1,6 @@
 //! `layout apply` and `order-log apply` with old files, with new ones, and beside each other.
 
+mod files;
 mod lanes;
 
 use std::fs::{self, File};

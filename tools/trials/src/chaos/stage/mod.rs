@@ -86,6 +86,8 @@ pub(super) struct Stage {
     applying: Option<Running>,
     /// Every number of lanes that the configuration has had. The last is the present one.
     pub lanes: Vec<usize>,
+    /// What the ledger had before each rotation and resize.
+    earlier_layouts: Vec<reconfiguration::Layout>,
     /// Whether nodes or log servers have been added since the others started.
     pub may_bypass_relays: bool,
     _ports: Ports,
@@ -114,6 +116,7 @@ impl Stage {
             former_links: Vec::new(),
             twin: None,
             lanes: vec![LANES[0]],
+            earlier_layouts: Vec::new(),
             brakes,
             straggler: None,
             has_had_a_slow_broker: false,

@@ -1,8 +1,13 @@
 //! Changing the layout while faults strike, as an operator would: by running the command.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 
 use super::{LANES, Process, Stage};
+
+/// Each node's shard, and the number of lanes.
+pub(super) type Layout = (BTreeMap<String, Option<u16>>, Option<usize>);
 
 impl Stage {
     /// How many shards the listed nodes hold.
@@ -15,6 +20,7 @@ impl Stage {
     /// their configuration files grow stale, and the same processes stay each other's siblings.
     pub fn begin_rotation(&mut self) -> Result<()> {
         if self.applying.is_none() {
+            self.earlier_layouts.push(self.layout());
             let shards = self.shards();
             let held = self.nodes.iter_mut().filter_map(|node| node.shard.as_mut());
             held.for_each(|shard| *shard = (*shard + 1) % shards);
@@ -26,6 +32,7 @@ impl Stage {
     /// Lists and starts the nodes for so many shards and replicas. It keeps as many nodes as it can.
     pub fn prepare_resize(&mut self, shards: u16, replicas: u16) -> Result<()> {
         let count = usize::from(shards * replicas);
+        self.earlier_layouts.push(self.layout());
         self.take_next_lanes();
         self.leaving.extend(self.nodes.split_off(count.min(self.nodes.len())));
         for index in 0..shards * replicas {
@@ -38,6 +45,11 @@ impl Stage {
         self.repair()
     }
 
+    fn layout(&self) -> Layout {
+        let nodes = self.nodes.iter().map(|node| (node.name().to_owned(), node.shard));
+        (nodes.collect(), self.lanes.last().copied())
+    }
+
     fn take_next_lanes(&mut self) {
         let next = LANES[self.lanes.len() % LANES.len()];
         self.lanes.extend(self.shape.change_lanes.then_some(next));
@@ -47,7 +59,9 @@ impl Stage {
     pub fn apply_layout(&mut self) -> Result<()> {
         self.applying = None;
         let mut words = vec!["layout", "apply"];
-        words.extend(self.shape.change_lanes.then_some("--balance"));
+        // With `--balance`, the command refuses to go back to a layout that the ledger has had.
+        let is_new = !self.earlier_layouts.contains(&self.layout());
+        words.extend((self.shape.change_lanes && is_new).then_some("--balance"));
         self.applying = Some(self.begin_command(&words)?);
         Ok(())
     }

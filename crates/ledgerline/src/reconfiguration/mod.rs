@@ -4,13 +4,14 @@
 //! have a part is ready for it, and then finished by the nodes alone. The caller holds no state, so
 //! calling again resumes a reconfiguration that was interrupted.
 
-use std::collections::BTreeMap;
+mod layout;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use ledgerline_checkpoints::{CheckpointStore, Manifest, Proposal, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
@@ -18,10 +19,10 @@ use ledgerline_engine::{Epoch, Layout, StreamTopic};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
-use ledgerline_runtime::log::order;
 use ledgerline_runtime::status::{Phase, Stage, Status};
 use tokio::time::sleep;
 
+pub use self::layout::apply_layout;
 use crate::{Application, snapshot};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,40 +43,6 @@ const SHORT_ROUND: Duration = Duration::from_millis(500);
 /// How many rounds to run if none is that short, as with a slow checkpoint store. From the lower
 /// bound on, a round that is about as short as any before it is enough.
 const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
-
-/// Gives the ledger the shards, replicas, lanes and nodes that `config` lists, and returns once they
-/// serve. If it `balances`, it also deals the source partitions out by their recent load.
-/// `progress` is told what it waits for. Returns whether there was anything to change.
-pub async fn apply_layout(
-    application: &Arc<Application>,
-    config: &Config,
-    balances: bool,
-    mut progress: impl FnMut(&str),
-) -> Result<bool> {
-    let reconfiguration = Reconfiguration::open(application, config).await?;
-    let (running, version) =
-        (&reconfiguration.running, reconfiguration.running.version_in(application)?);
-    let mut layout = config.layout(version).after(&running.layout);
-    if balances {
-        layout = reconfiguration.balance(layout, &mut progress).await?;
-    }
-    let configuration = running.configuration.with_members(config);
-    if layout == running.layout && configuration.has_members_of(&running.configuration) {
-        return reconfiguration.find_nothing_to_do().await;
-    }
-    ensure!(config.is_cluster(), "an embedded ledger's layout cannot be changed");
-    check_addresses(&running.configure(config), config)?;
-    let identity = Identity { layout, configuration, ..running.clone() };
-    if identity.layout.lanes > running.layout.lanes_ever() {
-        progress("creating the new lanes");
-        let store = &reconfiguration.checkpoint_store;
-        order::add_lanes(config, store, running, &identity.layout).await?;
-        if let Some(brokers) = &config.kafka {
-            kafka::prepare_lanes(brokers, version, &identity).await?;
-        }
-    }
-    reconfiguration.carry_out(proposal(identity, version), progress).await.map(|()| true)
-}
 
 /// Switches the ledger to a later version that `application` holds, by default its newest, and
 /// returns that version's number once the nodes serve it; `None` if they ran it already.
@@ -234,17 +201,6 @@ fn describe(Identity { layout, configuration, .. }: &Identity) -> String {
     )
 }
 
-/// Old and new nodes run side by side for a while, so no two of them can share an address.
-fn check_addresses(old: &Config, new: &Config) -> Result<()> {
-    for node in &new.nodes {
-        let mut others = old.nodes.iter().chain(&new.nodes).filter(|it| it.name != node.name);
-        if let Some(other) = others.find(|it| it.mesh == node.mesh || it.http == node.http) {
-            bail!("`{}` has an address of `{}`; give it its own", node.name, other.name);
-        }
-    }
-    Ok(())
-}
-
 struct Reconfiguration<'a> {
     config: &'a Config,
     checkpoint_store: CheckpointStore,
@@ -254,7 +210,7 @@ struct Reconfiguration<'a> {
 
 impl<'a> Reconfiguration<'a> {
     async fn open(application: &Application, config: &'a Config) -> Result<Reconfiguration<'a>> {
-        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
         let running = checkpoint_store.current_identity().await?;
         running.check(application, config)?;
         let client = config.security.client(Role::Admin)?;
@@ -273,39 +229,6 @@ impl<'a> Reconfiguration<'a> {
             Some(other) => Err(in_the_way(&other)),
             None => Ok(false),
         }
-    }
-
-    /// Deals the partitions out by the events between the oldest and the newest kept checkpoint, if
-    /// that relieves the busiest shard by a tenth.
-    async fn balance(&self, layout: Layout, progress: &mut impl FnMut(&str)) -> Result<Layout> {
-        let store = &self.checkpoint_store;
-        // A command that is repeated would measure other numbers than its proposal has.
-        if let Some(resumed) = store.proposal_after(self.running.configuration.number).await? {
-            return Ok(Layout { moved: resumed.identity.layout.moved, ..layout });
-        }
-        let counts = |manifest: Manifest| {
-            let sources = manifest.checkpoint.lanes.into_iter().flat_map(|lane| lane.sources);
-            sources.map(|source| (source.partition, source.results))
-        };
-        let kept = store.checkpoints().await?;
-        let mut events = BTreeMap::from_iter(counts(store.newest_manifest().await?));
-        for epoch in kept {
-            match store.manifest(epoch).await {
-                Err(error) if error.is_missing() => continue,
-                oldest => counts(oldest?).for_each(|(partition, count)| {
-                    events.entry(partition).and_modify(|it| *it = it.saturating_sub(count));
-                }),
-            }
-            break;
-        }
-        let balanced = layout.clone().balanced(&events);
-        let [all, before, after] =
-            [events.values().sum(), layout.busiest_share(&events), balanced.busiest_share(&events)];
-        progress(&format!(
-            "of the last {all} events from Kafka, the busiest shard would take {after} if they were \
-             balanced, and otherwise {before}"
-        ));
-        Ok(if after < before - before / 10 { balanced } else { layout })
     }
 
     /// Returns once the approved successor of the running configuration has begun.
@@ -362,8 +285,10 @@ impl<'a> Reconfiguration<'a> {
         wanted: &Proposal,
         mut progress: impl FnMut(&str),
     ) -> Result<()> {
+        let replaces_the_same = proposal.replacements == wanted.replacements;
         let (next, wanted) = (&proposal.identity, &wanted.identity);
-        if (next.fingerprint, &next.layout) != (wanted.fingerprint, &wanted.layout)
+        if !replaces_the_same
+            || (next.fingerprint, &next.layout) != (wanted.fingerprint, &wanted.layout)
             || !next.configuration.has_members_of(&wanted.configuration)
         {
             return Err(in_the_way(&proposal));
@@ -386,9 +311,22 @@ impl<'a> Reconfiguration<'a> {
             let (_, waits) =
                 tokio::join!(self.survey(&self.running), self.waits(next, has_switched));
             let Some(waits) = waits else { return Ok(()) };
+            // The later configuration may have no part for a node that this one waits for.
+            if self.has_approved_successor(next).await.unwrap_or(false) {
+                progress("the switch is made, and a later reconfiguration has followed it");
+                return Ok(());
+            }
             progress(&waits);
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    async fn has_approved_successor(&self, identity: &Identity) -> Result<bool> {
+        let store = &self.checkpoint_store;
+        let Some(later) = store.proposal_after(identity.configuration.number).await? else {
+            return Ok(false);
+        };
+        Ok(store.verdict(later.configuration()).await? == Some(Verdict::Approved))
     }
 
     /// Returns once the next configuration's nodes are ready and close behind, or there is a

@@ -7,10 +7,13 @@ address, and no event got a result.
 tell that one was older.
 
 **The fix.** When a name joins, the proposal lists the addresses that the name had in earlier ones. A file's address that is among
-those gives way to the ledger's. A proposal is no longer resumed with a file that has a new node at other addresses, which would
-have stalled the ledger in the same way; that case was only reasoned about.
+those gives way to the ledger's. For addresses that the ledger never had, a node is not ready for the switch while its file has a
+new peer elsewhere and nothing answers there. A proposal is no longer resumed with a file that has a new node at other addresses,
+which would have stalled the ledger in the same way; that case was only reasoned about.
 
 **What it costs.** A member has a new optional field. A name that has come back cannot be moved to one of its earlier addresses
-without leaving again. An old address that was only ever in a file, and in no proposal, is still believed.
+without leaving again. A wrong mesh address beside a right HTTP address, which was in no proposal, is still believed, as it looks
+like a proxy.
 
-**The test.** `a_name_that_comes_back_at_another_address_is_found_by_a_node_with_the_old_file`.
+**The test.** `a_name_that_comes_back_at_another_address_is_found_by_a_node_with_the_old_file` and
+`no_node_joins_while_another_would_look_for_it_on_the_wrong_machine`.

@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Proposal, Verdict};
 use ledgerline_config::Config;
@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use crate::checkpoint;
 use crate::gateway::Gateway;
 use crate::state_stores::StateStores;
-use crate::status::{Preparation, Stage};
+use crate::status::{Preparation, Stage, listening};
 
 /// The commands that reconfigure a ledger prompt its nodes to look. This is for those that they
 /// miss.
@@ -162,6 +162,7 @@ impl Watch<'_> {
         if self.inputs.is_none() {
             mesh::check_address(&next.configure(self.config), id)?;
         }
+        self.check_newcomers(next).await?;
         if self.identity.slots_of(self.name) == next.slots_of(self.name) {
             self.note(next, Stage::Ready(None));
             return Ok(());
@@ -172,6 +173,25 @@ impl Watch<'_> {
             self.discard_other_stores(None).await;
         }
         followed
+    }
+
+    /// This node will dial a new peer where its own file says. That may be a proxy or another name
+    /// of the same machine, but then the peer's HTTP port answers there too, as it stands by.
+    async fn check_newcomers(&self, next: &Identity) -> Result<()> {
+        let listed = next.configure(self.config).nodes;
+        for (member, listed) in next.configuration.members.iter().zip(&listed) {
+            let is_new = self.identity.configuration.member(&member.name).is_none();
+            let differs = listed.mesh != member.mesh && listed.http != member.http;
+            ensure!(
+                !(is_new && differs) || !listening([&listed.http].into_iter()).await.is_empty(),
+                "its configuration file has `{}` at {}, where nothing answers, and not at {}; \
+                 restart this node with the new file",
+                member.name,
+                listed.http,
+                member.http
+            );
+        }
+        Ok(())
     }
 
     async fn follow_checkpoints(

@@ -75,6 +75,25 @@ fn a_name_that_comes_back_at_another_address_is_found_by_a_node_with_the_old_fil
 }
 
 #[test]
+fn no_node_joins_while_another_would_look_for_it_on_the_wrong_machine() {
+    let mut cluster = Cluster::serving();
+    cluster.write(&LOG_SERVERS, &[0, 1, 2]);
+    cluster.kill(&["node0"]);
+    cluster.start(&["node0"]);
+    cluster.moved.insert("node2", 6);
+    cluster.write(&LOG_SERVERS, &[0, 1, 2]);
+    cluster.start(&["node2"]);
+    cluster.begin("grow", "layout apply");
+    cluster.until_written("grow", "restart this node with the new file");
+    cluster.takes_events();
+
+    cluster.kill(&["node0"]);
+    cluster.start(&["node0"]);
+    assert!(cluster.ends_well("grow"));
+    cluster.takes_events();
+}
+
+#[test]
 fn a_command_does_not_wait_for_a_node_that_a_later_layout_has_removed() {
     let mut cluster = Cluster::serving();
     cluster.write(&LOG_SERVERS, &[0, 0, 0]);

@@ -14,9 +14,9 @@ replacement of a dead server.
 **What it costs.** After an interrupted `order-log apply`, adding lanes is refused until that command is repeated, with any list.
 Nodes and log servers make one more read of the store every 2 s, and each change leaves two small objects in `configurations/`. An
 earlier release must not run `order-log apply` once this one has, as its record would be taken for an old one. The log servers do
-not check the revision, so a command that is paused between its look and its request can still send that request. It then learns
-that it was overtaken: `layout apply` moves the lane, and `order-log apply` fails and asks for one more run. That window was only
-reasoned about.
+not check the revision, so a command that is paused between its look and its request can still send that request, unless the look
+itself took over 2 s. A store that is always that slow moves no lane. A command that was overtaken lets its last request land for
+5 s: `layout apply` moves the lane, and `order-log apply` fails and asks for one more run. That window was only reasoned about.
 
 **The test.** `no_lane_is_added_until_an_interrupted_change_of_the_servers_is_finished`,
 `a_command_that_sleeps_through_a_change_of_the_servers_leaves_no_lane_on_the_old_ones` and

@@ -181,9 +181,9 @@ impl Watch<'_> {
         let listed = next.configure(self.config).nodes;
         for (member, listed) in next.configuration.members.iter().zip(&listed) {
             let is_new = self.identity.configuration.member(&member.name).is_none();
-            let differs = listed.mesh != member.mesh && listed.http != member.http;
+            let agrees = listed.mesh == member.mesh || listed.http == member.http;
             ensure!(
-                !(is_new && differs) || !listening([&listed.http].into_iter()).await.is_empty(),
+                !is_new || agrees || !listening([&listed.http].into_iter()).await.is_empty(),
                 "its configuration file has `{}` at {}, where nothing answers, and not at {}; \
                  restart this node with the new file",
                 member.name,

@@ -31,6 +31,8 @@ use crate::{Error, History, Lane, Member};
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// A later answer may have waited out a pause of this process.
+const FENCE_HOLDS_FOR: Duration = Duration::from_secs(2);
 const TRIM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How a client finds the log.
@@ -88,7 +90,12 @@ impl Client {
 
     async fn pass_fence(&self) -> Result<(), String> {
         let Some(fence) = &self.fence else { return Ok(()) };
-        fence().await
+        let asked_at = Instant::now();
+        fence().await?;
+        match asked_at.elapsed() < FENCE_HOLDS_FOR {
+            true => Ok(()),
+            false => Err("the check of the list of servers took too long to count".to_owned()),
+        }
     }
 
     /// Replaces [`ClientConfig::servers`].

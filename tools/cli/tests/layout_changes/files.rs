@@ -36,7 +36,7 @@ fn balancing_takes_nothing_from_a_proposal_of_another_layout() {
     cluster.write(&LOG_SERVERS, &[0, 0]);
     cluster.set_order_log("lanes = 9");
     cluster.refuses("layout apply --balance", "another reconfiguration is under way");
-    assert_eq!(cluster.status()["lanes"].as_array().unwrap().len(), 8);
+    assert!(!cluster.root.path().join("log0/lanes/lane-8").exists());
 
     cluster.write(&LOG_SERVERS, &[0, 0, 0]);
     cluster.start(&["node2"]);

@@ -46,7 +46,9 @@ fn an_old_file_lowers_the_number_of_copies_neither_of_new_lanes_nor_in_a_recover
     cluster.write(&FIVE[..4], &[0, 0]);
     cluster.run("order-log recover --without log4").unwrap();
     cluster.has_lanes_on(9, &FIVE[..4]);
-    assert!(cluster.status()["findings"].to_string().contains("fewer than 5 log servers"));
+    cluster.until("status misses the fifth", |it| {
+        it.status()["findings"].to_string().contains("fewer than 5 log servers")
+    });
 }
 
 #[test]

@@ -24,6 +24,9 @@ const ADD_PATIENCE: Duration = Duration::from_secs(30);
 const RECOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a successor that was started just before the command may take to answer.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
+/// A request that has just passed the fence gets this long to take effect. Otherwise the next try
+/// could miss the lane that it founds, and found that lane again on the new servers.
+const LAST_REQUEST_PATIENCE: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 const OVERTAKEN: &str = "another `order-log apply` has begun since this one did, so this one has \
@@ -258,6 +261,7 @@ async fn unless_overtaken(
         while !matches!(is_overtaken().await, Ok(true)) {
             sleep(POLL_INTERVAL).await;
         }
+        sleep(LAST_REQUEST_PATIENCE).await;
     };
     let outcome = tokio::select! {
         biased;

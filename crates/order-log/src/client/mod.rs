@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use ledgerline_security::Connector;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -31,6 +32,8 @@ use crate::{Error, History, Lane, Member};
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// A later answer may have waited out a pause of this process.
+const FENCE_HOLDS_FOR: Duration = Duration::from_secs(2);
 const TRIM_PATIENCE: Duration = Duration::from_secs(10);
 const FULL: &str = "the order log is full, so new events wait; look at the log servers' status for \
                     a full disk, and see \"A full disk\" in docs/order-log.md";
@@ -50,8 +53,12 @@ pub struct ClientConfig {
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
+    fence: Option<Arc<Fence>>,
     _stop: Arc<DropGuard>,
 }
+
+/// Says why the caller may not give lanes to servers just now, if it may not.
+type Fence = dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync;
 
 struct Shared {
     peers: Peers,
@@ -74,7 +81,26 @@ impl Client {
             stopped: CancellationToken::new(),
         });
         config.servers.iter().for_each(|server| shared.discover(server));
-        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared }
+        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared, fence: None }
+    }
+
+    /// A client that asks `fence` just before it creates or reassigns a lane, and waits while that
+    /// objects. A command that was paused then does not act on a list of servers that is out of date.
+    pub fn fenced<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &self,
+        fence: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Client {
+        Client { fence: Some(Arc::new(move || Box::pin(fence()))), ..self.clone() }
+    }
+
+    async fn pass_fence(&self) -> Result<(), String> {
+        let Some(fence) = &self.fence else { return Ok(()) };
+        let asked_at = Instant::now();
+        fence().await?;
+        match asked_at.elapsed() < FENCE_HOLDS_FOR {
+            true => Ok(()),
+            false => Err("the check of the list of servers took too long to count".to_owned()),
+        }
     }
 
     /// Replaces [`ClientConfig::servers`].

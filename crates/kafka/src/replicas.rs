@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kafka_protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{DescribeLogDirsRequest, ListOffsetsRequest};
+use kafka_protocol::messages::{ApiVersionsRequest, DescribeLogDirsRequest, ListOffsetsRequest};
+use kafka_protocol::protocol::StrBytes;
 
 use crate::error::check;
 use crate::metadata::topic_name;
@@ -73,6 +74,17 @@ impl Connection {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the cluster keeps track of the replicas that are out of sync and yet complete.
+    pub async fn has_eligible_leaders(&self) -> Result<bool> {
+        let request = ApiVersionsRequest::default()
+            .with_client_software_name(StrBytes::from_static_str("ledgerline"))
+            .with_client_software_version(StrBytes::from_static_str(env!("CARGO_PKG_VERSION")));
+        let response = self.send(&request, Duration::ZERO).await?;
+        check(format_args!("broker {}", self.broker()), response.error_code, None)?;
+        let mut features = response.finalized_features.iter().filter(|it| it.max_version_level > 0);
+        Ok(features.any(|it| &*it.name == "eligible.leader.replicas.version"))
     }
 
     /// The bytes on disk of each of these sorted partitions. It needs the right `Describe` on the cluster.

@@ -48,6 +48,7 @@ impl TestClusterBuilder {
     }
 
     /// Runs this version of Kafka, whatever `LEDGERLINE_KAFKA` says: `3.9`, `4.2` or `4.4`.
+    /// With `-unmended` after it, the jars are as Apache publishes them.
     pub fn version(self, version: &'static str) -> Self {
         Self { version: Some(version), ..self }
     }

@@ -5,18 +5,21 @@
 
 use std::env;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::child::Child;
+use crate::mend;
 
 /// The environment variable that names the cache folder.
 pub const JARS_VARIABLE: &str = "LEDGERLINE_JARS";
 
 /// The environment variable that chooses another Kafka.
 const KAFKA_VARIABLE: &str = "LEDGERLINE_KAFKA";
+
+pub(crate) const DEFAULT_KAFKA: &str = "4.2";
 
 const OLDEST_JAVA: u32 = 17;
 
@@ -56,16 +59,27 @@ const KAFKA_3_9: Bundle = Bundle {
     ],
 };
 
-/// The Kafka of this version, or else the one that the environment asks for.
-pub(crate) fn kafka(version: Option<&str>) -> Result<Bundle> {
-    match version.unwrap_or(&env::var(KAFKA_VARIABLE).unwrap_or_default()) {
-        "" | "4.2" => Ok(KAFKA),
-        "3.9" => Ok(KAFKA_3_9),
-        "4.4" => Ok(KAFKA_4_4),
-        other => {
-            bail!("{KAFKA_VARIABLE} is `{other}`; set it to 3.9, 4.2 or 4.4, or leave it unset")
-        }
-    }
+/// The library with which the mend edits classes. Kafka's own download has it, but not every bundle.
+pub(crate) const JAVASSIST: Bundle = Bundle {
+    folder: "javassist-3.30.2",
+    artifacts: &[["org.javassist", "javassist", "3.30.2-GA"]],
+};
+
+/// The version of Kafka that the environment asks for, if it asks.
+pub(crate) fn chosen_kafka() -> Option<String> {
+    env::var(KAFKA_VARIABLE).ok().filter(|version| !version.is_empty())
+}
+
+/// The jars of this version of Kafka, and whether they are to be mended.
+fn kafka(version: &str) -> Result<(Bundle, bool)> {
+    let unmended = version.strip_suffix("-unmended");
+    let bundle = match unmended.unwrap_or(version) {
+        DEFAULT_KAFKA => KAFKA,
+        "3.9" => KAFKA_3_9,
+        "4.4" => KAFKA_4_4,
+        _ => bail!("{KAFKA_VARIABLE} is `{version}`; set it to 3.9, 4.2 or 4.4, or leave it unset"),
+    };
+    Ok((bundle, unmended.is_none()))
 }
 
 pub(crate) const S3PROXY: Bundle = Bundle {
@@ -98,25 +112,48 @@ impl Jars {
     /// Checks Java, and fetches whatever the cache lacks. Returns the cache folder.
     pub fn fetch(&self) -> Result<PathBuf> {
         check_java()?;
-        self.fetch_bundle(&kafka(None)?)?;
+        self.java_with_kafka()?;
         self.fetch_bundle(&S3PROXY)?;
         Ok(self.dir.clone())
     }
 
     /// A `java` command with Kafka's broker and clients on its class path.
     pub fn java_with_kafka(&self) -> Result<Command> {
-        self.java(&kafka(None)?)
+        self.java_with_kafka_of(chosen_kafka().as_deref().unwrap_or(DEFAULT_KAFKA))
+    }
+
+    /// The same for a version such as `4.4` or `4.2-unmended`, whatever the environment asks for.
+    pub fn java_with_kafka_of(&self, version: &str) -> Result<Command> {
+        let (bundle, is_mended) = kafka(version)?;
+        let mut folders = vec![self.fetch_bundle(&bundle)?];
+        if is_mended {
+            let name = format!("mended-{}-{:08x}", bundle.folder, mend::revision());
+            let javassist = mend::javassist(&folders[0])?;
+            let fill = |staging: &Path| mend::write(&folders[0], &javassist, staging);
+            folders.insert(0, self.folder(&name, fill)?);
+        }
+        java(&folders)
     }
 
     /// A `java` command with the bundle on its class path.
     pub(crate) fn java(&self, bundle: &Bundle) -> Result<Command> {
-        let mut command = Command::new(java_program());
-        command.arg("-cp").arg(self.fetch_bundle(bundle)?.join("*"));
-        Ok(command)
+        java(&[self.fetch_bundle(bundle)?])
     }
 
-    fn fetch_bundle(&self, bundle: &Bundle) -> Result<PathBuf> {
-        let target = self.dir.join(bundle.folder);
+    pub(crate) fn fetch_bundle(&self, bundle: &Bundle) -> Result<PathBuf> {
+        self.folder(bundle.folder, |staging| {
+            eprintln!(
+                "Fetching {} through Maven into {} (once)",
+                bundle.folder,
+                self.dir.display()
+            );
+            download(bundle, staging)
+        })
+    }
+
+    /// A folder of the cache. If it is missing, `fill` makes it in a scratch folder, and says where.
+    fn folder(&self, name: &str, fill: impl FnOnce(&Path) -> Result<PathBuf>) -> Result<PathBuf> {
+        let target = self.dir.join(name);
         if target.is_dir() {
             return Ok(target);
         }
@@ -132,32 +169,60 @@ impl Jars {
         if target.is_dir() {
             return Ok(target);
         }
-        eprintln!("Fetching {} through Maven into {} (once)", bundle.folder, self.dir.display());
         let staging = tempfile::tempdir_in(&self.dir)?;
-        fs::write(staging.path().join("pom.xml"), project_file(bundle))?;
-        let mut maven = Command::new("mvn");
-        maven
-            .args(["--batch-mode", "--quiet", "dependency:copy-dependencies"])
-            .args(["-DincludeScope=runtime", "-DoutputDirectory=jars"])
-            .current_dir(staging.path())
-            .stdin(Stdio::null());
-        let output = Child::output(&mut maven).with_context(|| {
-            format!(
-                "can't run `mvn` to fetch {}; install Maven (`apt install maven`), or set \
-                     {JARS_VARIABLE} to a folder filled by `ledgerline local fetch` elsewhere",
-                bundle.folder
-            )
-        })?;
-        ensure!(
-            output.status.success(),
-            "Maven could not fetch {}; check the network and ~/.m2/settings.xml. It said:\n{}{}",
-            bundle.folder,
-            String::from_utf8_lossy(&output.stdout),
-            String::from_utf8_lossy(&output.stderr)
-        );
-        fs::rename(staging.path().join("jars"), &target)?;
+        let filled = fill(staging.path())?;
+        sync_folder(&filled)?;
+        fs::rename(filled, &target)?;
         Ok(target)
     }
+}
+
+/// Makes a folder's files and their names survive a power cut.
+pub(crate) fn sync_folder(folder: &Path) -> Result<()> {
+    let sync = || {
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.is_file() {
+                File::open(path)?.sync_all()?;
+            }
+        }
+        File::open(folder)?.sync_all()
+    };
+    sync().with_context(|| format!("can't sync {}", folder.display()))
+}
+
+/// A `java` command with these folders' jars on its class path. Of two classes, the first counts.
+pub(crate) fn java(folders: &[PathBuf]) -> Result<Command> {
+    let mut command = Command::new(java_program());
+    command.arg("-cp").arg(env::join_paths(folders.iter().map(|folder| folder.join("*")))?);
+    // In the plain C locale, Java can't open a path that is not ASCII.
+    command.env("LC_ALL", "C.UTF-8");
+    Ok(command)
+}
+
+fn download(bundle: &Bundle, staging: &Path) -> Result<PathBuf> {
+    fs::write(staging.join("pom.xml"), project_file(bundle))?;
+    let mut maven = Command::new("mvn");
+    maven
+        .args(["--batch-mode", "--quiet", "dependency:copy-dependencies"])
+        .args(["-DincludeScope=runtime", "-DoutputDirectory=jars"])
+        .current_dir(staging)
+        .stdin(Stdio::null());
+    let output = Child::output(&mut maven).with_context(|| {
+        format!(
+            "can't run `mvn` to fetch {}; install Maven (`apt install maven`), or set \
+                     {JARS_VARIABLE} to a folder filled by `ledgerline local fetch` elsewhere",
+            bundle.folder
+        )
+    })?;
+    ensure!(
+        output.status.success(),
+        "Maven could not fetch {}; check the network and ~/.m2/settings.xml. It said:\n{}{}",
+        bundle.folder,
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(staging.join("jars"))
 }
 
 fn project_file(bundle: &Bundle) -> String {
@@ -180,7 +245,7 @@ fn java_program() -> PathBuf {
     in_java_home.filter(|program| program.is_file()).unwrap_or_else(|| "java".into())
 }
 
-fn check_java() -> Result<()> {
+pub(crate) fn check_java() -> Result<()> {
     const ADVICE: &str = "install Java (`apt install openjdk-17-jre-headless`), or set JAVA_HOME";
     let output = Command::new(java_program())
         .arg("-version")

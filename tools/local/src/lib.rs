@@ -3,7 +3,7 @@
 //! Ledgerline stands on real Kafka brokers and a real S3 server, in trials and in tests alike.
 //! This crate needs only Java and Maven to provide both:
 //!
-//! - [`Jars`] fetches them once into a cache folder.
+//! - [`Jars`] fetches them once into a cache folder, and [mends](mend_kafka) Kafka's.
 //! - A [`Server`] describes one broker, controller or S3 server, and [`Servers`] lays out a set.
 //! - [`bring_up`] starts whichever [`Service`]s are down, and [`shut_down`] stops them.
 //! - [`WriteBack`] keeps their writes from delaying one another on a shared disk.
@@ -24,6 +24,7 @@ mod harness;
 mod jars;
 #[cfg(feature = "harness")]
 mod ledger;
+mod mend;
 mod ports;
 mod process;
 mod secured;
@@ -43,6 +44,7 @@ pub use harness::{TestCluster, TestClusterBuilder};
 pub use jars::{JARS_VARIABLE, Jars};
 #[cfg(feature = "harness")]
 pub use ledger::{TestLedger, TestNode, sorted_rows};
+pub use mend::mend_kafka;
 pub use ports::{Ports, port_is_free};
 pub use process::{Process, Reaper};
 pub use secured::KAFKA_USER;

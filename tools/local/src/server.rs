@@ -1,8 +1,8 @@
 //! Kafka's brokers and controllers, and S3Proxy, as [`Service`]s.
 //!
 //! A server's folder holds only what can be made again: every start rewrites its settings, and
-//! formats its data folder if that is empty. So a wiped broker rejoins, which is safe only while all
-//! of its partitions have other leaders.
+//! formats its data folder if that is empty. So a wiped broker rejoins. The mend keeps Kafka from
+//! electing it over a replica that has more.
 
 use std::ffi::OsString;
 use std::fs;
@@ -28,6 +28,8 @@ pub const BUCKET: &str = "ledgerline";
 const KAFKA_CLUSTER_ID: &str = "bGVkZ2VybGluZS1sb2NhbA";
 /// Java compiles this as it starts, so a machine needs nothing beside Java and the jars.
 const S3_LAUNCHER: &str = "SyncedS3Proxy.java";
+/// In the data folder, beside Kafka's own files. It names the version that formatted the folder.
+const VERSION_FILE: &str = "ledgerline-kafka-version";
 pub(crate) const LOOPBACK: &str = "127.0.0.1";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -105,7 +107,22 @@ impl Server {
 
     /// Whether a Kafka server has never run on its data folder.
     pub fn is_empty(&self) -> bool {
-        !self.data_dir().join("meta.properties").exists()
+        let entries = fs::read_dir(self.data_dir()).into_iter().flatten().flatten();
+        let mut logs = entries.filter(|it| it.path().is_dir() && it.file_name() != "lost+found");
+        !self.data_dir().join("meta.properties").exists() || logs.next().is_none()
+    }
+
+    /// The version that a Kafka server must stay with, since an older one cannot read its metadata.
+    pub fn version_needed(&self) -> Option<&'static str> {
+        // A folder without the file is from a release of ours that ran 4.4.
+        let version = fs::read_to_string(self.data_dir().join(VERSION_FILE));
+        let is_newer = !self.is_empty() && version.map_or(true, |it| it.starts_with("4.4"));
+        (is_newer && jars::chosen_kafka().is_none()).then_some("4.4")
+    }
+
+    fn kafka_version(&self) -> String {
+        let fixed = self.version.or_else(|| self.version_needed()).map(String::from);
+        fixed.or_else(jars::chosen_kafka).unwrap_or_else(|| jars::DEFAULT_KAFKA.into())
     }
 
     pub(crate) fn listen_host(&self) -> &'static str {
@@ -121,21 +138,29 @@ impl Server {
     }
 
     fn java(&self) -> Result<Command> {
-        let (bundle, property, file, logging) = match self.role {
-            Role::S3 => (S3PROXY, "logback", "logback.xml", settings::S3PROXY_LOGGING),
+        let jars = Jars::locate()?;
+        let (mut command, property, file, logging) = match self.role {
+            Role::S3 => (jars.java(&S3PROXY)?, "logback", "logback.xml", settings::S3PROXY_LOGGING),
             _ => {
-                (jars::kafka(self.version)?, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING)
+                let java = jars.java_with_kafka_of(&self.kafka_version())?;
+                (java, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING)
             }
         };
         fs::write(self.dir.join(file), logging)?;
-        let mut command = Jars::locate()?.java(&bundle)?;
         command.current_dir(&self.dir).arg(format!("-D{property}.configurationFile={file}"));
-        // In the plain C locale, Java can't open a path that is not ASCII.
-        command.env("LC_ALL", "C.UTF-8");
         Ok(command)
     }
 
+    /// Kafka does not sync all that it writes here, and cannot start if a power cut tears any of it.
     fn format(&self) -> Result<()> {
+        let data = self.data_dir();
+        fs::create_dir_all(&data).with_context(|| format!("can't create {}", data.display()))?;
+        for remnant in ["meta.properties", "bootstrap.checkpoint"].map(|name| data.join(name)) {
+            if remnant.exists() {
+                fs::remove_file(remnant)?;
+            }
+        }
+        fs::write(data.join(VERSION_FILE), self.kafka_version())?;
         let users = self.secured.as_ref().filter(|_| matches!(self.role, Role::Controller { .. }));
         let mut command = self.java()?;
         command
@@ -153,7 +178,8 @@ impl Server {
             String::from_utf8_lossy(&output.stdout),
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(())
+        jars::sync_folder(&data)?;
+        Ok(fs::File::open(&self.dir)?.sync_all()?)
     }
 
     /// Sends `request`, and returns the first `N` bytes of the answer.

@@ -16,11 +16,11 @@ pub const MANY_CORES: usize = 16;
 const EVERY_TUNED_SERVER: &str = "\
 auto.create.topics.enable=false
 unclean.leader.election.enable=false
-leader.imbalance.check.interval.seconds=30
 
-# Small servers share busy cores, so they give a silent broker a whole second.
-broker.heartbeat.interval.ms=100
-broker.session.timeout.ms=1000
+# Kafka has lost acknowledged records when leaders and in-sync replicas changed in quick succession. So a
+# busy moment must change neither, though a broker that is really dead then stalls its partitions for longer.
+broker.heartbeat.interval.ms=300
+broker.session.timeout.ms=3000
 replica.lag.time.max.ms=2000
 replica.fetch.wait.max.ms=50
 replica.fetch.backoff.ms=20
@@ -61,27 +61,11 @@ group.initial.rebalance.delay.ms=0
 log.cleaner.dedupe.buffer.size=8388608
 ";
 
-const QUICK_FENCING: &str = "\
-# Kafka 4.4 gives up on a heartbeat's answer after one interval, so a slower broker is fenced again and again.
-broker.heartbeat.interval.ms=75
-# A dead or paused leader stalls its partitions for a little longer than this. A new controller gives the
-# brokers as long to find it, and they need up to 400 ms.
-broker.session.timeout.ms=450
-replica.lag.time.max.ms=200
-replication.quota.window.num=2
-# The controller then answers fetches this often, so that brokers can tell when it falls silent.
-metadata.max.idle.interval.ms=30
-";
-
-/// For brokers whose controllers have machines of their own. Where all share one machine, a busy spell
-/// can make every answer late, and a broker that has fallen behind then stays fenced.
-const REMOTE_CONTROLLERS: &str = "\
-# A new controller fences every broker that does not find it within one session. So brokers give up on a
-# silent controller quickly. A broker of Kafka 3.9 waits half its own session for a heartbeat's answer.
-broker.session.timeout.ms=150
-controller.quorum.request.timeout.ms=90
-controller.quorum.retry.backoff.ms=10
-reconnect.backoff.ms=10
+const FOR_TESTS: &str = "\
+# Tests wait for many failures to be noticed and undone, and rely on the mend instead.
+broker.heartbeat.interval.ms=100
+broker.session.timeout.ms=1000
+leader.imbalance.check.interval.seconds=30
 ";
 
 const FULL_SIZE_BROKER: &str = "\
@@ -182,16 +166,13 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
 fn tuning(server: &Server) -> Vec<&'static str> {
     match (&server.role, server.size) {
         (_, Size::Untuned) => vec![],
-        (_, Size::Small) => vec![EVERY_TUNED_SERVER, SMALL_SERVER],
-        (Role::Broker { controllers, .. }, Size::Full) => {
-            let is_remote =
-                !controllers.iter().any(|it| it.starts_with(&format!("{}:", server.host)));
-            let mut parts = vec![EVERY_TUNED_SERVER, QUICK_FENCING, FULL_SIZE_BROKER];
-            parts.extend(is_remote.then_some(REMOTE_CONTROLLERS));
+        (_, Size::Small) => vec![EVERY_TUNED_SERVER, SMALL_SERVER, FOR_TESTS],
+        (Role::Broker { .. }, Size::Full) => {
+            let mut parts = vec![EVERY_TUNED_SERVER, FULL_SIZE_BROKER];
             parts.extend((cores() >= MANY_CORES).then_some(BROKER_WITH_MANY_CORES));
             parts
         }
-        (_, Size::Full) => vec![EVERY_TUNED_SERVER, QUICK_FENCING, SMALL_SERVER],
+        (_, Size::Full) => vec![EVERY_TUNED_SERVER, SMALL_SERVER],
     }
 }
 

@@ -1,13 +1,17 @@
 //! The harness and the servers under it.
 
 use std::collections::HashSet;
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 use std::thread;
 
-use ledgerline_local::{BUCKET, Ports, Reaper, Service, TestCluster, find};
+use ledgerline_local::{
+    BUCKET, Jars, Ports, Reaper, Servers, Service, Size, TestCluster, find, mend_kafka,
+};
+use tempfile::TempDir;
 
 #[test]
 fn restart_repairs_killed_paused_and_wiped_brokers_and_leaves_the_rest_alone() {
@@ -23,6 +27,83 @@ fn restart_repairs_killed_paused_and_wiped_brokers_and_leaves_the_rest_alone() {
     cluster.restart();
     assert!(pid(0).is_some() && pid(1).is_some());
     assert_eq!(pid(2), paused);
+}
+
+#[test]
+fn a_broker_starts_though_a_power_cut_tore_the_files_that_formatting_wrote() {
+    let cluster = TestCluster::kafka(1);
+    let broker = cluster.broker(0);
+    for torn in ["bootstrap.checkpoint", "meta.properties"] {
+        cluster.wipe_broker(0);
+        fs::create_dir(&broker.dir).unwrap();
+        broker.prepare().unwrap();
+        fs::write(broker.data_dir().join(torn), "").unwrap();
+        cluster.restart();
+    }
+}
+
+#[test]
+fn a_folder_from_before_the_pin_stays_with_the_kafka_that_can_read_it() {
+    let dir = TempDir::new().unwrap();
+    let broker = Servers::new(dir.path(), 1, 1, Size::Small).brokers.remove(0);
+    fs::create_dir(&broker.dir).unwrap();
+    broker.prepare().unwrap();
+    fs::create_dir(broker.data_dir().join("__cluster_metadata-0")).unwrap();
+    assert_eq!(broker.version_needed(), None);
+    fs::remove_file(broker.data_dir().join("ledgerline-kafka-version")).unwrap();
+    let is_chosen = std::env::var("LEDGERLINE_KAFKA").is_ok_and(|it| !it.is_empty());
+    assert_eq!(broker.version_needed(), (!is_chosen).then_some("4.4"));
+}
+
+#[test]
+fn a_busy_moment_changes_no_leader_and_no_in_sync_replica_of_a_full_size_cluster() {
+    let dir = TempDir::new().unwrap();
+    let servers = Servers::new(dir.path(), 3, 1, Size::Full);
+    for server in [&servers.brokers[0], &servers.controllers[0]] {
+        fs::create_dir(&server.dir).unwrap();
+        server.prepare().unwrap();
+        let text = fs::read_to_string(server.dir.join("server.properties")).unwrap();
+        let last = |name| text.lines().rev().find_map(|it| it.strip_prefix(name)?.parse().ok());
+        assert!(last("replica.lag.time.max.ms=") >= Some(2000));
+        assert!(last("broker.session.timeout.ms=") >= Some(3000));
+        assert_eq!(last("leader.imbalance.check.interval.seconds="), None);
+    }
+}
+
+#[test]
+fn a_mended_leader_commits_no_record_that_an_in_sync_replica_lacks() {
+    let lacking = |version| {
+        let (dir, jars) = (TempDir::new().unwrap(), Jars::locate().unwrap());
+        let mut java = jars.java_with_kafka_of(version).unwrap();
+        java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/LeaderBugs.java")).arg(dir.path());
+        let output = java.output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let text = String::from_utf8(output.stdout).unwrap();
+        Vec::from_iter(text.lines().filter_map(|it| it.split_once(" lacks ")?.1.parse::<u8>().ok()))
+    };
+    assert_eq!(lacking("4.2"), [0, 0]);
+    assert_eq!(lacking("4.2-unmended"), [10, 10], "the program no longer shows Kafka's bugs");
+}
+
+#[test]
+fn only_jars_of_a_known_checksum_are_mended() {
+    let (dir, jars) = (TempDir::new().unwrap(), Jars::locate().unwrap());
+    jars.java_with_kafka_of("4.2-unmended").unwrap();
+    let (libs, out) = (dir.path().join("libs"), dir.path().join("out"));
+    fs::create_dir(&libs).unwrap();
+    for jar in fs::read_dir(jars.fetch().unwrap().join("kafka-4.2.2")).unwrap().flatten() {
+        std::os::unix::fs::symlink(jar.path(), libs.join(jar.file_name())).unwrap();
+    }
+    let copies = mend_kafka(&libs, &out).unwrap();
+    let names = ["kafka-metadata-4.2.2.jar", "kafka_2.13-4.2.2.jar"];
+    assert_eq!(copies, names.map(|name| out.join(name)));
+
+    for name in names {
+        fs::rename(out.join(name), libs.join(name)).unwrap();
+        let error = format!("{:#}", mend_kafka(&libs, &out).unwrap_err());
+        assert!(error.contains(name) && error.contains("not a known one"), "{error}");
+    }
+    assert_eq!(fs::read_dir(&out).unwrap().count(), 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use ledgerline_kafka::{
     BrokerId, Client, Partition, ReplicaOrders, TRANSACTION_STATE_TOPIC, TopicPartition,
 };
@@ -33,10 +33,6 @@ pub async fn give_up_disks(
         elected: BTreeSet::new(),
         earlier_orders: ReplicaOrders::new(),
     };
-    for broker in lost {
-        let holds_any = rescue.sideliner.view.held_by(*broker).next().is_some();
-        ensure!(holds_any, "broker {broker} holds none of the ledger's partitions");
-    }
     let began = Instant::now();
     loop {
         let (obstacle, patience) = match rescue.step().await {
@@ -60,7 +56,12 @@ pub async fn give_up_disks(
             elected.len()
         );
     }
-    let lines = lost.iter().map(|it| format!("Broker {it} may start on an empty disk."));
+    let lines = lost.iter().map(|it| match sideliner.view.held_by(*it).next() {
+        Some(_) => format!("Broker {it} may start on an empty disk."),
+        None => format!(
+            "Broker {it} holds none of the ledger's partitions, and may start on an empty disk."
+        ),
+    });
     Ok(report + &Vec::from_iter(lines).join("\n"))
 }
 

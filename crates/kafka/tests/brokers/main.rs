@@ -1,5 +1,6 @@
 //! The client against real brokers, with librdkafka as the other party.
 
+mod bad_disks;
 mod faults;
 #[path = "../forgery/mod.rs"]
 mod forgery;

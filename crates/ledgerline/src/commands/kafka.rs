@@ -1,12 +1,19 @@
-//! `kafka sideline`, `kafka restore` and `kafka lost-disk`.
+//! `kafka sideline`, `kafka restore`, `kafka lost-disk` and `kafka mend`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
+use ledgerline_kafka::Client;
 use ledgerline_kafka_connector::{TopicNames, sideline};
+use tokio::time::timeout;
 
 use crate::Application;
+
+/// A store that is down must not keep Kafka from being repaired.
+const STORE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What to do about a broker.
 #[derive(Debug, clap::Subcommand)]
@@ -30,7 +37,7 @@ pub enum Kafka {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Run this before you start a broker on an empty disk, and start it only if this succeeds.
+    /// Unless Kafka is mended, run this before you start a broker on an empty disk, and start it only if this succeeds.
     /// Kafka would elect the empty broker wherever it was the last in sync, and so erase those
     /// partitions. This gives each of them to the other replica that has the most. It is safe to
     /// interrupt and repeat.
@@ -42,28 +49,70 @@ pub enum Kafka {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Writes mended copies of Kafka's jars, to put in place of the originals on every broker and
+    /// controller. Without them, Kafka can lose acknowledged records when leaders change quickly, or when
+    /// a broker returns with an empty, old or damaged disk. It takes only Kafka 3.9.1, 4.2.2 and 4.4.0.
+    Mend {
+        /// The folder with Kafka's jars, which its download calls `libs`. It is not changed.
+        libs: PathBuf,
+        /// The folder for the copies.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
 }
 
 impl Kafka {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
-        let (Self::Sideline { config, .. }
-        | Self::Restore { config, .. }
-        | Self::LostDisk { config, .. }) = &self;
-        let kafka = Config::load(config)?.kafka.context("this ledger has no section [kafka]")?;
-        let (client, names) = (kafka.client()?, TopicNames::new(&kafka, application));
+        let open = |config: &Config| {
+            let kafka = config.kafka.as_ref().context("this ledger has no section [kafka]")?;
+            anyhow::Ok((kafka.client()?, TopicNames::new(kafka, application)))
+        };
         let progress = &|line: &str| eprintln!("{line}");
         let report = match self {
-            Self::Sideline { broker, .. } => {
+            Self::Sideline { broker, config } => {
+                let (client, names) = open(&Config::load(&config)?)?;
                 sideline::sideline(&client, &names, broker, progress).await?
             }
-            Self::Restore { broker, .. } => {
+            Self::Restore { broker, config } => {
+                let (client, names) = open(&Config::load(&config)?)?;
                 sideline::restore(&client, &names, broker, progress).await?
             }
-            Self::LostDisk { brokers, .. } => {
-                sideline::give_up_disks(&client, &names, &brokers.into_iter().collect()).await?
+            Self::LostDisk { brokers, config } => {
+                let config = Config::load(&config)?;
+                let (client, names) = open(&config)?;
+                if is_before_init(&config, &client, &names).await {
+                    "There is no ledger yet, so a broker may start on an empty disk.".to_owned()
+                } else {
+                    sideline::give_up_disks(&client, &names, &brokers.into_iter().collect()).await?
+                }
+            }
+            Self::Mend { libs, out } => {
+                tokio::task::spawn_blocking(move || mend(&libs, &out)).await??
             }
         };
         println!("{report}");
         Ok(())
     }
+}
+
+/// The first broker of a new cluster has no other to ask, so the checkpoint store must say so.
+/// Kafka overrules it, since a wrong `url` looks like an empty store.
+async fn is_before_init(config: &Config, client: &Client, names: &TopicNames) -> bool {
+    let Ok(store) = CheckpointStore::open(&config.checkpoints) else { return false };
+    if !matches!(timeout(STORE_PATIENCE, store.identity()).await, Ok(Ok(None))) {
+        return false;
+    }
+    let existing = client.topic_names().await.unwrap_or_default();
+    !names.topics().any(|topic| existing.iter().any(|it| it == names.of(topic)))
+}
+
+fn mend(libs: &Path, out: &Path) -> Result<String> {
+    let copies = ledgerline_local::mend_kafka(libs, out)?;
+    let mut report: String = copies.iter().map(|it| format!("Wrote {}\n", it.display())).collect();
+    report += "Stop one server at a time, put these in place of its jars of the same names, and start it. \
+               Do the brokers first, and then the controllers.";
+    if copies.len() == 1 {
+        report += "\nKafka 3 still elects a broker with an empty disk, so keep running `kafka lost-disk`.";
+    }
+    Ok(report)
 }

@@ -179,6 +179,25 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
 }
 
 #[test]
+fn it_names_the_brokers_settings_that_invite_a_loss() {
+    let kafka = TestCluster::builder().steady_broker().brokers(2).version("4.2");
+    let (kafka, site) = (kafka.setting("replica.lag.time.max.ms", "200").start(), Site::new());
+    let brokers = format!("[kafka]\nbrokers = ['{}']\nreplication = 2", kafka.bootstrap());
+    site.configure(&format!("[checkpoints]\nurl = 'store'\n{brokers}"));
+    let hasty = site.doctor();
+    hasty.assert_finds("warning", "replica.lag.time.max.ms=200, which invites");
+    hasty.assert_finds("warning", "broker.session.timeout.ms=1000, which invites");
+    assert!(hasty.findings("warning").iter().all(|it| !it.contains("eligible")));
+
+    let mut features = Jars::locate().unwrap().java_with_kafka_of("4.2").unwrap();
+    features.args(["org.apache.kafka.tools.FeatureCommand", "--bootstrap-server"]);
+    features.args([&kafka.bootstrap(), "disable", "--feature", "eligible.leader.replicas.version"]);
+    assert!(features.output().unwrap().status.success());
+    let is_named = |it: &&str| it.contains("eligible leader replicas are off");
+    wait_until(|| site.doctor().findings("warning").iter().any(is_named));
+}
+
+#[test]
 fn it_names_a_dead_log_server_and_a_wrong_clock() {
     let site = Site::new();
     site.configure("[checkpoints]\nurl = 'store'");

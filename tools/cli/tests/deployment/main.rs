@@ -1,6 +1,7 @@
 //! Checking a deployment: `doctor`, and the rights that docs/security.md lists.
 
 mod doctor;
+mod guard;
 mod rights;
 
 use std::fs;
@@ -9,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ledgerline_local::Resource::{Cluster, Groups, Topics};
-use ledgerline_local::{LIMITED_USER, Ports, Reaper, Slowness, TestCluster};
+use ledgerline_local::{Jars, LIMITED_USER, Ports, Reaper, Slowness, TestCluster};
 use ledgerline_security::TestFiles;
 use serde_json::Value;
 use tempfile::TempDir;

@@ -1,13 +1,19 @@
 //! The last broker in sync loses its disk, while one other is sidelined and the third has crashed.
 
-use ledgerline_local::{Lifetime, Server, TestCluster, bring_up};
+use ledgerline_local::{Lifetime, Server, TestCluster, TestClusterBuilder, bring_up};
 
 use crate::rig::{PATIENCE, Rig, SOURCE, mortal_brokers};
 
+/// As a user may bring them, so that only the command guards them.
+fn unmended_brokers() -> TestClusterBuilder {
+    let is_old = std::env::var("LEDGERLINE_KAFKA").is_ok_and(|it| it.starts_with("3.9"));
+    mortal_brokers().version(if is_old { "3.9-unmended" } else { "4.2-unmended" })
+}
+
 /// Broker 0 is sidelined and behind, broker 1 has crashed, and broker 2 has lost its disk. The nodes
 /// have read the events that broker 0 lacks, and are down, so that they cannot bring it back in time.
-fn strand() -> Rig {
-    let rig = Rig::on(mortal_brokers());
+fn strand(brokers: TestClusterBuilder) -> Rig {
+    let rig = Rig::on(brokers);
     rig.ledger.start();
     rig.sideline(0).unwrap();
     rig.await_results();
@@ -24,14 +30,15 @@ fn strand() -> Rig {
 
 #[test]
 fn no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_starts() {
-    let rig = strand();
+    let rig = strand(unmended_brokers());
     let kafka = &rig.ledger.kafka;
     let orders = || Vec::from_iter(rig.partitions().into_values().map(|it| it.replicas));
     let at_first = (orders(), rig.partitions());
-    for (broker, words) in [("7", "holds none"), ("0", "is running"), ("2", "broker 1 may hold")] {
+    for (broker, words) in [("0", "is running"), ("2", "broker 1 may hold")] {
         let error = rig.ledger.run(&["kafka", "lost-disk", broker]).unwrap_err();
         assert!(error.contains(words), "{error}");
     }
+    assert!(rig.ledger.succeeds(&["kafka", "lost-disk", "7"]).contains("holds none"));
     let leaders =
         |all: crate::state::Partitions| Vec::from_iter(all.into_values().map(|it| it.leader));
     assert_eq!(leaders(rig.partitions()), leaders(at_first.1), "a refusal elects nobody");
@@ -51,8 +58,18 @@ fn no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_sta
 }
 
 #[test]
+fn mended_brokers_lose_no_acknowledged_event_though_the_empty_one_is_simply_started() {
+    let rig = strand(mortal_brokers().version("4.2"));
+    rig.ledger.launch();
+    rig.mend();
+    rig.await_results();
+    assert!(!rig.alerts().contains(&"source_lost_tail".into()));
+    rig.finish();
+}
+
+#[test]
 fn the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command() {
-    let rig = strand();
+    let rig = strand(unmended_brokers());
     rig.ledger.kafka.restart();
     rig.ledger.launch();
     rig.eventually("a node says so", || rig.alerts().contains(&"source_lost_tail".into()));

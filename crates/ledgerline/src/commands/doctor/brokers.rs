@@ -22,6 +22,12 @@ const PRODUCERS: usize = 4;
 const BATCH_BYTES: usize = 4 << 10;
 const MOST_PARTITIONS: u32 = 128;
 const CREATION_TIME: Duration = Duration::from_secs(10);
+/// With less, a busy moment changes leaders or in-sync replicas, and Kafka has lost records over that.
+const LEAST_TIMEOUTS_MS: [(&str, u64); 2] =
+    [("replica.lag.time.max.ms", 2000), ("broker.session.timeout.ms", 3000)];
+const NO_ELIGIBLE_LEADERS: &str = "\
+    Kafka's eligible leader replicas are off, so one empty or damaged disk can erase a partition, even on \
+    mended brokers. Fix: on Kafka 4, run `kafka-features.sh upgrade --feature eligible.leader.replicas.version=1`";
 
 /// `identity` is `None` if the checkpoint store did not say whether there is a ledger.
 pub(super) async fn check(
@@ -118,7 +124,13 @@ async fn check_broker(
         let connection = client.connect(id)?;
         let pings = sample(async || Ok(connection.count_producers(&[]).await?)).await?;
         let settings = patiently(checkup.broker(client, config, id)).await?;
-        settings.inspect(|it| check_speed_settings(exam, config, it));
+        settings.iter().for_each(|it| check_speed_settings(exam, config, it));
+        if config.replication > 1 {
+            settings.iter().for_each(|it| check_timeouts(exam, it));
+            if !patiently(async { Ok(connection.has_eligible_leaders().await?) }).await? {
+                exam.find(Severity::Warning, NO_ELIGIBLE_LEADERS);
+            }
+        }
         Ok(Timing::of(pings.iter().map(|it| it.ms)))
     };
     let checked = checked.await.inspect_err(|error| exam.fail(&format!("broker {id}"), error));
@@ -126,6 +138,19 @@ async fn check_broker(
     note(exam, checkup);
     exam.report().servers.push(Server { round_trip, ..Server::new(Kind::Broker, id) });
     Some((id, round_trip?.median_ms))
+}
+
+fn check_timeouts(exam: &Exam, settings: &Settings) {
+    for (name, least) in LEAST_TIMEOUTS_MS {
+        let ms = settings.get(name).and_then(|it| it.parse::<u64>().ok());
+        if let Some(ms) = ms.filter(|ms| *ms < least) {
+            let message = format!(
+                "brokers have {name}={ms}, which invites two bugs by which Kafka loses acknowledged \
+                 events. Fix: set it to {least}, and see docs/mending-kafka.md"
+            );
+            exam.find(Severity::Warning, message);
+        }
+    }
 }
 
 /// Only the settings whose defaults cost the most. The page that is named has all the values.

@@ -16,8 +16,8 @@ use ledgerline_config::{
     SaslConfig, Tuning, machine_memory_bytes,
 };
 use ledgerline_local::{
-    BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, cores, find,
-    shut_down,
+    BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Server, Servers, Service, Size, bring_up, cores,
+    find, shut_down,
 };
 use ledgerline_security::TestFiles;
 use serde_json::{Value, json};
@@ -63,6 +63,14 @@ impl Cluster {
         let mut servers = Servers::new(dir, shape.brokers, shape.port_base, Size::Full);
         secured.iter().for_each(|files| servers.secure(files));
         servers.brokers.iter_mut().for_each(|broker| broker.settings.push(SELDOM_FLUSH.into()));
+        // A server that has lost its folder must run what the others do.
+        let version =
+            servers.brokers.iter().chain(&servers.controllers).find_map(Server::version_needed);
+        servers
+            .brokers
+            .iter_mut()
+            .chain(&mut servers.controllers)
+            .for_each(|it| it.version = version);
         let io_threads =
             (cores() / shape.nodes().count().max(1)).max(LEAST_IO_THREADS).min(cores());
         let nodes = shape.nodes().map(|(shard, name, [http, mesh])| Node {

@@ -1,0 +1,20 @@
+# One empty broker disk erased a whole source
+
+**How it showed.** Three brokers in sync went down within a second, and the last came back with an empty disk, through `local broker`. None of 48 acknowledged events ran, and no alert
+was raised. Beside a sidelined broker, one crash and one lost disk did the same. The guard that the docs prescribed could not be installed, since `kafka lost-disk` failed on a new cluster
+and for a broker without partitions.
+
+**The cause.** Once every eligible replica has crashed and returned, Kafka elects the last leader without looking at its log. The others cut their logs to match.
+
+**The fix.** The guard is inside the Kafka that we start, so no launcher and no operator can forget it. [The mend](../docs/mending-kafka.md) has each broker report its logs, and the
+controller elect the best. Kafka already has the code to list the replicas that were complete (KIP-966's last known eligible replicas), switched off. The mend switches it on, and adds the comparison.
+Users install it with `kafka mend`. For brokers that they cannot mend, `deploy/kafka/start-broker.sh` runs `kafka lost-disk`, which now succeeds before `init` and for an added broker.
+The files in `deploy/` no longer set `dedicated`, and `doctor` warns if eligible leader replicas are off.
+
+We did not have `local broker` run `kafka lost-disk`. It knows neither the ledger's configuration nor the other brokers' addresses, and that would not have cured [a damaged disk](bug-damaged-broker-erases-a-source.md).
+
+**What it costs.** After all of a partition's in-sync replicas have stopped, it waits for both that were complete, where Kafka waited for one. With `min.insync.replicas=2` it took no writes before that anyway.
+If the third stays down it waits 20 s more, and a partition that is empty on both waits for the third or for an operator. Kafka 3.9 keeps no such list, so there only `local up` and the script guard a broker.
+
+**The test.** `an_empty_broker_is_not_elected_and_neither_is_one_that_was_behind` in `crates/kafka/tests/brokers/bad_disks.rs`,
+`mended_brokers_lose_no_acknowledged_event_though_the_empty_one_is_simply_started` in `tools/cli/tests/sidelining/lost_disk.rs`, and `tools/cli/tests/deployment/guard.rs`.

@@ -16,6 +16,7 @@
 //! configurations/ each proposed reconfiguration, and its verdict
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
+//! coordinators/  which brokers were seen to run a Kafka that can skip a transaction's marker
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
@@ -32,6 +33,7 @@
 mod cases;
 mod columns;
 mod configurations;
+mod coordinators;
 mod delta;
 mod document;
 mod error;
@@ -72,6 +74,7 @@ use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
+pub use self::coordinators::SeenCoordinators;
 pub use self::delta::Delta;
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};

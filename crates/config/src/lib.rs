@@ -105,6 +105,10 @@ pub struct KafkaConfig {
     /// events that the ledger has not read, and at once if their timestamps are old.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_event_loss_by_retention: bool,
+    /// Reads producers' transactions though a broker runs Kafka 4.3 or newer, or may. Such a broker
+    /// can skip a transaction's marker, so that committed events are lost and aborted ones run.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_event_loss_by_skipped_markers: bool,
     /// How long an event stays in its source after the ledger has ordered it, by default 604800,
     /// which is a week. The ledger trims only the sources that it created.
     pub trim_sources_after_seconds: Option<u64>,

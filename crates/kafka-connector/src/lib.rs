@@ -34,7 +34,7 @@ use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
 use self::sideline::{Keeper, Sideliner};
 pub use self::sources::skip_arguments;
-use self::sources::{Sources, Wishes};
+use self::sources::{Coordinators, Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
@@ -97,9 +97,11 @@ impl KafkaLog {
         tasks.spawn(keeper.clone().run(sideliner, brokers.verdicts(), role));
         tasks.spawn(keeper.clone().watch_rights(client.clone(), names.clone()));
         let timings = publishing.timings.clone();
+        let coordinators = Arc::new(Coordinators::new(&client, config, topics.clone()));
+        tasks.spawn(coordinators.clone().run(checkpoint_store.clone()));
         let sources = Sources::new(
             &client,
-            (topics.clone(), timings.clone()),
+            (topics.clone(), timings.clone(), coordinators),
             checkpoint_store,
             inputs.clone(),
             config,

@@ -52,6 +52,7 @@ mod obstacle;
 mod offsets;
 mod produce;
 mod producers;
+mod release;
 mod replicas;
 mod rights;
 mod security;

@@ -41,6 +41,7 @@ macro_rules! versions {
 
 versions! {
     AlterPartitionReassignmentsRequest = 0,
+    ApiVersionsRequest = 3,
     CreatePartitionsRequest = 3,
     CreateTopicsRequest = 7,
     DeleteRecordsRequest = 2,

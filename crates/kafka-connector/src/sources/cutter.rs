@@ -59,22 +59,28 @@ pub enum Rest {
     Unread,
     /// It starts with a gap, or with something that this build cannot read.
     Obstacle,
+    /// It starts with a transaction's record at this offset, which may not be read yet.
+    Transaction { offset: i64 },
 }
 
 impl<'a> Cutter<'a> {
-    /// Cuts the committed records after `from`, up to the first gap that may not be passed.
+    /// Cuts the committed records after `from`, up to the first gap that may not be passed, or up to
+    /// the batch of a transaction that begins at `doubted`.
     pub fn cut(
         partition: Partition,
         from: Position,
-        fetched: &Fetched,
+        (fetched, doubted): (&Fetched, Option<i64>),
         scratch: &mut Scratch,
         effort: Effort,
         may_pass: &'a MayPass<'a>,
     ) -> Cut {
         let gap = fetched.gaps().find(|gap| !may_pass(from, gap));
-        let before_gap = gap.map(|gap| fetched.before(gap.start));
-        let (fetched, rest) = match &before_gap {
-            Some(before_gap) => (before_gap, Rest::Obstacle),
+        let gap = gap.map(|gap| (gap.start, Rest::Obstacle));
+        let transaction = doubted.map(|offset| (offset, Rest::Transaction { offset }));
+        let stop = gap.into_iter().chain(transaction).min_by_key(|(offset, _)| *offset);
+        let before_stop = stop.map(|(offset, rest)| (fetched.before(offset), rest));
+        let (fetched, rest) = match &before_stop {
+            Some((before_stop, rest)) => (before_stop, *rest),
             None => (fetched, Rest::Nothing { next: fetched.next }),
         };
         let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));

@@ -127,11 +127,21 @@ impl Holds {
 
     pub fn wait_for_transaction(&self, name: &TopicPartition, offset: i64) {
         let message = format!(
-            "{name} waits at offset {offset} for a producer to commit or abort its transaction. If \
-             that outlasts the producer's `transaction.timeout.ms`, run `kafka-transactions.sh \
-             find-hanging`; reading goes on by itself once the transaction ends"
+            "{name} waits at offset {offset} for a producer to commit or abort its transaction. \
+             Reading goes on by itself once that ends. If it outlasts the producer's \
+             `transaction.timeout.ms`, Kafka may have lost the marker of a transaction that was \
+             committed, so read \"LedgerlineOpenTransaction\" in docs/operations.md before you \
+             abort it"
         );
         self.raise(name, "open_transaction", message);
+    }
+
+    pub fn hold_transaction(&self, name: &TopicPartition, offset: i64, why: &str) {
+        let message = format!(
+            "{name} is held at offset {offset}, which belongs to a producer's transaction, because \
+             {why}"
+        );
+        self.raise(name, "source_transaction_unsafe", message);
     }
 
     pub fn is_held(&self, name: &TopicPartition) -> bool {

@@ -5,6 +5,7 @@
 //! tail is read again from where its log now differs. Its new records have a higher leader epoch,
 //! so they come after everything read before, though they reuse its offsets.
 
+mod coordinators;
 mod cutter;
 mod holds;
 mod rhythm;
@@ -19,13 +20,15 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Chunk, ChunkBuilder, Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Cause, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Obstacle,
-    Scratch, TopicPartition,
+    self as kafka, Batches, Cause, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched,
+    Obstacle, Scratch, TopicPartition,
 };
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
 use tokio::task::{self, AbortHandle, JoinSet};
 
+pub use self::coordinators::Coordinators;
+use self::coordinators::Doubt;
 use self::cutter::{Cut, Cutter, Effort, Rest};
 use self::holds::Holds;
 pub use self::holds::skip_arguments;
@@ -52,6 +55,9 @@ const HELD_PACE: Duration = Duration::from_secs(1);
 /// How many times in a row a consumer must report an open transaction before that raises an alert.
 /// Reports come every two seconds.
 const TRANSACTION_REPORTS: u32 = 8;
+/// How many times, at [`PROBE_PACE`], a transaction waits for the brokers' answers before that
+/// raises an alert.
+const UNANSWERED_PROBES: u32 = 200;
 /// How many threads may decompress giant records at once. Each may need a window of 128 MiB.
 const LONG_CUTS: usize = 1;
 
@@ -59,6 +65,7 @@ const LONG_CUTS: usize = 1;
 pub struct Sources {
     client: Client,
     topics: Arc<Topics>,
+    coordinators: Arc<Coordinators>,
     checkpoint_store: CheckpointStore,
     inputs: Inputs,
     consumer: Consumer,
@@ -99,12 +106,14 @@ enum Finding {
     Obstacle(kafka::Position, kafka::Result<Option<Obstacle>>),
     /// What the checkpoint store says of [`Source::old_gaps`].
     OldGaps(anyhow::Result<Vec<Range<i64>>>),
+    /// Nothing. A fetch from this position has waited for a transaction's record at this offset.
+    Waited(kafka::Position, i64),
 }
 
 impl Sources {
     pub fn new(
         client: &Client,
-        (topics, timings): (Arc<Topics>, Arc<Timings>),
+        (topics, timings, coordinators): (Arc<Topics>, Arc<Timings>, Arc<Coordinators>),
         checkpoint_store: &CheckpointStore,
         inputs: Inputs,
         config: &KafkaConfig,
@@ -118,6 +127,7 @@ impl Sources {
         Self {
             client: client.clone(),
             topics,
+            coordinators,
             checkpoint_store: checkpoint_store.clone(),
             inputs,
             consumer,
@@ -282,10 +292,11 @@ impl Sources {
             self.timings.fetched(partition, &fetched);
         }
         let (holds, old_gaps) = (self.holds.clone(), self.followed[name].old_gaps.clone());
+        let doubted = self.first_doubted(name, &fetched);
         let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
             let old_gaps = old_gaps.as_deref().unwrap_or_default();
             let may_pass = |at, gap: &Range<i64>| holds.may_pass(partition, old_gaps, at, gap);
-            Cutter::cut(partition, position, fetched, scratch, effort, &may_pass)
+            Cutter::cut(partition, position, (fetched, doubted), scratch, effort, &may_pass)
         };
         let cut = cut_with(&fetched, &mut self.scratch, Effort::Short);
         if cut.rest != Rest::Unread || cut.to != position || overtaken {
@@ -304,6 +315,24 @@ impl Sources {
                 Finding::Cut(fetched.from, cut, scratch)
             });
             cut.await.expect("cutting does not panic")
+        });
+    }
+
+    /// Where the first new batch of a transaction begins, if it may not be read. That goes for
+    /// aborted ones too, as they may have been committed.
+    fn first_doubted(&self, name: &TopicPartition, fetched: &Fetched) -> Option<i64> {
+        let position = self.followed[name].position;
+        let first = Batches::new(&fetched.bytes).flatten().find(|batch| {
+            let end = Position { leader_epoch: batch.leader_epoch(), offset: batch.end_offset() };
+            batch.is_transactional() && !batch.is_control() && end > position
+        });
+        first.map(|it| it.base_offset()).filter(|at| self.coordinators.check(name, *at).is_err())
+    }
+
+    fn wait_at_transaction(&mut self, name: &TopicPartition, at: kafka::Position, offset: i64) {
+        self.start_side_job(name, async move {
+            tokio::time::sleep(PROBE_PACE).await;
+            Finding::Waited(at, offset)
         });
     }
 
@@ -327,7 +356,10 @@ impl Sources {
                 let delay = if self.holds.is_held(name) { HELD_PACE } else { PROBE_PACE };
                 return self.look_for_obstacle(name, fetched_from, delay);
             }
-            Rest::Obstacle | Rest::Unread => self.seek(name),
+            Rest::Transaction { offset } if is_stuck => {
+                return self.wait_at_transaction(name, fetched_from, offset);
+            }
+            Rest::Obstacle | Rest::Transaction { .. } | Rest::Unread => self.seek(name),
             Rest::Nothing { next } if self.followed[name].side_job.is_some() => {
                 self.fetch_from(name, next);
             }
@@ -387,6 +419,22 @@ impl Sources {
                 if self.followed[name].old_gaps.is_none() =>
             {
                 self.load_old_gaps(name);
+            }
+            Finding::Waited(at, offset) => {
+                let Err(doubt) = self.coordinators.check(name, offset) else {
+                    return self.fetch_from(name, at);
+                };
+                let source = self.source(name);
+                // A replica that is behind its lane will be told to follow from further on.
+                let probes = source.refusals.get_or_insert(0);
+                *probes = probes.saturating_add(caught_up(source.partition).into());
+                match (doubt, *probes) {
+                    (Doubt::Lasting(why), 1..) | (Doubt::Pending(why), UNANSWERED_PROBES..) => {
+                        self.holds.hold_transaction(name, offset, &why);
+                    }
+                    _ => {}
+                }
+                self.wait_at_transaction(name, at, offset);
             }
             Finding::OldGaps(loaded) => {
                 let offset = self.followed[name].position.offset;

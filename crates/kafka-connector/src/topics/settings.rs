@@ -2,7 +2,7 @@
 
 use ledgerline_config::KafkaConfig;
 use ledgerline_engine::StreamTopic;
-use ledgerline_kafka::{Settings, Topic};
+use ledgerline_kafka::{Settings, TRANSACTION_STATE_TOPIC, Topic};
 
 const MIB: i64 = 1 << 20;
 const HOUR_MS: i64 = 3_600_000;
@@ -96,7 +96,7 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
         }
         Role::TransactionState => {
             let harm = "a power cut can abort a producer's committed transaction, or leave one open \
-                        for ever. That matters only if producers of the sources use transactions";
+                        for ever, and the nodes read no transaction from the sources";
             rules.clear();
             rules
                 .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
@@ -183,6 +183,11 @@ pub fn unsafe_settings(
         )
     };
     broken_rules(role, config, settings).map(describe).collect()
+}
+
+/// What is unsafe about Kafka's log of transactions, with its fix.
+pub fn unsynced_transactions(config: &KafkaConfig, settings: &Settings) -> Option<String> {
+    unsafe_settings(TRANSACTION_STATE_TOPIC, Role::TransactionState, config, settings).pop()
 }
 
 /// Everything that is unsafe about a topic, each with its fix.

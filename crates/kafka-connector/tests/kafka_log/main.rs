@@ -5,6 +5,7 @@ mod retention;
 mod sources;
 mod stock;
 mod topics;
+mod transactions;
 mod witness;
 
 use std::sync::{Arc, Weak};
@@ -85,6 +86,7 @@ impl Ledger {
             fetch_interval_ms: None,
             allow_event_loss_on_power_cut: false,
             allow_event_loss_by_retention: false,
+            allow_event_loss_by_skipped_markers: false,
             dedicated: false,
             let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,

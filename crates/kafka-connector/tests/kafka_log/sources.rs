@@ -69,6 +69,7 @@ async fn null_empty_and_oversized_values_are_records_too() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_open_transaction_holds_up_only_its_partition_and_an_aborted_one_leaves_a_gap() {
     let ledger = Ledger::new().await;
+    ledger.sync_transactions().await;
     let node = ledger.start().await;
     let transaction = ledger.open_transaction();
     transaction.send(0, &["aborted"]);
@@ -88,6 +89,7 @@ async fn an_open_transaction_holds_up_only_its_partition_and_an_aborted_one_leav
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_stays_open_raises_an_alert_until_it_ends() {
     let ledger = Ledger::new().await;
+    ledger.sync_transactions().await;
     let node = ledger.start().await;
     node.catch_up();
     node.follow(0, START);

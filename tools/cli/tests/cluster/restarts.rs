@@ -36,6 +36,7 @@ fn a_backlog_gets_each_result_once_though_all_nodes_die_in_it_and_lose_their_dis
     let (tables, accounts) = (TempDir::new().unwrap(), Accounts::new(10_000).unwrap());
     accounts.write_tables(tables.path()).unwrap();
     let ledger = TestLedger::create(BINARY, 2, 2, tables.path());
+    ledger.succeeds(&["init", "--fix-topics"]);
     let mut generator = Generator::new(accounts, Load::STANDARD, fresh_seed()).unwrap();
     let results = Results::new(&ledger);
     let mut seen = 0;

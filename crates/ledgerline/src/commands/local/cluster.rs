@@ -196,6 +196,7 @@ impl Cluster {
                 lanes: self.shape.lanes,
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
+                allow_event_loss_by_skipped_markers: false,
                 dedicated: true,
                 let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,

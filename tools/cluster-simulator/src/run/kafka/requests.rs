@@ -64,6 +64,13 @@ async fn answer(broker: usize, mut frame: Bytes) -> Result<Vec<u8>> {
             let found = FindCoordinatorResponse::default().with_node_id((broker as i32).into());
             call.answer(|_: FindCoordinatorRequest| ready(found)).await
         }
+        Ok(ApiKey::ApiVersions) => {
+            let log_dirs = api_versions_response::ApiVersion::default()
+                .with_api_key(ApiKey::DescribeLogDirs as i16)
+                .with_max_version(4);
+            let as_in_4_2 = ApiVersionsResponse::default().with_api_keys(vec![log_dirs]);
+            call.answer(|_: ApiVersionsRequest| ready(as_in_4_2)).await
+        }
         Ok(ApiKey::OffsetCommit) => {
             call.answer(|_: OffsetCommitRequest| ready(Default::default())).await
         }

@@ -273,6 +273,11 @@ impl Stage {
             }
         };
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        // The nodes read no producer's transaction until Kafka fsyncs its log of them.
+        let mut fix = Command::new(&self.trial.binary);
+        let output =
+            fix.args(["init", "--fix-topics", "--config"]).arg(self.config_file()).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
 }

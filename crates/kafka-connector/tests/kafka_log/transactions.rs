@@ -1,0 +1,152 @@
+//! Transactions whose outcome Kafka may have got wrong.
+
+use ledgerline_checkpoints::SeenCoordinators;
+use ledgerline_kafka::{NewTopic, TRANSACTION_STATE_TOPIC};
+use rdkafka::producer::Producer as _;
+
+use super::retention::{SAFE_SOURCE, eventually};
+use super::*;
+
+const START: Position = Position::START;
+const HELD: &str = "source_transaction_unsafe";
+
+impl Ledger {
+    /// What `init --fix-topics` does for producers that use transactions.
+    pub async fn sync_transactions(&self) {
+        kafka::fix(&self.config, &self.application).await.unwrap();
+    }
+
+    fn commit(&self, value: &str) {
+        let transaction = self.open_transaction();
+        transaction.send(0, &[value]);
+        transaction.inner.commit_transaction(PATIENCE).unwrap();
+    }
+
+    /// A node that follows both partitions, the first from `at`.
+    async fn reader(&self, at: Position) -> Node {
+        let node = self.start().await;
+        node.catch_up();
+        node.follow(0, at);
+        node.follow(1, START);
+        node
+    }
+
+    /// Two brokers, of which 0 holds the source, and 1 coordinates every transaction.
+    async fn apart(kafka: TestCluster) -> Ledger {
+        let mut ledger = Ledger::planned(Arc::new(kafka), 1);
+        let state = [("cleanup.policy", "compact"), ("flush.messages", "1")];
+        for (name, broker, settings) in
+            [(ledger.source(), 0, &SAFE_SOURCE[..]), (TRANSACTION_STATE_TOPIC, 1, &state)]
+        {
+            let settings = settings.iter().chain(&[("min.insync.replicas", "1")]);
+            let settings = settings.map(|&(name, value)| (name.into(), value.into())).collect();
+            let topic = NewTopic { name: name.into(), partitions: 4, replicas: 1, settings };
+            ledger.client.create_topic_on(&topic, Some(vec![vec![broker]; 4])).await.unwrap();
+        }
+        ledger.create().await.unwrap();
+        ledger
+    }
+
+    async fn kill_and_fence(&self, broker: i32) {
+        self.kafka.kill_broker(broker as usize);
+        let is_fenced = async || !self.client.refreshed().await.is_alive(broker);
+        eventually("the broker is fenced", is_fenced).await;
+    }
+}
+
+impl Node {
+    /// Waits for the hold of partition 0, and checks that nothing more has been handed over.
+    fn assert_held(&self, says: &[&str]) {
+        let deadline = std::time::Instant::now() + PATIENCE;
+        while !says.iter().all(|part| self.wait_for_alert(HELD).contains(part)) {
+            assert!(std::time::Instant::now() < deadline, "{says:?}: {:?}", self.source_alerts());
+            self.assert_nothing_read();
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        self.assert_nothing_read();
+    }
+
+    pub fn assert_nothing_read(&self) {
+        assert!(self.inputs.try_iter().all(|input| !matches!(input.unwrap(), Input::Source(_))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_aborted_transaction_whose_marker_kafka_4_4_skipped_never_runs_unless_that_is_accepted()
+{
+    let mut ledger = Ledger::apart(TestCluster::builder().brokers(2).version("4.4").start()).await;
+    ledger.send(0, &["before"]);
+    let producer = ledger.open_transaction();
+    producer.send(0, &["aborted"]);
+    ledger.kill_and_fence(0).await;
+    producer.inner.abort_transaction(PATIENCE).unwrap();
+    ledger.kafka.restart();
+    producer.inner.begin_transaction().unwrap();
+    producer.send(0, &["committed"]);
+    producer.inner.commit_transaction(PATIENCE).unwrap();
+
+    let (node, mut at) = (ledger.reader(START).await, START);
+    assert_eq!(node.values_until(&mut at, "before"), ["before"]);
+    node.assert_held(&["offset 1", "Kafka 4.3 or newer", "allow_event_loss_by_skipped_markers"]);
+    ledger.send(1, &["elsewhere"]);
+    assert_eq!(node.values_until(&mut { START }, "elsewhere"), ["elsewhere"]);
+
+    ledger.config.allow_event_loss_by_skipped_markers = true;
+    let node = ledger.start().await;
+    node.follow(0, at);
+    node.values_until(&mut at, "committed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_is_down_holds_transactions_only_if_no_node_has_seen_what_it_runs() {
+    let ledger = Ledger::apart(TestCluster::kafka(2)).await;
+    ledger.commit("committed");
+    let partition = ledgerline_kafka::TopicPartition::new(ledger.source(), 0);
+    let end =
+        async || ledger.client.offset(&partition, ledgerline_kafka::OffsetOf::StableEnd).await;
+    eventually("the marker is written", async || end().await.is_ok_and(|end| end > 0)).await;
+    ledger.kill_and_fence(1).await;
+    let node = ledger.reader(START).await;
+    node.assert_held(&["broker 1 has not said"]);
+    ledger.kafka.restart();
+    assert_eq!(node.values_until(&mut { START }, "committed"), ["committed"]);
+
+    let store = ledger.checkpoint_store();
+    let is_noted = async || store.seen_coordinators().await.unwrap().1.known.contains(&1);
+    eventually("the broker is noted", is_noted).await;
+    ledger.kill_and_fence(1).await;
+    let node = ledger.reader(START).await;
+    assert_eq!(node.values_until(&mut { START }, "committed"), ["committed"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_downgrade_frees_later_transactions_and_not_those_whose_marker_may_be_missing() {
+    let ledger = Ledger::new().await;
+    ledger.sync_transactions().await;
+    ledger.commit("earlier");
+    let store = ledger.checkpoint_store();
+    let upgraded =
+        SeenCoordinators { known: [0].into(), suspect: [0].into(), ..Default::default() };
+    assert!(store.note_coordinators(0, &upgraded).await.unwrap());
+    let says = ["offset 0", "were there while a broker ran Kafka 4.3"];
+    let node = ledger.reader(START).await;
+    node.assert_held(&says);
+    let is_cleared = async || store.seen_coordinators().await.unwrap().1.suspect.is_empty();
+    eventually("the downgrade is noted", is_cleared).await;
+
+    ledger.commit("later");
+    ledger.reader(START).await.assert_held(&says);
+    let mut at = Position { offset: 2, ..START };
+    assert_eq!(ledger.reader(at).await.values_until(&mut at, "later"), ["later"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_wait_until_kafkas_log_of_them_is_fsynced() {
+    let ledger = Ledger::on(Arc::new(TestCluster::steady_broker()), 1).await;
+    ledger.commit("committed");
+    let node = ledger.reader(START).await;
+    node.assert_held(&["--topic __transaction_state --add-config flush.messages=1"]);
+    ledger.sync_transactions().await;
+    assert_eq!(node.values_until(&mut { START }, "committed"), ["committed"]);
+    eventually("the alert ends", async || node.source_alerts().is_empty()).await;
+}

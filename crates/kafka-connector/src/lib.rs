@@ -1,7 +1,7 @@
 //! A cluster's sources and results, which are in Kafka.
 //!
 //! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
-//! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
+//! replica may use them. Broker faults and denials are waited out, and unsafe settings raise alerts.
 
 pub mod brokers;
 mod lag;
@@ -77,7 +77,9 @@ impl KafkaLog {
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
         let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, checkpoint_store));
-        let (results, sink) = ((Destinations::of(&names), budget.publisher()), inputs.clone());
+        let audit = Arc::new(Audit::new(&client, config, topics.clone()).await);
+        let destinations = Destinations { withheld: audit.withheld(), ..Destinations::of(&names) };
+        let (results, sink) = ((destinations, budget.publisher()), inputs.clone());
         let publishing = Publishing::start(
             &client,
             results,
@@ -111,8 +113,7 @@ impl KafkaLog {
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
         let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);
         let lag = Arc::new(Lag::at(checkpoint));
-        let audit = Arc::new(Audit::new(config, topics.clone()));
-        tasks.spawn(audit.clone().run(client.clone()));
+        tasks.spawn(audit.clone().run());
         tasks.spawn(monitor.run(lag.clone(), audit.clone()));
         if shard == ShardId(0) {
             tasks.spawn(trimmer.clone().run());
@@ -217,16 +218,16 @@ async fn wait_for_topics(
     names: &TopicNames,
     identity: &KafkaIdentity,
 ) -> anyhow::Result<Topics> {
+    names.check_known(identity)?;
+    // Posted events and reads need no Kafka, so nothing that is wrong there may stop the node.
     loop {
-        match Topics::check(client, config, names, Some(identity)).await {
-            Err(error)
-                if error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable) =>
-            {
-                tracing::warn!("waiting for Kafka: {error:#}");
-                tokio::time::sleep(Duration::from_millis(200)).await;
-            }
-            checked => return checked,
-        }
+        let error = match Topics::inspect(client, config, names, Some(identity)).await {
+            Ok((topics, _left_to_the_audit)) => return Ok(topics),
+            Err(error) => error,
+        };
+        tracing::warn!("waiting for Kafka: {error:#}");
+        let may_pass = error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable);
+        tokio::time::sleep(Duration::from_millis(if may_pass { 200 } else { 2000 })).await;
     }
 }
 

@@ -32,8 +32,8 @@ use self::alerts::Troubles;
 use self::link::Link;
 pub use self::published::{LastResult, Provenance, Published};
 pub use self::seal::SEAL_HEADER;
-pub use self::topics::Destinations;
 use self::topics::ResultsTopics;
+pub use self::topics::{Destinations, Withheld};
 use crate::brokers::Timings;
 
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);

@@ -79,7 +79,7 @@ impl Published {
 
     /// Every results partition, but for those of topics that were deleted or created anew.
     pub async fn partitions(&self) -> Vec<Partition> {
-        let Destinations { topics, posted } = Destinations::of(&self.names);
+        let Destinations { topics, posted, .. } = Destinations::of(&self.names);
         let names = [topics, posted].concat();
         let metadata = persist(|| async { Ok(self.client.describe(&names).await?) }).await;
         self.topics.partitions(&metadata).into_iter().map(|(partition, _)| partition).collect()

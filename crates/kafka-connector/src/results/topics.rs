@@ -1,5 +1,6 @@
 //! Where in Kafka a shard's results go, and under whose name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -8,10 +9,14 @@ use ledgerline_config::identity::Identity;
 use ledgerline_engine::{LaneId, Layout, Partition, ShardId, StreamTopic};
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
 use ledgerline_publisher::{Broker, Leader};
+use parking_lot::Mutex;
 
 use super::seal::Signer;
 use crate::TopicNames;
 use crate::topics::is_lost;
+
+/// The topics whose results must wait in the checkpoints for now, as those of a lost topic do.
+pub type Withheld = Arc<Mutex<BTreeSet<StreamTopic>>>;
 
 /// Where a ledger's results go.
 pub struct Destinations {
@@ -19,6 +24,8 @@ pub struct Destinations {
     pub topics: Vec<String>,
     /// Likewise, the topic for each stream's posted events.
     pub posted: Vec<String>,
+    /// Those of either kind that are not safe to write to.
+    pub withheld: Withheld,
 }
 
 impl Destinations {
@@ -26,6 +33,7 @@ impl Destinations {
         Destinations {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
             posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
+            withheld: Withheld::default(),
         }
     }
 }
@@ -35,6 +43,7 @@ pub struct ResultsTopics {
     topics: Vec<(Arc<str>, TopicId)>,
     /// Likewise for posted events.
     posted: Vec<(Arc<str>, TopicId)>,
+    withheld: Withheld,
     pub layout: Layout,
     pub shard: ShardId,
     pub signer: Signer,
@@ -55,6 +64,7 @@ impl ResultsTopics {
         Ok(ResultsTopics {
             topics: destinations.topics.into_iter().map(with_id).collect::<Result<_>>()?,
             posted: destinations.posted.into_iter().map(with_id).collect::<Result<_>>()?,
+            withheld: destinations.withheld,
             layout: identity.layout.clone(),
             shard,
             signer: Signer { ledger: identity.ledger, producer_id: kafka.producer_id },
@@ -74,12 +84,12 @@ impl ResultsTopics {
         self.topic(partition).1
     }
 
-    /// The topics that this view shows to be lost.
+    /// The topics that this view shows to be lost, and those that are withheld.
     pub fn lost(&self, metadata: &Metadata) -> Vec<StreamTopic> {
         let results = self.topics.iter().zip((0..).map(StreamId).map(StreamTopic::Results));
         let posted = self.posted.iter().zip((0..).map(StreamId).map(StreamTopic::Posted));
         let lost = results.chain(posted).filter(|((name, id), _)| is_lost(metadata, name, *id));
-        lost.map(|(_, topic)| topic).collect()
+        lost.map(|(_, topic)| topic).chain(self.withheld.lock().iter().copied()).collect()
     }
 
     /// The partitions of all shards, each with its leader if it has one. A topic that is missing or
@@ -106,7 +116,11 @@ impl ResultsTopics {
 
     /// The leaders of those of this shard's partitions that have one.
     pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
-        let is_ours = |it| self.layout.sequencer_of(self.layout.lane_of(it)) == self.shard;
+        let withheld = self.withheld.lock();
+        let is_ours = |it| {
+            self.layout.sequencer_of(self.layout.lane_of(it)) == self.shard
+                && !withheld.contains(&StreamTopic::for_results_of(it))
+        };
         let ours = self.partitions(metadata).into_iter().filter(|(it, _)| is_ours(*it));
         ours.filter_map(|(partition, leader)| Some((partition, leader?))).collect()
     }

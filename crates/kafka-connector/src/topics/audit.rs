@@ -7,13 +7,15 @@ use std::time::Duration;
 use anyhow::Context;
 use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
-use ledgerline_kafka::{Client, Settings, TRANSACTION_STATE_TOPIC};
+use ledgerline_engine::StreamTopic;
+use ledgerline_kafka::{BrokerId, Client, Settings, TRANSACTION_STATE_TOPIC};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::settings::{self, Role};
-use super::{TopicNames, Topics, UNREACHABLE};
+use super::{TopicNames, Topics, UNREACHABLE, brokers};
+use crate::results::Withheld;
 
 /// By default Kafka applies a topic's retention every five minutes.
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -22,47 +24,99 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 /// The topics' settings, as last seen by a running node.
 pub struct Audit {
+    client: Client,
     config: KafkaConfig,
     topics: Arc<Topics>,
     seen: Mutex<BTreeMap<String, Settings>>,
+    /// What was unsafe about brokers at the node's start, and still is.
+    unsafe_brokers: Mutex<BTreeMap<BrokerId, String>>,
+    withheld: Withheld,
 }
 
 impl Audit {
-    pub fn new(config: &KafkaConfig, topics: Arc<Topics>) -> Audit {
+    /// A node begins to publish to a topic only once it has seen that no result can be doubled there.
+    pub async fn new(client: &Client, config: &KafkaConfig, topics: Arc<Topics>) -> Audit {
         let seen = topics.checked.iter().map(|(name, it)| (name.clone(), it.settings.clone()));
-        let seen = seen.filter(|(_, settings)| !settings.is_empty());
-        Audit { config: config.clone(), seen: Mutex::new(seen.collect()), topics }
+        let seen = Mutex::new(seen.filter(|(_, settings)| !settings.is_empty()).collect());
+        let withheld = Arc::new(Mutex::new(topics.names.topics().collect()));
+        let (client, config, unsafe_brokers) = (client.clone(), config.clone(), Mutex::default());
+        let audit = Audit { client, config, topics, seen, unsafe_brokers, withheld };
+        audit.check_brokers().await;
+        audit.release_safe_topics();
+        audit
+    }
+
+    /// The topics to which this node must not publish yet.
+    pub fn withheld(&self) -> Withheld {
+        self.withheld.clone()
     }
 
     /// Never ends. An unsafe setting does not stop the node, since reading on is what saves events.
-    pub async fn run(self: Arc<Self>, client: Client) -> anyhow::Result<()> {
+    pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         let names: Vec<_> = audited(&self.topics.names).map(|(name, _)| name).collect();
+        let mut raised = Vec::new();
         loop {
-            let raised = self.alerts();
-            if let Ok(seen) = client.settings_of(&names).await {
+            if let Ok(seen) = self.client.settings_of(&names).await {
                 self.seen.lock().extend(seen);
             }
-            for alert in self.alerts().iter().filter(|alert| !raised.contains(alert)) {
+            if !self.unsafe_brokers.lock().is_empty() {
+                self.check_brokers().await;
+            }
+            self.release_safe_topics();
+            let earlier = std::mem::replace(&mut raised, self.alerts());
+            for alert in raised.iter().filter(|alert| !earlier.contains(alert)) {
                 tracing::warn!("{}", alert.message);
             }
             sleep(INTERVAL).await;
         }
     }
 
-    /// One alert for each topic that has unsafe settings.
+    /// A broker that is down is left out, as it would be by a node that started now.
+    async fn check_brokers(&self) {
+        let (answers, metadata) = (brokers::problems(&self.client).await, self.client.metadata());
+        let mut known = self.unsafe_brokers.lock();
+        known.retain(|broker, _| metadata.is_alive(*broker) && !answers.contains_key(broker));
+        known.extend(answers.into_iter().filter_map(|(broker, problem)| Some((broker, problem?))));
+    }
+
+    fn release_safe_topics(&self) {
+        let (seen, are_brokers_safe) = (self.seen.lock(), self.unsafe_brokers.lock().is_empty());
+        self.withheld.lock().retain(|&topic| {
+            let may_double = |it| settings::may_double_results(Role::of(topic), &self.config, it);
+            !matches!(topic, StreamTopic::Source(_))
+                && (!are_brokers_safe
+                    || seen.get(self.topics.names.of(topic)).is_some_and(may_double))
+        });
+    }
+
+    /// One alert for each topic that has unsafe settings or too few replicas, and for each such broker.
     pub fn alerts(&self) -> Vec<Alert> {
-        let seen = self.seen.lock();
+        const WITHHELD: &str = "until then, this node keeps its results in the checkpoint store";
+        let (seen, metadata, names) =
+            (self.seen.lock(), self.client.metadata(), &self.topics.names);
         let alert = |(name, role)| {
-            let problems = settings::unsafe_settings(name, role, &self.config, seen.get(name)?);
+            let mut problems = settings::unsafe_settings(name, role, &self.config, seen.get(name)?);
             let is_ours = role != Role::TransactionState;
+            let topic = is_ours.then(|| self.topics.find(&metadata, name)).flatten();
+            problems
+                .extend(topic.and_then(|it| settings::too_few_replicas(name, &self.config, it)));
             let kind = if is_ours { "unsafe_topic" } else { "unsynced_transactions" };
-            let (subject, message) = (name.to_owned(), problems.join("; "));
+            let (subject, mut message) = (name.to_owned(), problems.join("; "));
+            if self.withheld.lock().iter().any(|topic| names.of(*topic) == name) {
+                message = format!("{message} ({WITHHELD})");
+            }
             (!problems.is_empty()).then(|| Alert { kind: kind.into(), subject, message })
         };
+        let of_broker = |(broker, problem): (&BrokerId, &String)| Alert {
+            kind: "unsafe_topic".into(),
+            subject: format!("broker {broker}"),
+            message: format!("{problem}. Until then, this node publishes no result"),
+        };
         let lost = self.topics.lost.lock();
-        audited(&self.topics.names)
-            .filter(|(name, _)| !lost.contains_key(*name))
+        let of_topics = audited(names).filter(|(name, _)| !lost.contains_key(*name));
+        of_topics
             .filter_map(alert)
+            .chain(self.unsafe_brokers.lock().iter().map(of_broker))
             .collect()
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_kafka::Client;
+use ledgerline_kafka::{BrokerId, Client};
 use tokio::time::timeout;
 
 const EXPIRY: &str = "producer.id.expiration.ms";
@@ -22,11 +22,11 @@ const REPEATS_MS: i64 = 60_000;
 /// A paused broker must not hold up a node's start. It is checked at a later one.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// What is unsafe about the brokers that answer, each with its fix.
-pub async fn problems(client: &Client) -> Vec<String> {
+/// The brokers that answer, each with what is unsafe about it and the fix.
+pub async fn problems(client: &Client) -> BTreeMap<BrokerId, Option<String>> {
     let check = |broker| async move {
         match timeout(PATIENCE, client.broker_settings(broker)).await {
-            Ok(Ok(settings)) => return problem(broker, &settings),
+            Ok(Ok(settings)) => return Some((broker, problem(broker, &settings))),
             Ok(Err(error)) => tracing::warn!("cannot check {EXPIRY} of broker {broker}: {error}"),
             Err(_) => tracing::warn!("cannot check {EXPIRY} of broker {broker}: it is silent"),
         }

@@ -1,8 +1,9 @@
 //! A ledger's topics: their names, how they are created, and how they are checked.
 //!
 //! Kafka is trusted only as far as it is checked. `init` and every starting node run the same
-//! checks. A topic that is deleted, or deleted and created again, is *lost*: nothing reads or writes
-//! it until an operator has it replaced, and everything else goes on.
+//! checks, but an unsafe setting stops only the command. A topic that is deleted, or deleted and
+//! created again, is *lost*: nothing reads or writes it until an operator has it replaced, and
+//! everything else goes on.
 
 mod audit;
 mod brokers;
@@ -113,6 +114,11 @@ impl TopicNames {
 
     pub(super) fn source_partition(&self, partition: Partition) -> TopicPartition {
         TopicPartition::new(self.source(partition.stream), partition.index as i32)
+    }
+
+    /// Fails unless these are the names that the ledger was created with.
+    pub(super) fn check_known(&self, identity: &KafkaIdentity) -> anyhow::Result<()> {
+        self.all().try_for_each(|(name, _)| recorded_id(identity, name).map(drop))
     }
 
     fn all(&self) -> impl Iterator<Item = (&str, Role)> {
@@ -319,7 +325,7 @@ pub async fn create_for_trial(
     Ok(())
 }
 
-/// Checks an existing ledger's topics, as a starting node does, but without waiting for brokers.
+/// Checks an existing ledger's topics without waiting for brokers, and fails if any is unsafe.
 /// Returns what to say of each that is lost.
 pub async fn check(
     config: &KafkaConfig,
@@ -377,12 +383,30 @@ pub(super) const UNREACHABLE: &str =
 
 impl Topics {
     /// Checks the settings of every topic, except those that the ledger has had and lost.
-    pub async fn check(
+    async fn check(
         client: &Client,
         config: &KafkaConfig,
         names: &TopicNames,
         identity: Option<&KafkaIdentity>,
     ) -> anyhow::Result<Topics> {
+        let (topics, mut problems) = Topics::inspect(client, config, names, identity).await?;
+        problems.extend(brokers::problems(client).await.into_values().flatten());
+        ensure!(
+            problems.is_empty(),
+            "Kafka is not safe to use:\n- {}\n`init --fix-topics` runs those kafka-configs.sh \
+             commands for you",
+            problems.join("\n- ")
+        );
+        Ok(topics)
+    }
+
+    /// Reads the settings of the same topics, and says what is unsafe about them.
+    pub async fn inspect(
+        client: &Client,
+        config: &KafkaConfig,
+        names: &TopicNames,
+        identity: Option<&KafkaIdentity>,
+    ) -> anyhow::Result<(Topics, Vec<String>)> {
         let checks = names.all().map(|(name, role)| async move {
             let expected = identity.map(|identity| recorded_id(identity, name)).transpose()?;
             if let Some(id) = expected
@@ -398,14 +422,7 @@ impl Topics {
             Ok(((name.to_owned(), checked), problems))
         });
         let (checked, problems): (_, Vec<_>) = try_join_all(checks).await?.into_iter().unzip();
-        let problems = [problems.concat(), brokers::problems(client).await].concat();
-        ensure!(
-            problems.is_empty(),
-            "Kafka is not safe to use:\n- {}\n`init --fix-topics` runs those kafka-configs.sh \
-             commands for you",
-            problems.join("\n- ")
-        );
-        Ok(Topics { names: names.clone(), checked, lost: Mutex::default() })
+        Ok((Topics { names: names.clone(), checked, lost: Mutex::default() }, problems.concat()))
     }
 
     /// The topics that carry the label of the creator with this mark.
@@ -420,8 +437,10 @@ impl Topics {
         let least = settings::least_in_sync(config);
         self.checked.keys().find_map(|name| {
             let partitions = &self.find(metadata, name)?.partitions;
-            let index =
-                partitions.iter().position(|it| it.leader.is_none() || it.in_sync.len() < least)?;
+            // Kafka asks for no more replicas in sync than a partition has.
+            let index = (partitions.iter()).position(|it| {
+                it.leader.is_none() || it.in_sync.len() < least.min(it.replicas.len())
+            })?;
             let partition = TopicPartition::new(name.as_str(), index as i32);
             let brokers = &partitions[index].replicas;
             Some(format!(

@@ -94,7 +94,7 @@ impl NewTopics {
             let after = running.configuration.number;
             replacements.push(Replacement { topic, after, origins, read_to: Vec::new() });
         }
-        // Every node makes this check at the switch, and stops if it fails.
+        // No node gets ready for the switch unless this check passes.
         let topics = Topics::check(&client, config, &names, Some(&kafka)).await?;
         kafka.created_sources.extend(topics.created_with(mark));
         let identity = Identity { kafka: Some(kafka), ..running.clone() };

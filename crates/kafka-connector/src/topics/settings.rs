@@ -198,15 +198,26 @@ pub fn problems(
     topic: &Topic,
     settings: &Settings,
 ) -> Vec<String> {
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(too_few_replicas(name, config, topic));
+    problems.extend(unsafe_settings(name, role, config, settings));
+    problems
+}
+
+/// Whether a topic's settings can make its brokers forget the publishers' producer id.
+pub fn may_double_results(role: Role, config: &KafkaConfig, settings: &Settings) -> bool {
+    matches!(role, Role::Results | Role::Posted)
+        && broken_rules(role, config, settings)
+            .any(|(rule, _)| ["retention.ms", "message.timestamp.type"].contains(&rule.name))
+}
+
+/// What to say if some partition of a topic has too few replicas.
+pub fn too_few_replicas(name: &str, config: &KafkaConfig, topic: &Topic) -> Option<String> {
     let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
-    if copies < config.replication.into() {
-        problems.push(format!(
+    (copies < config.replication.into()).then(|| {
+        format!(
             "topic `{name}` has a replication factor of {copies}, but `replication` under [kafka] \
              is {}. Fix: add replicas with kafka-reassign-partitions.sh",
             config.replication
-        ));
-    }
-    problems.extend(unsafe_settings(name, role, config, settings));
-    problems
+        )
+    })
 }

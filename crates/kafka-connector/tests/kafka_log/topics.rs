@@ -1,6 +1,7 @@
 //! Topics that are missing, replaced, used or unsafe, and brokers that are down.
 
-use ledgerline_kafka::{BatchWriter, Compression, TopicPartition};
+use ledgerline_engine::{Epoch, Results};
+use ledgerline_kafka::{BatchWriter, Compression, OffsetOf, TopicPartition};
 
 use super::retention::eventually;
 use super::*;
@@ -52,14 +53,58 @@ async fn every_unsafe_setting_is_refused_with_its_fix() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_starting_node_makes_the_same_checks() {
+async fn a_starting_node_makes_the_same_checks_and_reads_on_though_a_source_is_unsafe() {
     let mut ledger = Ledger::planned(shared_broker(), 1);
     ledger.config.allow_event_loss_on_power_cut = true;
     ledger.create().await.unwrap();
     ledger.config.allow_event_loss_on_power_cut = false;
-    assert_says(ledger.try_start().await.err().unwrap(), &["--add-config flush.messages=1"]);
+    ledger.send(0, &["saved"]);
+    let node = ledger.start().await;
+    assert_says(node.wait_for_alert("unsafe_topic"), &["--add-config flush.messages=1"]);
+    node.follow(0, Position::START);
+    assert_eq!(node.values_until(&mut { Position::START }, "saved"), ["saved"]);
     ledger.config.topic_prefix = "other-".into();
     assert_says(ledger.try_start().await.err().unwrap(), &["no topic `other-", "topic_prefix"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starting_node_withholds_results_only_where_and_while_they_could_be_doubled() {
+    let ledger = Ledger::new().await;
+    let (results, posted) = (ledger.names.results(STREAM), ledger.names.posted(STREAM));
+    let set = async |topic: &str, name: &str, value: &str| {
+        ledger.client.alter_topic(topic, &[(name.into(), value.into())]).await.unwrap();
+        let is_set = async || ledger.client.topic_settings(topic).await.unwrap()[name] == value;
+        eventually("the broker knows of it", is_set).await;
+    };
+    set(results, "message.timestamp.type", "CreateTime").await;
+    set(posted, "unclean.leader.election.enable", "true").await;
+
+    let node = ledger.start().await;
+    let one = |partition| Results::new(partition, Epoch(1), 0, [(None, &b"{}"[..])]);
+    let both = vec![one(partition(0)), one(Partition::posted(STREAM, LANE))];
+    node.log.handle(LogCommand::Publish { results: both, leading: true });
+    let count = async |topic| ledger.client.offsets(topic, OffsetOf::End).await.unwrap()[0];
+    eventually("the posted event is published", async || count(posted).await == 1).await;
+    assert_says(node.wait_for_alert("unsafe_topic"), &[results, "keeps its results"]);
+    assert_eq!(count(results).await, 0);
+
+    set(results, "message.timestamp.type", "LogAppendTime").await;
+    eventually("the result is published", async || count(results).await == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partition_that_loses_replicas_raises_an_alert_on_a_running_node_and_a_starting_one() {
+    let kafka = TestCluster::builder().brokers(3).session(Duration::from_secs(3600)).start();
+    let ledger = Ledger::on(Arc::new(kafka), 3).await;
+    let running = ledger.start().await;
+    let partition = TopicPartition::new(ledger.source(), 0);
+    let leader = ledger.client.connect_to_leader(&partition).await.unwrap();
+    leader.reassign(&[(partition, vec![leader.broker()])].into()).await.unwrap();
+    for node in [running, ledger.start().await] {
+        assert_says(node.wait_for_alert("unsafe_topic"), &["replication factor of 1"]);
+        let is_alone = async || node.log.alerts().iter().all(|it| it.kind != "kafka_unavailable");
+        eventually("no broker is said to be down", is_alone).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -120,7 +120,11 @@ impl Ledger {
         let publishing = Publishing::start(
             &Client::new([self.kafka.bootstrap()]),
             (
-                Destinations { topics: vec![TOPIC.to_owned()], posted: Vec::new() },
+                Destinations {
+                    topics: vec![TOPIC.to_owned()],
+                    posted: Vec::new(),
+                    withheld: Default::default(),
+                },
                 Default::default(),
             ),
             &self.identity,

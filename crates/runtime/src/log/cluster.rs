@@ -1,7 +1,7 @@
 //! The log of a cluster: the order log on the log servers, and sources and results in Kafka.
 //!
 //! Only the order log must be there for a replica to run. Its use of Kafka begins in the
-//! background, once the brokers have answered and the topics are found safe. So an outage of Kafka
+//! background, once the brokers have answered and the topics are checked. So an outage of Kafka
 //! delays neither a node's start nor its answers to HTTP clients.
 
 use std::collections::BTreeSet;
@@ -25,8 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Log;
 use super::order::OrderLog;
 
-const WAITING_FOR_KAFKA: &str =
-    "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]";
+const WAITING_FOR_KAFKA: &str = "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]. If Kafka \
+     denies it a topic, the node's log says so";
 
 /// The replica that a cluster's log works for.
 pub(crate) struct Setup {

@@ -206,12 +206,17 @@ impl Connection {
         };
         for (asked, outcome) in partitions.iter().zip(&mut outcomes) {
             if let Ok(FetchOutcome::Records(fetched)) = outcome
-                && let Err(error) = self.check_start(asked, fetched).await
+                && let Err(error) = self.check_places(asked, fetched).await
             {
                 *outcome = Err(error);
             }
         }
         Ok(outcomes)
+    }
+
+    async fn check_places(&self, asked: &FetchPartition, fetched: &mut Fetched) -> Result<()> {
+        self.check_start(asked, fetched).await?;
+        self.check_epochs(asked, fetched).await
     }
 
     async fn fetch_checked(

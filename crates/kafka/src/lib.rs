@@ -41,6 +41,7 @@ mod client;
 mod connection;
 mod consumer;
 mod ends;
+mod epochs;
 mod error;
 mod fetch;
 mod group;

@@ -32,6 +32,8 @@ pub struct Cutter<'a> {
     partition: Partition,
     /// A fetch brings whole batches, so it may hold records before the one that it asked for.
     first_offset: i64,
+    /// The leader epoch of what came before the fetch in the same log, if that is known.
+    first_epoch: Option<i32>,
     /// Where the open chunk starts. It has come to `cut.to`.
     from: Position,
     open: ChunkBuilder,
@@ -61,6 +63,8 @@ pub enum Rest {
     Obstacle,
     /// It starts with a transaction's record at this offset, which may not be read yet.
     Transaction { offset: i64 },
+    /// It starts with a batch at this offset whose leader epoch is lower than the one before it.
+    EpochFalls { offset: i64 },
 }
 
 impl<'a> Cutter<'a> {
@@ -84,9 +88,10 @@ impl<'a> Cutter<'a> {
             None => (fetched, Rest::Nothing { next: fetched.next }),
         };
         let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));
-        let first_offset = fetched.from.offset;
+        let kafka::Position { offset: first_offset, leader_epoch: first_epoch } = fetched.from;
         let cut = Cut { chunks: Vec::new(), to: from, rest, fault: None };
-        let mut cutter = Self { partition, first_offset, from, open, cut, read_bytes: 0, may_pass };
+        let mut cutter =
+            Self { partition, first_offset, first_epoch, from, open, cut, read_bytes: 0, may_pass };
         let mut budget_bytes = if effort == Effort::Short { FETCH_BYTES } else { u64::MAX };
         let flow = fetched.committed().try_for_each(|batch| match batch {
             Ok(batch) => cutter.add(&batch, scratch, &mut budget_bytes),
@@ -114,6 +119,13 @@ impl<'a> Cutter<'a> {
     ) -> ControlFlow<Rest> {
         let leader_epoch = self.epoch_of(batch.leader_epoch());
         let at = |offset| Position { leader_epoch, offset };
+        // Such a batch would pass for one that is ordered already.
+        if leader_epoch < self.cut.to.leader_epoch
+            && batch.end_offset() > self.cut.to.offset
+            && (self.read_bytes > 0 || self.first_epoch.is_none_or(|first| leader_epoch < first))
+        {
+            return Break(Rest::EpochFalls { offset: batch.base_offset() });
+        }
         if at(batch.end_offset()) <= self.cut.to {
             return Continue(());
         }

@@ -125,6 +125,16 @@ impl Holds {
         self.raise(name, "source_unreadable", message);
     }
 
+    pub fn hold_falling_epoch(&self, name: &TopicPartition, offset: i64) {
+        let message = format!(
+            "{name} is held at offset {offset}, because the batch there has a lower leader epoch \
+             than the one before it, so the leader's disk is damaged. Move the leadership to \
+             another replica. If all have the damage, save the records from there on, delete the \
+             topic, run `topics replace`, and send them again"
+        );
+        self.raise(name, "source_damaged", message);
+    }
+
     pub fn wait_for_transaction(&self, name: &TopicPartition, offset: i64) {
         let message = format!(
             "{name} waits at offset {offset} for a producer to commit or abort its transaction. \

@@ -108,6 +108,8 @@ enum Finding {
     OldGaps(anyhow::Result<Vec<Range<i64>>>),
     /// Nothing. A fetch from this position has waited for a transaction's record at this offset.
     Waited(kafka::Position, i64),
+    /// Nothing. It is time to try again.
+    Rested,
 }
 
 impl Sources {
@@ -359,7 +361,16 @@ impl Sources {
             Rest::Transaction { offset } if is_stuck => {
                 return self.wait_at_transaction(name, fetched_from, offset);
             }
-            Rest::Obstacle | Rest::Transaction { .. } | Rest::Unread => self.seek(name),
+            Rest::EpochFalls { offset } if is_stuck => {
+                self.holds.hold_falling_epoch(name, offset);
+                return self.start_side_job(name, async {
+                    tokio::time::sleep(HELD_PACE).await;
+                    Finding::Rested
+                });
+            }
+            Rest::Obstacle | Rest::Transaction { .. } | Rest::EpochFalls { .. } | Rest::Unread => {
+                self.seek(name);
+            }
             Rest::Nothing { next } if self.followed[name].side_job.is_some() => {
                 self.fetch_from(name, next);
             }
@@ -436,6 +447,7 @@ impl Sources {
                 }
                 self.wait_at_transaction(name, at, offset);
             }
+            Finding::Rested => self.seek(name),
             Finding::OldGaps(loaded) => {
                 let offset = self.followed[name].position.offset;
                 match loaded {

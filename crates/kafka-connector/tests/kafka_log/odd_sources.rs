@@ -163,6 +163,53 @@ async fn damage_that_no_checksum_covers_hides_no_good_record() {
     assert_eq!(node.values_until(&mut at, "g"), ["a", "b", "c", "d", "e", "f", "g"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_leader_epoch_that_some_leader_has_had_neither_drops_nor_repeats_a_record() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let file = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    let restart = || (ledger.kafka.kill_broker(0), ledger.kafka.restart());
+    let mut places = Vec::new();
+    for values in [&["a"][..], &["b", "c", "d"], &["e"]] {
+        restart();
+        for value in values {
+            places.push(path.metadata().unwrap().len() + FORMAT_AT as u64 - 1);
+            ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+        }
+    }
+    let epoch_of = |offset: usize| {
+        let mut epoch = [0];
+        file.read_exact_at(&mut epoch, places[offset]).map(|()| epoch[0]).unwrap()
+    };
+    let set_epoch = |offset: usize, epoch| file.write_all_at(&[epoch], places[offset]).unwrap();
+    let all = ["a", "b", "c", "d", "e"];
+
+    // Too low, too high, and as low as that of the batch before it.
+    for (offset, wrong) in [(2, epoch_of(0)), (2, epoch_of(4)), (1, epoch_of(0))] {
+        let right = epoch_of(offset);
+        set_epoch(offset, wrong);
+        let (node, mut at) = (ledger.following().await, START);
+        assert_eq!(node.values_until(&mut at, all[offset - 1]), all[..offset]);
+        let offsets = format!("--offsets {offset}..{}`", offset + 1);
+        assert_says(node.wait_for_alert("source_damaged"), &["leader epoch", &offsets]);
+        set_epoch(offset, right);
+        assert_eq!(node.values_until(&mut at, "e"), all[offset..]);
+    }
+
+    // After a crash the broker takes the epochs from the damaged log, and so has the same error.
+    let (right, mut at) = (epoch_of(2), Position { leader_epoch: epoch_of(1).into(), offset: 2 });
+    set_epoch(2, epoch_of(0));
+    restart();
+    let node = ledger.start().await;
+    node.catch_up();
+    node.follow(0, at);
+    assert_says(node.wait_for_alert("source_damaged"), &["leader epoch"]);
+    node.assert_nothing_read();
+    set_epoch(2, right);
+    restart();
+    assert_eq!(node.values_until(&mut at, "e"), all[2..]);
+}
+
 /// With the first two offsets, the batch seems to hold its records at other offsets. With the
 /// others, the broker passes over it.
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,47 @@
+//! Notices a batch whose leader epoch is wrong, which no checksum covers.
+//!
+//! Readers order records by leader epoch first. So one that is too low makes its batch look read
+//! already, and one that is too high does that to the batches after it. The leader keeps its own
+//! record of where each epoch ends, which a reader at the end of the log never needs to ask for.
+
+use crate::{Batch, Batches, Connection, FetchPartition, Fetched, Result};
+
+impl Connection {
+    /// Cuts a fetch short before the first batch whose leader epoch is not the one that the leader
+    /// has on record for its offsets, and fails if that leaves nothing.
+    pub(crate) async fn check_epochs(
+        &self,
+        asked: &FetchPartition,
+        fetched: &mut Fetched,
+    ) -> Result<()> {
+        let is_known = |epoch| Some(epoch) == asked.from.leader_epoch;
+        let is_current = |epoch| epoch == asked.current_leader_epoch;
+        let bytes = fetched.bytes.clone();
+        // The old formats have no epoch, and a batch that compaction emptied may have no offset.
+        let batches = Batches::new(&bytes).flatten();
+        let batches =
+            batches.filter(|it| it.leader_epoch() >= 0 && it.end_offset() > it.base_offset());
+        let batches: Vec<Batch> = batches.collect();
+        for run in batches.chunk_by(|a, b| a.leader_epoch() == b.leader_epoch()) {
+            let (epoch, mut start, mut end) = (run[0].leader_epoch(), None, None);
+            if epoch > 0 && !is_known(epoch) {
+                start = self.end_of_epoch(&asked.partition, epoch - 1).await?;
+            }
+            if !is_current(epoch) {
+                end = self.end_of_epoch(&asked.partition, epoch).await?;
+            }
+            let is_outside = |batch: &&Batch| {
+                start.is_some_and(|start| batch.end_offset() <= start)
+                    || end.is_some_and(|end| batch.end_offset() > end)
+            };
+            if let Some(batch) = run.iter().find(is_outside) {
+                *fetched = fetched.before(batch.end_offset() - 1);
+                return match fetched.next == fetched.from {
+                    true => Err(batch.damaged("its leader epoch is out of place")),
+                    false => Ok(()),
+                };
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+# One flipped bit in a batch's leader epoch dropped events
+
+**How it showed.** With one batch's epoch too low on the broker's disk, 10 of 101 acknowledged events got no result. With it too high, 80 did. There was no alert.
+
+**The cause.** Kafka's checksum leaves that field out, and the nodes order records by it. So the batch, or all those after it, looked as if they had been read. Only an epoch above the leader's was noticed.
+
+**The fix.** A fetch is checked against the leader's own record of where each epoch ends, and stops before a batch that lies outside its epoch. That is then a damaged batch like any other.
+This includes a batch that claims the epoch just before its own, which would have run a second time under another leader. A broker that has crashed rebuilds its record from the damaged log,
+so the reader also holds a partition where the epoch falls from one batch to the next.
+
+**What it costs.** One or two more round trips for a fetch that brings records of an earlier leader, or the first of a new one, and none otherwise. This was not timed.
+If the broker has rebuilt its record, the hold can begin at a healthy batch before the damaged one, and the way out is another replica or a new topic.
+
+**The test.** `a_wrong_leader_epoch_that_some_leader_has_had_neither_drops_nor_repeats_a_record`.

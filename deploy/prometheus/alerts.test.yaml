@@ -206,6 +206,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_transaction_unsafe",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="source_restored",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="source_gap",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_lost_tail",subject="transfers-0",job="ledgerline",instance="a"}
@@ -217,7 +219,7 @@ tests:
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
-          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 6 }
+          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 7 }
           - { labels: '{alertname="LedgerlineSourceLostTail"}', value: 1 }
           - { labels: '{alertname="LedgerlineOpenTransaction"}', value: 1 }
 

@@ -61,7 +61,7 @@ groups:
 
       - alert: LedgerlineSourceHeld
         expr: |
-          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|gap|damaged|unsupported|unreadable|transaction_unsafe)"}) == 1
+          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|gap|damaged|unsupported|unreadable|restored|transaction_unsafe)"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait."

@@ -16,7 +16,8 @@
 //! configurations/ each proposed reconfiguration, and its verdict
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
-//! coordinators/  which brokers were seen to run a Kafka that can skip a transaction's marker
+//! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
+//! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application

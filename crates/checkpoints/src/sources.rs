@@ -1,5 +1,6 @@
-//! What the ledger remembers about its sources: the gaps that they had before its start, and, so that
-//! it can trim them, which topics it created and when it had ordered their records.
+//! What the ledger remembers about its sources: the gaps that they had before its start, some batches
+//! to know them by, and, so that it can trim them, which topics it created and when it had ordered
+//! their records.
 //!
 //! Producers choose the records' timestamps, and a node's clock may be wrong. So the only times here
 //! are those at which the checkpoint store says that it wrote an object.
@@ -15,6 +16,7 @@ use super::{CheckpointStore, Result, document};
 
 const CREATOR: &str = "creator.json";
 const OLD_GAPS: &str = "old-gaps";
+const LANDMARKS: &str = "landmarks";
 const ORDERED: &str = "ordered";
 /// It is written only to read the checkpoint store's clock.
 const CLOCK: &str = "ordered/clock.txt";
@@ -47,6 +49,21 @@ impl CheckpointStore {
         Ok(self.objects.find(&old_gaps_path(topic_id, index)).await?.unwrap_or_default())
     }
 
+    /// Notes the leader epoch, the offset and the checksum of some batches of a source partition.
+    pub async fn save_landmarks(
+        &self,
+        topic_id: &str,
+        index: i32,
+        batches: &[(i32, i64, u32)],
+    ) -> Result<()> {
+        self.objects.put(&landmarks_path(topic_id, index), document::encode(&batches)).await
+    }
+
+    /// What [`save_landmarks`](Self::save_landmarks) has noted last, if anything.
+    pub async fn landmarks(&self, topic_id: &str, index: i32) -> Result<Vec<(i32, i64, u32)>> {
+        Ok(self.objects.find(&landmarks_path(topic_id, index)).await?.unwrap_or_default())
+    }
+
     /// Notes how far the newest complete checkpoint has ordered each source partition, and returns
     /// the positions of the newest such note that is at least `age` old. Any node may call it.
     pub async fn ordered_for(&self, age: Duration) -> Result<Positions> {
@@ -74,6 +91,10 @@ impl CheckpointStore {
 
 fn old_gaps_path(topic_id: &str, index: i32) -> String {
     format!("{OLD_GAPS}/{topic_id}-{index}.json")
+}
+
+fn landmarks_path(topic_id: &str, index: i32) -> String {
+    format!("{LANDMARKS}/{topic_id}-{index}.json")
 }
 
 fn positions(checkpoint: Checkpoint) -> BTreeMap<Source, Position> {

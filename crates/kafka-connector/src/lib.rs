@@ -34,7 +34,7 @@ use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
 use self::sideline::{Keeper, Sideliner};
 pub use self::sources::skip_arguments;
-use self::sources::{Coordinators, Sources, Wishes};
+use self::sources::{Coordinators, Landmarks, Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
@@ -76,7 +76,9 @@ impl KafkaLog {
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
-        let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, checkpoint_store));
+        let landmarks = Arc::new(Landmarks::new(&client, config, topics.clone(), checkpoint_store));
+        let trimmer = Trimmer::new(&client, config, ids, (&topics, &landmarks), checkpoint_store);
+        let trimmer = Arc::new(trimmer);
         let audit = Arc::new(Audit::new(&client, config, topics.clone()).await);
         let destinations = Destinations { withheld: audit.withheld(), ..Destinations::of(&names) };
         let (results, sink) = ((destinations, budget.publisher()), inputs.clone());
@@ -101,9 +103,11 @@ impl KafkaLog {
         let timings = publishing.timings.clone();
         let coordinators = Arc::new(Coordinators::new(&client, config, topics.clone()));
         tasks.spawn(coordinators.clone().run(checkpoint_store.clone()));
+        tasks.spawn(landmarks.clone().save());
         let sources = Sources::new(
             &client,
-            (topics.clone(), timings.clone(), coordinators),
+            (topics.clone(), timings.clone()),
+            (coordinators, landmarks),
             checkpoint_store,
             inputs.clone(),
             config,

@@ -17,6 +17,7 @@ use ledgerline_kafka::{self as kafka, Client};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
+use super::sources::Landmarks;
 use super::topics::Topics;
 
 const DEFAULT_AGE: Duration = Duration::from_secs(7 * 86_400);
@@ -30,6 +31,7 @@ const PARTITIONS_AT_ONCE: usize = 8;
 pub struct Trimmer {
     client: Client,
     topics: Arc<Topics>,
+    landmarks: Arc<Landmarks>,
     checkpoint_store: CheckpointStore,
     own_sources: BTreeSet<String>,
     age: Duration,
@@ -42,12 +44,13 @@ impl Trimmer {
         client: &Client,
         config: &KafkaConfig,
         identity: &KafkaIdentity,
-        topics: &Arc<Topics>,
+        (topics, landmarks): (&Arc<Topics>, &Arc<Landmarks>),
         checkpoint_store: &CheckpointStore,
     ) -> Trimmer {
         Trimmer {
             client: client.clone(),
             topics: topics.clone(),
+            landmarks: landmarks.clone(),
             checkpoint_store: checkpoint_store.clone(),
             own_sources: identity.created_sources.clone(),
             age: config.trim_sources_after_seconds.map_or(DEFAULT_AGE, Duration::from_secs),
@@ -100,6 +103,10 @@ impl Trimmer {
 
     async fn trim(&self, partition: Partition, to: Position) -> kafka::Result<()> {
         let name = self.topics.names.source_partition(partition);
+        // A restored source has unread records at the very positions that were ordered.
+        if self.landmarks.overwritten_by_store(&name).await?.is_some() {
+            return Ok(());
+        }
         let to = kafka::Position { offset: to.offset, leader_epoch: Some(to.leader_epoch) };
         let leader = self.client.connect_to_leader(&name).await?;
         leader.delete_read(&name, self.topics.id(&name.topic), to).await

@@ -3,12 +3,18 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{MetadataResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
+use tokio::time::Instant;
 
 use crate::{Error, ErrorCode, Result};
+
+/// If every answer for this long, and two from each broker, has an older leader epoch than is known,
+/// it is the cluster that has gone back, as when it is restored from a backup.
+const OUTVOTED_AFTER: Duration = Duration::from_secs(5);
 
 /// A broker's node id.
 pub type BrokerId = i32;
@@ -56,7 +62,7 @@ pub struct Leader {
 pub struct Partition {
     /// Absent during an election.
     pub leader: Option<BrokerId>,
-    /// Never falls, whichever broker is asked.
+    /// Falls only if all brokers have insisted on that for some seconds.
     pub leader_epoch: i32,
     /// The brokers that hold a copy.
     pub replicas: Vec<BrokerId>,
@@ -79,6 +85,8 @@ pub struct Metadata {
     pub(crate) brokers: BTreeMap<BrokerId, String>,
     pub(crate) topics: BTreeMap<String, Result<Topic, ErrorCode>>,
     racks: BTreeMap<BrokerId, String>,
+    /// The topics of which the latest answers were all behind: since when, and how many.
+    behind: BTreeMap<String, (Instant, usize)>,
     /// The broker that gave this view, or else some live one.
     pub(crate) answered_by: Option<BrokerId>,
 }
@@ -127,15 +135,20 @@ impl Metadata {
         let racks = (response.brokers.iter())
             .filter_map(|broker| Some((broker.node_id.0, broker.rack.as_ref()?.to_string())))
             .collect();
-        let mut topics = self.topics.clone();
+        let (mut topics, mut behind) = (self.topics.clone(), self.behind.clone());
         let mut brokers: BTreeMap<_, _> = (response.brokers.iter())
             .map(|broker| (broker.node_id.0, address(&broker.host, broker.port)))
             .collect();
         for described in response.topics {
             let Some(name) = described.name.as_ref().map(|name| name.to_string()) else { continue };
             let mut topic = read_topic(described);
-            if let (Ok(topic), Some(Ok(known))) = (&mut topic, topics.get(&name)) {
-                keep_newer(topic, known);
+            let (since, answers) = behind.remove(&name).unwrap_or((Instant::now(), 0));
+            let is_outvoted = since.elapsed() > OUTVOTED_AFTER && answers >= 2 * brokers.len();
+            if let (Ok(topic), Some(Ok(known))) = (&mut topic, topics.get(&name))
+                && !is_outvoted
+                && keep_newer(topic, known)
+            {
+                behind.insert(name.clone(), (since, answers + 1));
             }
             topics.insert(name, topic);
         }
@@ -147,7 +160,7 @@ impl Metadata {
         }
         let asked = brokers.iter().find(|(_, address)| *address == asked);
         let answered_by = asked.or(brokers.first_key_value()).map(|(id, _)| *id);
-        Self { brokers, topics, racks, answered_by }
+        Self { brokers, topics, racks, behind, answered_by }
     }
 }
 
@@ -172,15 +185,19 @@ fn read_topic(mut described: MetadataResponseTopic) -> Result<Topic, ErrorCode> 
     Ok(Topic { id: described.topic_id, partitions: partitions.collect() })
 }
 
-fn keep_newer(topic: &mut Topic, known: &Topic) {
+/// Returns whether `known` had anything newer.
+fn keep_newer(topic: &mut Topic, known: &Topic) -> bool {
     if topic.id != known.id {
-        return;
+        return false;
     }
+    let mut is_behind = false;
     for (index, known) in known.partitions.iter().enumerate() {
         match topic.partitions.get_mut(index) {
-            Some(partition) if partition.leader_epoch >= known.leader_epoch => {}
+            Some(partition) if partition.leader_epoch >= known.leader_epoch => continue,
             Some(partition) => *partition = known.clone(),
             None => topic.partitions.push(known.clone()),
         }
+        is_behind = true;
     }
+    is_behind
 }

@@ -128,6 +128,8 @@ pub enum Input {
     Checkpointed(Epoch),
     /// The leaders of those of this shard's partitions that have one. It may be stale.
     Leaders(Vec<(Partition, Leader)>),
+    /// Kafka's leader epochs for this partition have gone back, so its next leader may have any.
+    Rewound(Partition),
     /// The topics that are missing, or are no longer the ledger's. Their results wait in checkpoints.
     Lost(Vec<StreamTopic>),
     /// The answer to [`Request::ReadEnds`]. Partitions that failed are left out.

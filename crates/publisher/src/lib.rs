@@ -142,6 +142,7 @@ impl Publisher {
                     self.outlet(partition).follow(leader);
                 }
             }
+            Input::Rewound(partition) => self.outlet(partition).forget_leader(),
             Input::Lost(topics) => self.lost = topics,
             Input::Ends(broker, ends) => self.handle_ends(broker, &ends, now),
             Input::Produced(broker, outcomes) => self.handle_produced(broker, &outcomes, now),

@@ -115,6 +115,10 @@ impl Outlet {
         }
     }
 
+    pub fn forget_leader(&mut self) {
+        (self.leader, self.end) = (None, None);
+    }
+
     pub fn leader(&self) -> Option<Leader> {
         self.leader
     }

@@ -178,6 +178,12 @@ impl TestCluster {
         running(self.broker(id)).kill();
     }
 
+    /// Ends every broker and controller as a crash would, and returns their folders.
+    pub fn kill_kafka(&self) -> Vec<&Path> {
+        let kafka = self.servers.controllers.iter().chain(&self.servers.brokers);
+        kafka.inspect(|server| running(server).kill()).map(|server| server.dir.as_path()).collect()
+    }
+
     /// Freezes a broker.
     pub fn pause_broker(&self, id: usize) {
         running(self.broker(id)).pause();

@@ -20,7 +20,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, LaneState, Partition, Results, ShardId};
 use ledgerline_kafka::Client;
-use ledgerline_publisher::{Broker, Input, Mark, Output, Publisher, Request, Settings};
+use ledgerline_publisher::{Broker, Input, Leader, Mark, Output, Publisher, Request, Settings};
 use ledgerline_support::{Alert, HeldResults, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -89,6 +89,7 @@ impl Publishing {
             under_way: JoinSet::new(),
             recalled_epochs: BTreeMap::new(),
             awaits_marks: true,
+            leaders: BTreeMap::new(),
             troubles: Arc::clone(&troubles),
             timings: Arc::clone(&timings),
         };
@@ -156,6 +157,8 @@ struct Shell {
     recalled_epochs: BTreeMap<Partition, Epoch>,
     /// While this holds, the publisher is told of no leader, and so asks Kafka nothing.
     awaits_marks: bool,
+    /// The last leader of each partition that the publisher was told of.
+    leaders: BTreeMap<Partition, Leader>,
     troubles: Arc<Mutex<Troubles>>,
     timings: Arc<Timings>,
 }
@@ -204,7 +207,15 @@ impl Shell {
         if !self.awaits_marks || self.started_at.elapsed() > MARKS_PATIENCE {
             let metadata = self.client.metadata();
             self.handle(Input::Lost(self.topics.lost(&metadata)));
-            self.handle(Input::Leaders(self.topics.leaders(&metadata)));
+            let leaders = self.topics.leaders(&metadata);
+            for &(partition, leader) in &leaders {
+                // The client passes on no stale view, so this is a Kafka that was restored.
+                let told = self.leaders.insert(partition, leader);
+                if told.is_some_and(|told| told != leader && leader.epoch <= told.epoch) {
+                    self.handle(Input::Rewound(partition));
+                }
+            }
+            self.handle(Input::Leaders(leaders));
         }
     }
 

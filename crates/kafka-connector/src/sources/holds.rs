@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ledgerline_engine::{Decision, Partition, Position};
-use ledgerline_kafka::{Cause, Obstacle, TopicPartition};
+use ledgerline_kafka::{Cause, Landmark, Obstacle, TopicPartition};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
@@ -133,6 +133,19 @@ impl Holds {
              topic, run `topics replace`, and send them again"
         );
         self.raise(name, "source_damaged", message);
+    }
+
+    pub fn hold_restored(&self, name: &TopicPartition, lost: Landmark) {
+        let Landmark { leader_epoch, offset, .. } = lost;
+        let message = format!(
+            "{name} is held, because Kafka has lost the records that were read at offset {offset}, \
+             and is using their leader epoch {leader_epoch} or an earlier one again, as after a \
+             restore from a backup. New events there would pass for old ones. Stop the producers, \
+             save the records that came after the restore, delete the topic, run `topics replace \
+             --config FILE --topic {}`, and send them again",
+            name.topic
+        );
+        self.raise(name, "source_restored", message);
     }
 
     pub fn wait_for_transaction(&self, name: &TopicPartition, offset: i64) {

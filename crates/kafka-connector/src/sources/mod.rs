@@ -3,12 +3,15 @@
 //! Everything odd about a source ends here: codecs, markers, aborted records and gaps. Nothing that
 //! a source holds stops the node, or holds up any partition but its own. A source that loses its
 //! tail is read again from where its log now differs. Its new records have a higher leader epoch,
-//! so they come after everything read before, though they reuse its offsets.
+//! so they come after everything read before, though they reuse its offsets. Where they do not, as
+//! after a restore from a backup, the partition is held.
 
 mod coordinators;
 mod cutter;
 mod holds;
+mod landmarks;
 mod rhythm;
+mod side_jobs;
 mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,20 +21,21 @@ use std::time::Duration;
 
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Budget, KafkaConfig};
-use ledgerline_engine::{Chunk, ChunkBuilder, Input, Partition, Position};
+use ledgerline_engine::{Chunk, Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Batches, Cause, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched,
-    Obstacle, Scratch, TopicPartition,
+    self as kafka, Batches, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched,
+    Scratch, TopicPartition,
 };
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
 use tokio::task::{self, AbortHandle, JoinSet};
 
 pub use self::coordinators::Coordinators;
-use self::coordinators::Doubt;
 use self::cutter::{Cut, Cutter, Effort, Rest};
 use self::holds::Holds;
 pub use self::holds::skip_arguments;
+pub use self::landmarks::Landmarks;
+use self::side_jobs::Finding;
 use self::wishes::Wish;
 pub use self::wishes::Wishes;
 use super::brokers::Timings;
@@ -55,9 +59,6 @@ const HELD_PACE: Duration = Duration::from_secs(1);
 /// How many times in a row a consumer must report an open transaction before that raises an alert.
 /// Reports come every two seconds.
 const TRANSACTION_REPORTS: u32 = 8;
-/// How many times, at [`PROBE_PACE`], a transaction waits for the brokers' answers before that
-/// raises an alert.
-const UNANSWERED_PROBES: u32 = 200;
 /// How many threads may decompress giant records at once. Each may need a window of 128 MiB.
 const LONG_CUTS: usize = 1;
 
@@ -66,6 +67,7 @@ pub struct Sources {
     client: Client,
     topics: Arc<Topics>,
     coordinators: Arc<Coordinators>,
+    landmarks: Arc<Landmarks>,
     checkpoint_store: CheckpointStore,
     inputs: Inputs,
     consumer: Consumer,
@@ -96,26 +98,19 @@ struct Source {
     side_job: Option<AbortHandle>,
     /// The gaps from before the ledger's start. They are loaded when the first gap is met.
     old_gaps: Option<Arc<[Range<i64>]>>,
-}
-
-/// What a side job found.
-enum Finding {
-    /// The cut of a fetch that began at this position, and the reading that it put aside.
-    Cut(kafka::Position, Cut, Box<Scratch>),
-    /// What the leader says is in the way at this position.
-    Obstacle(kafka::Position, kafka::Result<Option<Obstacle>>),
-    /// What the checkpoint store says of [`Source::old_gaps`].
-    OldGaps(anyhow::Result<Vec<Range<i64>>>),
-    /// Nothing. A fetch from this position has waited for a transaction's record at this offset.
-    Waited(kafka::Position, i64),
-    /// Nothing. It is time to try again.
-    Rested,
+    /// The consumer's connection on which the partition was found to be the log that was read so far.
+    trusted: Option<u64>,
+    /// How many checks in a row have found that it is another.
+    mistrusts: u32,
+    /// Whether the side job is that check. It is needed wherever the position moves meanwhile.
+    is_checking: bool,
 }
 
 impl Sources {
     pub fn new(
         client: &Client,
-        (topics, timings, coordinators): (Arc<Topics>, Arc<Timings>, Arc<Coordinators>),
+        (topics, timings): (Arc<Topics>, Arc<Timings>),
+        (coordinators, landmarks): (Arc<Coordinators>, Arc<Landmarks>),
         checkpoint_store: &CheckpointStore,
         inputs: Inputs,
         config: &KafkaConfig,
@@ -130,6 +125,7 @@ impl Sources {
             client: client.clone(),
             topics,
             coordinators,
+            landmarks,
             checkpoint_store: checkpoint_store.clone(),
             inputs,
             consumer,
@@ -191,6 +187,9 @@ impl Sources {
                     refusals: None,
                     side_job: None,
                     old_gaps: None,
+                    trusted: None,
+                    mistrusts: 0,
+                    is_checking: false,
                 };
                 self.followed.insert(name.clone(), source);
                 true
@@ -208,7 +207,7 @@ impl Sources {
         };
         let source = self.source(&name);
         source.paused = paused;
-        if far {
+        if far && !source.is_checking {
             self.seek(&name);
         } else if source.side_job.is_none() {
             self.consumer.set_paused(&name, paused);
@@ -243,11 +242,18 @@ impl Sources {
     }
 
     fn take(&mut self, delivery: Delivery, caught_up: impl Fn(Partition) -> bool) {
-        let Delivery { partition: name, content, .. } = delivery;
+        let Delivery { partition: name, content, connection, .. } = delivery;
         let source = self.followed.get_mut(&name).expect("only followed partitions are assigned");
+        let is_about_log = match &content {
+            Content::Failed { error, .. } => error.code() == Some(ErrorCode::OffsetOutOfRange),
+            Content::Records(_) | Content::Diverged { .. } => true,
+        };
         match content {
             // It was fetched before the pause took hold, and will be fetched again.
             _ if source.side_job.is_some() => {}
+            _ if is_about_log && source.trusted != Some(connection) => {
+                self.check_landmarks(&name, connection, content);
+            }
             Content::Records(fetched) if fetched.is_blocked() => {
                 let at = fetched.from;
                 if source.overtaken {
@@ -265,8 +271,11 @@ impl Sources {
             Content::Records(fetched) => self.take_records(&name, fetched),
             Content::Diverged { from, to } => {
                 (source.fetched_to, source.refusals) = (to.offset, None);
-                if to.offset < from.offset {
-                    self.holds.report_lost_tail(&name, to.offset..from.offset);
+                // A log that has an earlier leader's records there has lost at least the last one.
+                let is_older = to.leader_epoch.is_some_and(|it| it < source.position.leader_epoch);
+                if to.offset < from.offset || is_older {
+                    let first = to.offset.min(from.offset - 1);
+                    self.holds.report_lost_tail(&name, first..from.offset);
                 }
             }
             // Missing and recreated topics are for the watch on topics to judge.
@@ -294,6 +303,7 @@ impl Sources {
             self.timings.fetched(partition, &fetched);
         }
         let (holds, old_gaps) = (self.holds.clone(), self.followed[name].old_gaps.clone());
+        self.landmarks.note(name, &fetched);
         let doubted = self.first_doubted(name, &fetched);
         let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
             let old_gaps = old_gaps.as_deref().unwrap_or_default();
@@ -331,13 +341,6 @@ impl Sources {
         first.map(|it| it.base_offset()).filter(|at| self.coordinators.check(name, *at).is_err())
     }
 
-    fn wait_at_transaction(&mut self, name: &TopicPartition, at: kafka::Position, offset: i64) {
-        self.start_side_job(name, async move {
-            tokio::time::sleep(PROBE_PACE).await;
-            Finding::Waited(at, offset)
-        });
-    }
-
     fn hand_over(&mut self, name: &TopicPartition, fetched_from: kafka::Position, cut: Cut) {
         let bytes: usize = cut.chunks.iter().map(Chunk::bytes).sum();
         if self.followed[name].paused && bytes > self.paused_bytes {
@@ -363,10 +366,7 @@ impl Sources {
             }
             Rest::EpochFalls { offset } if is_stuck => {
                 self.holds.hold_falling_epoch(name, offset);
-                return self.start_side_job(name, async {
-                    tokio::time::sleep(HELD_PACE).await;
-                    Finding::Rested
-                });
+                return self.rest(name, HELD_PACE);
             }
             Rest::Obstacle | Rest::Transaction { .. } | Rest::EpochFalls { .. } | Rest::Unread => {
                 self.seek(name);
@@ -382,121 +382,5 @@ impl Sources {
     fn send(&mut self, chunk: Chunk) {
         self.sent_bytes.push_front(chunk.bytes());
         self.inputs.send(Input::Source(chunk));
-    }
-
-    fn look_for_obstacle(&mut self, name: &TopicPartition, at: kafka::Position, delay: Duration) {
-        let (client, partition) = (self.client.clone(), name.clone());
-        self.start_side_job(name, async move {
-            tokio::time::sleep(delay).await;
-            Finding::Obstacle(at, client.obstacle(&partition, at.offset).await)
-        });
-    }
-
-    fn load_old_gaps(&mut self, name: &TopicPartition) {
-        let (store, index) = (self.checkpoint_store.clone(), name.index);
-        let topic_id = self.topics.id(&name.topic).to_string();
-        self.start_side_job(name, async move {
-            Finding::OldGaps(store.old_gaps(&topic_id, index).await.map_err(Into::into))
-        });
-    }
-
-    fn start_side_job(
-        &mut self,
-        name: &TopicPartition,
-        job: impl Future<Output = Finding> + Send + 'static,
-    ) {
-        self.consumer.set_paused(name, true);
-        let partition = name.clone();
-        let job = self.side_jobs.spawn(async move { (partition, job.await) });
-        self.source(name).side_job.replace(job).inspect(|earlier| earlier.abort());
-    }
-
-    fn take_finding(
-        &mut self,
-        name: &TopicPartition,
-        job: task::Id,
-        finding: Finding,
-        caught_up: impl Fn(Partition) -> bool,
-    ) {
-        if self.source(name).side_job.as_ref().is_none_or(|wanted| wanted.id() != job) {
-            return;
-        }
-        match finding {
-            Finding::Cut(fetched_from, cut, scratch) => {
-                self.scratch.merge(*scratch);
-                self.hand_over(name, fetched_from, cut);
-            }
-            Finding::Obstacle(_, Ok(Some(Obstacle { cause: Cause::Gap, .. })))
-                if self.followed[name].old_gaps.is_none() =>
-            {
-                self.load_old_gaps(name);
-            }
-            Finding::Waited(at, offset) => {
-                let Err(doubt) = self.coordinators.check(name, offset) else {
-                    return self.fetch_from(name, at);
-                };
-                let source = self.source(name);
-                // A replica that is behind its lane will be told to follow from further on.
-                let probes = source.refusals.get_or_insert(0);
-                *probes = probes.saturating_add(caught_up(source.partition).into());
-                match (doubt, *probes) {
-                    (Doubt::Lasting(why), 1..) | (Doubt::Pending(why), UNANSWERED_PROBES..) => {
-                        self.holds.hold_transaction(name, offset, &why);
-                    }
-                    _ => {}
-                }
-                self.wait_at_transaction(name, at, offset);
-            }
-            Finding::Rested => self.seek(name),
-            Finding::OldGaps(loaded) => {
-                let offset = self.followed[name].position.offset;
-                match loaded {
-                    Ok(gaps) => self.source(name).old_gaps = Some(gaps.into()),
-                    Err(error) => self.holds.hold_unreadable(name, offset, &format!("{error:#}")),
-                }
-                self.seek(name);
-            }
-            Finding::Obstacle(at, Ok(Some(obstacle))) => {
-                self.skip_or_hold(name, at, &obstacle, caught_up(self.followed[name].partition));
-            }
-            // The trouble may have passed, and then the next records end the hold.
-            Finding::Obstacle(at, found) => {
-                let why = found.err().map(|error| error.to_string());
-                let why = why.as_deref().unwrap_or("its leader does not serve that offset");
-                self.holds.hold_unreadable(name, at.offset, why);
-                self.fetch_from(name, at);
-            }
-        }
-    }
-
-    /// Gives up only offsets that cannot be read even now, and that an operator has named or that
-    /// were missing before the ledger's start.
-    fn skip_or_hold(
-        &mut self,
-        name: &TopicPartition,
-        at: kafka::Position,
-        obstacle: &Obstacle,
-        is_caught_up: bool,
-    ) {
-        let Source { partition, position, ref old_gaps, .. } = self.followed[name];
-        let old_gaps = old_gaps.as_deref().unwrap_or_default();
-        let is_excused = self.holds.may_pass(partition, old_gaps, position, &obstacle.offsets);
-        let decided = self.holds.skip_end(partition, position, at.offset);
-        let Some(end) = decided.or(is_excused.then_some(obstacle.offsets.end)) else {
-            // A replica that is behind its lane will be told to follow from further on.
-            if is_caught_up {
-                self.holds.hold(name, obstacle);
-            }
-            return self.fetch_from(name, at);
-        };
-        let end = end.min(obstacle.offsets.end);
-        tracing::warn!("going on without offsets {}..{end} of {name}", at.offset);
-        if end > position.offset {
-            let to = Position { offset: end, ..position };
-            self.send(ChunkBuilder::default().finish(partition, position, to));
-            self.source(name).position = to;
-        }
-        self.holds.release(name);
-        self.fetch_from(name, kafka::Position::at(end));
     }
 }

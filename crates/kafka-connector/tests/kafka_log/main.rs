@@ -1,6 +1,7 @@
 //! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
 
 mod odd_sources;
+mod restores;
 mod retention;
 mod sources;
 mod stock;

@@ -74,6 +74,16 @@ impl<'a> Batch<'a> {
         self.first_offset().is_none() || self.record_count() - 1 != self.last_offset_delta()
     }
 
+    /// Whether compaction may have changed its bytes.
+    pub(crate) fn may_be_rewritten(&self) -> bool {
+        self.may_have_gaps() || self.attributes() & attribute::DELETE_HORIZON != 0
+    }
+
+    /// The checksum that a batch of format 2 carries.
+    pub(crate) fn checksum(&self) -> Option<u32> {
+        self.modern(at::CRC).map(u32::from_be_bytes)
+    }
+
     /// The epoch of the leader that appended the batch, or -1.
     pub fn leader_epoch(&self) -> i32 {
         self.modern(at::LEADER_EPOCH).map_or(-1, i32::from_be_bytes)
@@ -117,8 +127,8 @@ impl<'a> Batch<'a> {
 
     /// Checks the checksum, which covers neither the base offset nor the length, the leader epoch or the format.
     pub fn verify(&self) -> Result<()> {
-        let is_intact = match self.modern(at::CRC) {
-            Some(stored) => checksum(self.bytes) == u32::from_be_bytes(stored),
+        let is_intact = match self.checksum() {
+            Some(stored) => checksum(self.bytes) == stored,
             None => legacy::is_intact(self.bytes),
         };
         if is_intact { Ok(()) } else { Err(self.damaged("its checksum is wrong")) }

@@ -54,6 +54,7 @@ mod attribute {
     pub const COMPRESSION: i16 = 0b111;
     pub const TRANSACTIONAL: i16 = 1 << 4;
     pub const CONTROL: i16 = 1 << 5;
+    pub const DELETE_HORIZON: i16 = 1 << 6;
 }
 
 fn checksum(batch: &[u8]) -> u32 {

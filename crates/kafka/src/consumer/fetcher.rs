@@ -62,8 +62,11 @@ pub(super) async fn run_all(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Deliv
                 _ => continue,
             };
             let error = Error::refused(partition, code);
-            missing
-                .push(cursor.delivery(partition, Content::Failed { at: cursor.position, error }));
+            missing.push(cursor.delivery(
+                partition,
+                Content::Failed { at: cursor.position, error },
+                0,
+            ));
         }
         if !missing.is_empty() {
             // The next refresh reports them again.
@@ -80,6 +83,7 @@ struct Fetcher {
     deliver: mpsc::Sender<Vec<Delivery>>,
     broker: BrokerId,
     connection: Option<Connection>,
+    connection_number: u64,
     round: usize,
     /// The most that the next fetch asks for, if the options allow as much.
     fetch_bytes: usize,
@@ -99,8 +103,17 @@ struct Plan {
 
 impl Fetcher {
     fn new(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Delivery>>, broker: BrokerId) -> Self {
-        let (connection, round, doubts) = Default::default();
-        Self { shared, deliver, broker, connection, round, fetch_bytes: FIRST_FETCH_BYTES, doubts }
+        let (connection, connection_number, round, doubts) = Default::default();
+        Self {
+            shared,
+            deliver,
+            broker,
+            connection,
+            connection_number,
+            round,
+            fetch_bytes: FIRST_FETCH_BYTES,
+            doubts,
+        }
     }
 
     async fn run(mut self) {
@@ -163,7 +176,13 @@ impl Fetcher {
         };
         let connection = match &self.connection {
             Some(connection) if !connection.is_broken() => connection,
-            _ => self.connection.insert(self.shared.client.connect(self.broker)?),
+            _ => {
+                let connection = self.shared.client.connect(self.broker)?;
+                let mut state = self.shared.state.lock();
+                state.connections += 1;
+                self.connection_number = state.connections;
+                self.connection.insert(connection)
+            }
         };
         let outcomes = match connection.fetch_intact(&plan.partitions, limits).await {
             Err(error) if error.is_too_large() => self.fetch_apart(&plan.partitions).await?,
@@ -187,7 +206,11 @@ impl Fetcher {
                     && cursor.position == asked.from
                     && let Some(content) = self.advance(cursor, outcome)
                 {
-                    deliveries.push(cursor.delivery(&asked.partition, content));
+                    deliveries.push(cursor.delivery(
+                        &asked.partition,
+                        content,
+                        self.connection_number,
+                    ));
                 }
             }
             if !deliveries.is_empty() {
@@ -270,7 +293,7 @@ impl Fetcher {
 }
 
 impl Cursor {
-    fn delivery(&self, partition: &TopicPartition, content: Content) -> Delivery {
-        Delivery { partition: partition.clone(), content, assignment: self.assignment }
+    fn delivery(&self, partition: &TopicPartition, content: Content, connection: u64) -> Delivery {
+        Delivery { partition: partition.clone(), content, connection, assignment: self.assignment }
     }
 }

@@ -45,6 +45,8 @@ pub struct Delivery {
     pub partition: TopicPartition,
     /// What happened there.
     pub content: Content,
+    /// Numbers the connection that brought it. While that stays the same, no broker has restarted.
+    pub connection: u64,
     assignment: u64,
 }
 
@@ -99,6 +101,7 @@ struct Shared {
 struct State {
     cursors: BTreeMap<TopicPartition, Cursor>,
     assignments: u64,
+    connections: u64,
     wanted: Option<Range<Instant>>,
 }
 

@@ -1,0 +1,190 @@
+//! Notices a source that was restored from a backup, whose new records would pass for ordered ones.
+//!
+//! A reader remembers the first batch of each recent leader epoch, and the newest batch. Brokers must
+//! restart to be restored, so it checks those once for each connection, before it takes anything from
+//! it. The checkpoint store keeps them for nodes that start.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::KafkaConfig;
+use ledgerline_kafka::{
+    self as kafka, Batches, BrokerId, Client, Connection, Fetched, Landmark, TopicPartition,
+};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::topics::Topics;
+
+const MOST_LANDMARKS: usize = 16;
+/// A new leader epoch is saved at once. Otherwise it is enough to stay ahead of the trimming.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+const SAVES_AT_ONCE: usize = 8;
+/// An outage of the checkpoint store keeps a source waiting for this long at most, when a node starts.
+const FIRST_STORE_PATIENCE: Duration = Duration::from_secs(10);
+/// The same once the node has landmarks of its own.
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
+/// No Kafka is restarted twice in less than this.
+const RESTORE_TIME: Duration = Duration::from_secs(3);
+const STORE_RETRY: Duration = Duration::from_millis(500);
+
+pub struct Landmarks {
+    client: Client,
+    topics: Arc<Topics>,
+    checkpoint_store: CheckpointStore,
+    is_synced: bool,
+    trails: Mutex<BTreeMap<TopicPartition, Trail>>,
+    unsaved: Notify,
+    /// Each check fetches a whole batch, so a broker's partitions take turns.
+    connections: Mutex<BTreeMap<BrokerId, Arc<tokio::sync::Mutex<Option<Connection>>>>>,
+}
+
+#[derive(Default)]
+struct Trail {
+    /// In the order of both their epochs and their offsets.
+    landmarks: Vec<Landmark>,
+    is_due: bool,
+    saved_at: Option<Instant>,
+    read_at: Option<Instant>,
+}
+
+impl Trail {
+    fn note(&mut self, next: Landmark) {
+        let order = |it: &Landmark| (it.leader_epoch, it.offset);
+        let newest = self.landmarks.last().copied();
+        if newest.is_some_and(|newest| order(&next) <= order(&newest)) {
+            return;
+        }
+        self.is_due |= newest.is_none_or(|newest| newest.leader_epoch < next.leader_epoch)
+            || self.saved_at.is_none_or(|at| at.elapsed() > SAVE_INTERVAL);
+        self.landmarks.retain(|it| it.offset < next.offset);
+        if matches!(self.landmarks[..], [.., first, _] if first.leader_epoch == next.leader_epoch) {
+            self.landmarks.pop();
+        } else if self.landmarks.len() == MOST_LANDMARKS {
+            self.landmarks.remove(0);
+        }
+        self.landmarks.push(next);
+    }
+}
+
+impl Landmarks {
+    pub fn new(
+        client: &Client,
+        config: &KafkaConfig,
+        topics: Arc<Topics>,
+        checkpoint_store: &CheckpointStore,
+    ) -> Landmarks {
+        let (client, checkpoint_store) = (client.clone(), checkpoint_store.clone());
+        let (trails, unsaved, connections) = Default::default();
+        let is_synced = !config.allow_event_loss_on_power_cut;
+        Landmarks { client, topics, checkpoint_store, is_synced, trails, unsaved, connections }
+    }
+
+    /// Takes note of batches from a connection that has passed [`overwritten`](Self::overwritten).
+    pub fn note(&self, name: &TopicPartition, fetched: &Fetched) {
+        let mut trails = self.trails.lock();
+        let trail = trails.entry(name.clone()).or_default();
+        let landmarks = Batches::new(&fetched.bytes).flatten().filter_map(|it| Landmark::of(&it));
+        landmarks.for_each(|landmark| trail.note(landmark));
+        trail.read_at = Some(Instant::now());
+        if trail.is_due {
+            self.unsaved.notify_one();
+        }
+    }
+
+    /// A batch that was read, and in whose place the partition's leader now has new records.
+    pub async fn overwritten(&self, name: &TopicPartition) -> kafka::Result<Option<Landmark>> {
+        let read_at = self.trails.lock().get(name).map(|trail| trail.read_at);
+        // A sibling may have read a later leader's records while this replica read nothing.
+        let saved = match read_at {
+            None => self.recall(name, FIRST_STORE_PATIENCE).await,
+            Some(Some(at)) if at.elapsed() < RESTORE_TIME => Vec::new(),
+            Some(_) => self.recall(name, STORE_PATIENCE).await,
+        };
+        let landmarks = {
+            let mut trails = self.trails.lock();
+            let trail = trails.entry(name.clone()).or_default();
+            saved.into_iter().for_each(|landmark| trail.note(landmark));
+            trail.landmarks.clone()
+        };
+        self.check(name, &landmarks).await
+    }
+
+    /// The same for a partition that another node may be reading.
+    pub async fn overwritten_by_store(
+        &self,
+        name: &TopicPartition,
+    ) -> kafka::Result<Option<Landmark>> {
+        self.check(name, &self.recall(name, FIRST_STORE_PATIENCE).await).await
+    }
+
+    async fn check(
+        &self,
+        name: &TopicPartition,
+        landmarks: &[Landmark],
+    ) -> kafka::Result<Option<Landmark>> {
+        if landmarks.is_empty() {
+            return Ok(None);
+        }
+        let leader = self.client.metadata().leader(name).map_or(-1, |leader| leader.broker);
+        let turn = self.connections.lock().entry(leader).or_default().clone();
+        let mut turn = turn.lock().await;
+        let connection = match turn.take().filter(|it| !it.is_broken()) {
+            Some(open) => turn.insert(open),
+            None => turn.insert(self.client.connect(leader)?),
+        };
+        connection.overwritten((name, self.topics.id(&name.topic)), landmarks, self.is_synced).await
+    }
+
+    async fn recall(&self, name: &TopicPartition, patience: Duration) -> Vec<Landmark> {
+        let topic_id = self.topics.id(&name.topic).to_string();
+        let load = async {
+            loop {
+                match self.checkpoint_store.landmarks(&topic_id, name.index).await {
+                    Err(error) if error.is_retryable() => sleep(STORE_RETRY).await,
+                    loaded => return loaded.map_err(|error| error.to_string()),
+                }
+            }
+        };
+        let silent = |_| Err("the checkpoint store does not answer".into());
+        let loaded = timeout(patience, load).await.unwrap_or_else(silent);
+        let loaded = loaded.inspect_err(|why| {
+            tracing::warn!("cannot check whether {name} was restored from a backup: {why}");
+        });
+        let landmark =
+            |(leader_epoch, offset, checksum)| Landmark { leader_epoch, offset, checksum };
+        Vec::from_iter(loaded.into_iter().flatten().map(landmark))
+    }
+
+    /// Never ends.
+    pub async fn save(self: Arc<Self>) -> anyhow::Result<()> {
+        loop {
+            self.unsaved.notified().await;
+            let mut due = Vec::new();
+            for (name, trail) in self.trails.lock().iter_mut().filter(|(_, trail)| trail.is_due) {
+                (trail.is_due, trail.saved_at) = (false, Some(Instant::now()));
+                due.push((name.clone(), trail.landmarks.clone()));
+            }
+            let save = |(name, landmarks)| self.save_one(name, landmarks);
+            stream::iter(due).for_each_concurrent(SAVES_AT_ONCE, save).await;
+        }
+    }
+
+    async fn save_one(&self, name: TopicPartition, landmarks: Vec<Landmark>) {
+        let topic_id = self.topics.id(&name.topic).to_string();
+        let plain = |it: Landmark| (it.leader_epoch, it.offset, it.checksum);
+        let landmarks = Vec::from_iter(landmarks.into_iter().map(plain));
+        if let Err(error) =
+            self.checkpoint_store.save_landmarks(&topic_id, name.index, &landmarks).await
+        {
+            tracing::debug!("the landmarks of {name} will be saved later: {error}");
+            sleep(STORE_RETRY).await;
+            self.trails.lock().entry(name).and_modify(|trail| trail.is_due = true);
+            self.unsaved.notify_one();
+        }
+    }
+}

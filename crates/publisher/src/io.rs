@@ -292,6 +292,9 @@ pub struct Settings {
     /// How long Kafka's machines may keep a record in memory only. Linux usually takes 35 s,
     /// but some machines are set to wait ten minutes.
     pub flushed_after: Duration,
+    /// How long a partition may take no result before its results wait in the checkpoints, where
+    /// they hold back no other partition's events.
+    pub spill_after: Duration,
     /// The most bytes in a batch, unless it is one result. Kafka refuses more than 1 MiB.
     pub batch_bytes: usize,
     /// About the most bytes in a request.
@@ -312,6 +315,7 @@ impl Default for Settings {
             retry_after: Duration::from_millis(10),
             find_leaders_interval: Duration::from_millis(100),
             flushed_after: Duration::from_secs(12 * 60),
+            spill_after: Duration::from_secs(5),
             batch_bytes: 900 << 10,
             request_bytes: 8 << 20,
             backlog_bytes: 128 << 20,

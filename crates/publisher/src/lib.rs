@@ -168,7 +168,7 @@ impl Publisher {
             self.leave_lost_topics();
             self.send_requests(now);
             self.recall(now);
-            self.report();
+            self.report(now);
             if self.find_leaders_at() <= now {
                 self.leaders_in_doubt = false;
                 self.find_leaders_not_before = now + self.settings.find_leaders_interval;
@@ -312,10 +312,12 @@ impl Publisher {
     }
 
     /// Frees what is safe elsewhere, and says what has changed.
-    fn report(&mut self) {
+    fn report(&mut self, now: Duration) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
         for (&partition, outlet) in &mut self.outlets {
-            outlet.free(self.checkpointed, partition.is_posted());
+            // The clients of posted events do not wait for Kafka, so neither does their memory.
+            let must_spill = partition.is_posted() || outlet.is_stalled(now, &self.settings);
+            outlet.free(self.checkpointed, must_spill);
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
             published.extend(outlet.newly_published(partition));

@@ -56,6 +56,8 @@ pub(crate) struct Outlet {
     /// Whether unpublished results wait in checkpoints, and not in memory. That keeps one
     /// partition's trouble from holding back the events of all others.
     spilling: bool,
+    /// How many results were published, and since when, while more wait.
+    stalled: Option<(u64, Duration)>,
 
     leading: bool,
     /// Whether this replica's hedged write was needed, and no sibling has caught up since.
@@ -441,13 +443,20 @@ impl Outlet {
         batch
     }
 
+    /// Whether results have waited for long with none published, whatever the reason is.
+    pub fn is_stalled(&mut self, now: Duration, settings: &Settings) -> bool {
+        let published = self.published();
+        self.stalled.take_if(|(count, _)| *count != published);
+        published < self.made
+            && now >= self.stalled.get_or_insert((published, now)).1 + settings.spill_after
+    }
+
     /// Lets go of results that could be recalled, if they are published or must wait for long.
-    /// Those of posted events never wait in memory for Kafka, as their clients do not wait either.
-    pub fn free(&mut self, checkpointed: Epoch, is_posted: bool) {
+    pub fn free(&mut self, checkpointed: Epoch, must_spill: bool) {
         let published = self.published();
         let oldest = self.kept.front().map_or(self.made, |kept| kept.results.first);
         self.spilling &= self.end.is_none() || published < oldest;
-        self.spilling |= is_posted;
+        self.spilling |= must_spill;
         let limit = if self.spilling { u64::MAX } else { published };
         let is_safe =
             |kept: &mut Kept| kept.results.epoch <= checkpointed && kept.results.end() <= limit;

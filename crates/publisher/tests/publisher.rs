@@ -636,3 +636,26 @@ fn results_count_as_flushed_only_after_standing_long_enough_under_one_leader() {
         }
     }
 }
+
+#[test]
+fn a_partition_that_takes_no_results_holds_back_events_only_for_a_while() {
+    let settings = Settings { backlog_bytes: 100, ..Settings::default() };
+    let mut story = Story::at(0, settings.clone());
+    story.publish(1, 0..500, true);
+    assert!(story.said(|it| matches!(it, Output::Backlog(true))));
+    // As with too few replicas in sync, its end can be read, and every write fails.
+    let mut asked = "write".to_owned();
+    while !story.said(|it| matches!(it, Output::Backlog(false))) {
+        assert!(story.now < settings.spill_after * 2, "every source still waits");
+        asked = match &asked[..] {
+            "" => story.wait().0,
+            "read 0" => story.ends(0, 0),
+            _ => story.handle(Input::Produced(BROKER, BTreeMap::new())),
+        };
+    }
+    assert!(story.now >= settings.spill_after);
+    story.handle(Input::Checkpointed(Epoch(1)));
+    assert_eq!(story.ends(0, 0), "recall 0");
+    let recalled = Input::Recalled(FIRST, vec![results(FIRST, 1, 0..500)]);
+    assert_eq!(story.handle(recalled), "write 0: 0..500");
+}

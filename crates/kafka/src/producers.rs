@@ -35,6 +35,15 @@ impl Connection {
         partition: &TopicPartition,
         producer_id: i64,
     ) -> Result<Option<ProducerSequence>> {
+        Ok(self.producer(partition, producer_id).await?.map(|(next, _)| next))
+    }
+
+    /// The same, with the timestamp of the producer's last batch, from which its expiry counts.
+    pub async fn producer(
+        &self,
+        partition: &TopicPartition,
+        producer_id: i64,
+    ) -> Result<Option<(ProducerSequence, i64)>> {
         let topic = TopicRequest::default()
             .with_name(topic_name(&partition.topic))
             .with_partition_indexes(vec![partition.index]);
@@ -44,10 +53,15 @@ impl Connection {
         let answer = answer.ok_or_else(|| Error::unanswered(partition))?;
         check(partition, answer.error_code, answer.error_message.as_deref())?;
         let producer = answer.active_producers.iter().find(|it| it.producer_id.0 == producer_id);
-        Ok(producer.map(|producer| ProducerSequence {
-            producer_id,
-            producer_epoch: producer.producer_epoch as i16,
-            base_sequence: producer.last_sequence.wrapping_add(1) & i32::MAX,
+        Ok(producer.map(|producer| {
+            (
+                ProducerSequence {
+                    producer_id,
+                    producer_epoch: producer.producer_epoch as i16,
+                    base_sequence: producer.last_sequence.wrapping_add(1) & i32::MAX,
+                },
+                producer.last_timestamp,
+            )
         }))
     }
 }

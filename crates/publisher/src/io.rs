@@ -47,6 +47,9 @@ pub struct End {
     /// What the broker expects next under the ledger's producer id, if it remembers that id. It is
     /// asked only if that was wanted, or after [`Found::OutOfRange`].
     pub producer: Option<Sequence>,
+    /// Whether the last batch under that id is so young that the broker is far from forgetting it.
+    /// It is asked only along with `producer`, and if records are above the high watermark.
+    pub is_producer_young: bool,
 }
 
 /// What a fetch from a results partition found.

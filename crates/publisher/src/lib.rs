@@ -17,7 +17,7 @@
 //! - has been counted up to, so that no sibling's batch that was under way is overlooked.
 //!
 //! The one exception is a batch that is stuck above the high watermark. It is sent again as it is,
-//! for as long as the broker is sure to remember it.
+//! for as long as the broker is sure to remember it, also by a replica that has started since.
 //!
 //! Ends are also read while idle. A result stays in memory until it is both published and in a
 //! complete checkpoint; after that a lost tail is recalled from the checkpoints.

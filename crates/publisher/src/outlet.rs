@@ -197,7 +197,7 @@ impl Outlet {
             }
             Finding::Counted(mark) => {
                 self.counted(mark, (end.appended, asked_at), now, settings);
-                self.repeat_if_stuck(mark, (end.producer, asked_at), settings);
+                self.repeat_if_stuck(mark, end, asked_at, settings);
                 None
             }
         };
@@ -231,25 +231,25 @@ impl Outlet {
     /// A leader also waits for a replica that is about to rejoin. If that one stops fetching, the
     /// leader looks at its high watermark again only when it is sent a batch. So the ledger's batch
     /// above it is sent again, which the broker knows by its sequence and does not append.
-    fn repeat_if_stuck(
-        &mut self,
-        mark: Mark,
-        (producer, asked_at): (Option<Sequence>, Duration),
-        settings: &Settings,
-    ) {
+    fn repeat_if_stuck(&mut self, mark: Mark, end: &End, asked_at: Duration, settings: &Settings) {
         self.is_stuck = false;
         let awaited = self.awaited.filter(|&(offset, _)| offset > mark.place.offset);
-        let Some(((_, since), sighted_at)) = awaited.zip(self.sighted_at) else { return };
+        let Some((_, since)) = awaited else { return };
         // Each repeat holds up the broker's other partitions, so they become rarer.
-        let patience = settings.check_interval.min(since.saturating_sub(sighted_at) / 2);
-        let until = sighted_at + settings.remembered_for;
-        self.is_stuck = (since + patience.max(settings.repeat_after)..until).contains(&asked_at);
-        let Some(next) = producer.filter(|it| self.is_stuck && it.epoch == mark.next.epoch) else {
+        let waited = self.sighted_at.map_or(Duration::MAX, |at| since.saturating_sub(at));
+        let patience = settings.check_interval.min(waited / 2);
+        self.is_stuck = asked_at >= since + patience.max(settings.repeat_after);
+        // A replica that did not see the batch come, or saw it long ago, goes by the broker's word.
+        let until = match end.is_producer_young {
+            true => asked_at + settings.fresh_for,
+            false => self.sighted_at.map_or(Duration::ZERO, |at| at + settings.remembered_for),
+        };
+        let may_repeat = self.is_stuck && asked_at < until;
+        let Some(next) = end.producer.filter(|it| may_repeat && it.epoch == mark.next.epoch) else {
             return;
         };
         let count = next.number.wrapping_sub(mark.next.number) & i32::MAX;
-        let in_hand = self.in_hand_from(mark.count).last().map_or(0, Results::end);
-        if count > 0 && mark.count + count as u64 <= in_hand {
+        if count > 0 && mark.count + count as u64 <= self.made {
             self.end =
                 Some(Sighting { mark, since: asked_at, stuck: Some((count as usize, until)) });
         }
@@ -352,8 +352,15 @@ impl Outlet {
 
     pub fn recalled(&mut self, results: Vec<Results>, now: Duration, settings: &Settings) {
         self.recalling = false;
-        self.recalled = results;
-        if self.end.is_some_and(|end| self.in_hand_from(end.mark.count).next().is_none()) {
+        // A stuck batch must be repeated whole, which may take several recalls.
+        let lacked = self.end.and_then(|end| self.first_lacking(end));
+        let is_next = results.first().is_some_and(|it| Some(it.first) == lacked)
+            && self.end.is_some_and(|end| Some(end.mark.count) < lacked);
+        if !is_next {
+            self.recalled.clear();
+        }
+        self.recalled.extend(results);
+        if self.end.and_then(|end| self.first_lacking(end)).is_some_and(|it| Some(it) <= lacked) {
             self.end = None;
             self.retry_at = now + settings.find_leaders_interval;
         }
@@ -380,6 +387,21 @@ impl Outlet {
         recalled.iter().chain(kept.map(|kept| &kept.results))
     }
 
+    /// The same, and then the kept ones that follow recalled ones.
+    fn all_in_hand_from(&self, count: u64) -> impl Iterator<Item = &Results> {
+        let end = self.in_hand_from(count).last().map_or(count, Results::end);
+        self.in_hand_from(count).chain(self.kept_from(end).map(|kept| &kept.results))
+    }
+
+    /// The first result that must be recalled before anything can be written upon `end`.
+    fn first_lacking(&self, Sighting { mark, stuck, .. }: Sighting) -> Option<u64> {
+        let Some((count, _)) = stuck else {
+            return self.in_hand_from(mark.count).next().is_none().then_some(mark.count);
+        };
+        let end = self.all_in_hand_from(mark.count).last().map_or(mark.count, Results::end);
+        (end < mark.count + count as u64).then_some(end)
+    }
+
     /// When the first unpublished result falls to this replica, if there is one.
     fn due_at(&self, settings: &Settings) -> Option<Duration> {
         let oldest = self.kept_from(self.published()).next();
@@ -401,9 +423,10 @@ impl Outlet {
     }
 
     pub fn need(&self, now: Duration, settings: &Settings) -> Need {
-        match self.usable_end(settings).filter(|_| now < self.fresh_until(settings)) {
-            Some(end) if self.in_hand_from(end.mark.count).next().is_some() => Need::Write,
-            Some(end) if !self.recalling => Need::Recall { first: end.mark.count },
+        let end = self.usable_end(settings).filter(|_| now < self.fresh_until(settings));
+        match end.map(|end| self.first_lacking(end)) {
+            Some(None) => Need::Write,
+            Some(Some(first)) if !self.recalling => Need::Recall { first },
             _ => Need::Nothing,
         }
     }
@@ -420,7 +443,8 @@ impl Outlet {
         let Mark { count: first, next, .. } = mark;
         let mut batch = Batch { partition, first, count: 0, sequence: next, parts: Vec::new() };
         if let Some((count, _)) = stuck {
-            let parts = self.in_hand_from(first).take_while(|it| it.first < first + count as u64);
+            let parts =
+                self.all_in_hand_from(first).take_while(|it| it.first < first + count as u64);
             return Batch { count, parts: parts.cloned().collect(), ..batch };
         }
         let mut bytes = 0;

@@ -63,6 +63,8 @@ struct Story {
     read_from: BTreeMap<Partition, Option<Place>>,
     now: Duration,
     outputs: Vec<Output>,
+    /// What [`Story::finds`] says of the ledger's last batch.
+    is_producer_young: bool,
 }
 
 impl Story {
@@ -77,8 +79,9 @@ impl Story {
         checkpoint.lanes[0].sources[0].results = count;
         change(&mut checkpoint, &layout);
         let publisher = Publisher::new(settings, &layout, ShardId(0), &checkpoint);
-        let (read_from, outputs) = Default::default();
-        let mut story = Story { publisher, read_from, now: Duration::ZERO, outputs };
+        let (read_from, outputs, is_producer_young) = Default::default();
+        let mut story =
+            Story { publisher, read_from, now: Duration::ZERO, outputs, is_producer_young };
         assert_eq!(story.leader(FIRST, BROKER, 0), "read 0");
         story
     }
@@ -162,7 +165,10 @@ impl Story {
                     true => Found::Diverged,
                     false => Found::Batches(offsets.map(|it| own(it..it + 1, it)).collect()),
                 };
-                (partition, End { committed, appended, found, producer: None })
+                (
+                    partition,
+                    End { committed, appended, found, producer: None, is_producer_young: false },
+                )
             };
             let searches = committed > 0 && all.iter().copied().any(is_lost);
             let next = self.handle(Input::Ends(broker, all.iter().map(end).collect()));
@@ -173,7 +179,13 @@ impl Story {
     }
 
     fn finds(&mut self, ends: Range<u64>, found: Found, producer: Option<Sequence>) -> String {
-        let end = End { committed: ends.start, appended: ends.end, found, producer };
+        let end = End {
+            committed: ends.start,
+            appended: ends.end,
+            found,
+            producer,
+            is_producer_young: self.is_producer_young,
+        };
         self.handle(Input::Ends(BROKER, [(FIRST, end)].into()))
     }
 
@@ -327,6 +339,25 @@ fn a_stuck_batch_is_not_sent_again_once_the_broker_may_be_about_to_forget_it() {
     story.handle(Input::Produced(BROKER, BTreeMap::new()));
     story.ends(0, 3);
     assert_eq!(stuck_below_own_batch(&mut story, Duration::from_secs(5)), "no write");
+}
+
+#[test]
+fn a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_far_from_forgetting()
+{
+    // The batch holds two checkpoints' results, and one that the replica has made again.
+    let mut story = Story::unread(2, Settings::default());
+    story.publish(3, 2..3, true);
+    story.publish(4, 3..5, true);
+    story.ends(0, 3);
+    assert_eq!(stuck_below_own_batch(&mut story, Duration::from_secs(5)), "no write");
+    story.ends(0, 3);
+    story.is_producer_young = true;
+    assert_eq!(stuck_below_own_batch(&mut story, Duration::from_secs(5)), "recall 0");
+    let recalled = |epoch, counts| Input::Recalled(FIRST, vec![results(FIRST, epoch, counts)]);
+    assert_eq!(story.handle(recalled(1, 0..1)), "recall 1");
+    assert_eq!(story.handle(recalled(2, 1..2)), "write 0: 0..3");
+    assert_eq!(story.answer(Outcome::Unconfirmed), "read 0");
+    assert_eq!(story.ends(3, 3), "write 0: 3..5");
 }
 
 #[test]

@@ -56,6 +56,19 @@ impl Troubles {
             "results partition {name} gets no results, until its topic's settings and ACLs allow \
              them again. They are kept, and then published by themselves: {error}"
         );
+        self.raise_refusal(partition, name, message);
+    }
+
+    pub fn note_stuck(&mut self, partition: Partition, name: String, offset: u64) {
+        let message = format!(
+            "results partition {name} gets no results, because its high watermark has stood at \
+             offset {offset}, below the end of its leader's log, for over a minute. They are kept. \
+             Start its brokers that are down, or else move its leadership to another replica"
+        );
+        self.raise_refusal(partition, name, message);
+    }
+
+    fn raise_refusal(&mut self, partition: Partition, name: String, message: String) {
         let earlier = self.refusals.get(&partition);
         if earlier.is_none_or(|(at, _)| at.elapsed() >= REFUSAL_ALERT_TIME) {
             tracing::error!("{message}");

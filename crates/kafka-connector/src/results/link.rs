@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use ledgerline_engine::{LogPosition, Partition};
@@ -21,6 +21,7 @@ use super::Provenance;
 use super::alerts::Troubles;
 use super::seal::{POSITION_HEADER, SEAL_HEADER, damaged};
 use super::topics::ResultsTopics;
+use crate::topics::producer_expiry_ms;
 
 /// How long a partition with a stalled follower may hold up the others of its request. After that
 /// the publisher leaves it out until its high watermark has moved.
@@ -35,6 +36,8 @@ pub(super) const READ_LIMITS: FetchLimits =
 const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(10);
 /// The margin for that drift, and for the rounding of timestamps.
 const CLOCK_SLACK_MS: i64 = 2;
+/// A high watermark that stands below the log's end for this long raises an alert.
+const STUCK_ALERT_AFTER: Duration = Duration::from_secs(60);
 /// The ways in which a broker says that another batch under the same producer id came first.
 const OUT_OF_SEQUENCE: [ErrorCode; 6] = [
     ErrorCode::OutOfOrderSequenceNumber,
@@ -56,6 +59,10 @@ pub struct Link {
     cleared: BTreeMap<Partition, Look>,
     /// The broker's clock had passed this many milliseconds by this instant.
     clock: Option<(i64, Instant)>,
+    /// The broker's `producer.id.expiration.ms`, once it was needed.
+    expiry_ms: Option<i64>,
+    /// The high watermarks that were below their log's end when last read, and since when.
+    standing: BTreeMap<Partition, (u64, Instant)>,
 }
 
 impl Link {
@@ -65,8 +72,19 @@ impl Link {
         troubles: Arc<Mutex<Troubles>>,
         provenance: watch::Receiver<Provenance>,
     ) -> Link {
-        let (writer, reads, cleared, clock) = Default::default();
-        Link { connection, topics, troubles, provenance, writer, reads, cleared, clock }
+        let (writer, reads, cleared, clock, expiry_ms, standing) = Default::default();
+        Link {
+            connection,
+            topics,
+            troubles,
+            provenance,
+            writer,
+            reads,
+            cleared,
+            clock,
+            expiry_ms,
+            standing,
+        }
     }
 
     pub fn broker(&self) -> Broker {
@@ -156,13 +174,40 @@ impl Link {
             }
             Some((_, Err(error))) => return Err(error),
         };
-        let mut producer = None;
+        let (mut producer, mut is_producer_young) = (None, false);
         if look.wants_producer || matches!(found, Found::OutOfRange { .. }) {
-            let next = self.connection.next_sequence(&partition, signer.producer_id).await?;
-            producer =
-                next.map(|it| Sequence { epoch: it.producer_epoch, number: it.base_sequence });
+            let known = self.connection.producer(&partition, signer.producer_id).await?;
+            if let Some((next, last_time_ms)) = known {
+                producer =
+                    Some(Sequence { epoch: next.producer_epoch, number: next.base_sequence });
+                is_producer_young = appended > committed && self.is_young(last_time_ms).await?;
+            }
         }
-        Ok(End { committed, appended, found, producer })
+        self.note_if_stuck(look.partition, committed, appended);
+        Ok(End { committed, appended, found, producer, is_producer_young })
+    }
+
+    /// Whether a batch with this append time has at least half of the broker's expiry before it.
+    /// The broker has just said that it remembers the batch. So this machine's clock only keeps a
+    /// repeat away from the one moment at which that ends.
+    async fn is_young(&mut self, time_ms: i64) -> ledgerline_kafka::Result<bool> {
+        let expiry_ms = match self.expiry_ms {
+            Some(known) => known,
+            None => *self.expiry_ms.insert(producer_expiry_ms(&self.connection).await?),
+        };
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        Ok(now_ms.abs_diff(time_ms) < expiry_ms as u64 / 2)
+    }
+
+    fn note_if_stuck(&mut self, partition: Partition, committed: u64, appended: u64) {
+        let earlier = self.standing.remove(&partition).filter(|(offset, _)| *offset == committed);
+        if committed < appended {
+            let since = earlier.map_or_else(Instant::now, |(_, since)| since);
+            self.standing.insert(partition, (committed, since));
+            if since.elapsed() > STUCK_ALERT_AFTER {
+                self.troubles.lock().note_stuck(partition, self.topics.name(partition), committed);
+            }
+        }
     }
 
     /// A new leader cannot tell whether it lost the records before `from` once its log begins

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_kafka::{BrokerId, Client};
+use ledgerline_kafka::{BrokerId, Client, Connection};
 use tokio::time::timeout;
 
 const EXPIRY: &str = "producer.id.expiration.ms";
@@ -34,6 +34,15 @@ pub async fn problems(client: &Client) -> BTreeMap<BrokerId, Option<String>> {
     };
     let brokers: Vec<_> = client.metadata().brokers().map(|(broker, _)| broker).collect();
     join_all(brokers.into_iter().map(check)).await.into_iter().flatten().collect()
+}
+
+/// How long a broker remembers a producer, which is taken to be the default if it will not say.
+pub async fn producer_expiry_ms(broker: &Connection) -> ledgerline_kafka::Result<i64> {
+    match broker.broker_settings(&[EXPIRY]).await {
+        Ok(it) => Ok(it.effective.get(EXPIRY).and_then(|ms| ms.parse().ok()).unwrap_or(DAY_MS)),
+        Err(error) if error.is_retriable() => Err(error),
+        Err(_) => Ok(DAY_MS),
+    }
 }
 
 pub(super) fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Option<String> {

@@ -172,7 +172,13 @@ impl Log {
         };
         let asks_for_producer = look.wants_producer || matches!(found, Found::OutOfRange { .. });
         let producer = asks_for_producer.then(|| self.next_sequence()).flatten();
-        End { committed: self.offset_after(self.committed), appended: self.end(), found, producer }
+        End {
+            committed: self.offset_after(self.committed),
+            appended: self.end(),
+            found,
+            producer,
+            is_producer_young: false,
+        }
     }
 }
 

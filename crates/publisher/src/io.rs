@@ -264,8 +264,15 @@ impl Hold {
     /// A broker that has forgotten the producer takes any sequence. Its followers may remember it,
     /// though, and so may the ledger's other replica. So the release names the sequence that those
     /// results have left, and does not use an earlier one again.
+    ///
+    /// After another writer, the broker may take the ledger's next batch for a repeat of an older one.
+    /// So the release begins a new producer epoch, in which it remembers none. No replica still
+    /// writes under the old one, as each is held by that writer's batch until it has the release.
     pub fn release(&self, count: u64) -> Mark {
         let Mark { count: proven, next, .. } = self.resume;
+        if let (Doubt::Impersonated, Some(epoch)) = (self.doubt, next.epoch.checked_add(1)) {
+            return Mark { count, next: Sequence { epoch, number: 0 }, ..self.resume };
+        }
         let unread = if self.is_sequence_unknown { count.wrapping_sub(proven) } else { 0 };
         Mark { count, next: next.after(unread), ..self.resume }
     }

@@ -252,6 +252,25 @@ fn a_batch_that_the_broker_takes_for_an_older_one_does_not_count_as_published() 
 }
 
 #[test]
+fn a_release_after_another_writer_never_continues_a_sequence_that_the_broker_has_seen() {
+    let ledger = disturbed(TestCluster::steady_broker());
+    let mut replica = ledger.replica();
+    for epoch in 1..=2 {
+        replica.publish(epoch..epoch + 1, true);
+        replica.await_published(epoch);
+    }
+    ledger.impersonate(ledger.sequence(0, 2 * PER_EPOCH), 1);
+    let (partition, hold) = replica.await_hold();
+    // So it would be if a leader that had forgotten the producer had let that writer go back.
+    let resume = Mark { next: Default::default(), ..hold.resume };
+    let mark = ledgerline_publisher::Hold { resume, ..hold }.release(resume.count);
+    replica.publishing.release(partition, mark);
+    replica.publish(3..4, true);
+    replica.await_published(3);
+    ledger.assert_holds(1..4);
+}
+
+#[test]
 fn a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_results_place() {
     let ledger = disturbed(TestCluster::steady_broker());
     let mut replica = started(&ledger);

@@ -1,15 +1,20 @@
 //! `results release`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::Config;
 use ledgerline_engine::Decision;
-use ledgerline_publisher::Hold;
+use ledgerline_publisher::{Doubt, Hold};
 use ledgerline_runtime::status::{Status, Surveyor};
 use ledgerline_support::HeldResults;
+use tokio::time::sleep;
 
 use crate::decisions;
+
+/// Long enough for Kafka to refuse the next result a few times, which brings a hold back.
+const RETURN_TIME: Duration = Duration::from_secs(2);
 
 /// What to do about a results partition.
 #[derive(Debug, clap::Subcommand)]
@@ -52,6 +57,17 @@ impl Results {
         }
         let mark = hold.release(count);
         decisions::record(&config, &Decision::ReleaseResults { partition, mark }).await?;
+        sleep(RETURN_TIME).await;
+        let overview = Surveyor::survey_ledger(&config).await?;
+        let statuses = overview.nodes.iter().flat_map(|it| &it.status);
+        ensure!(
+            !statuses.flat_map(|status| &status.held_results).any(|held| {
+                held.name == name && held.hold.doubt == Doubt::Refused && held.hold.least == count
+            }),
+            "{name} is held again, because {}. Move its leadership to another replica, or restart \
+             its leader, and the nodes try again by themselves. No result is lost meanwhile",
+            Doubt::Refused
+        );
         println!("Released {name}: result number {count} is the next, after offset {offset}");
         Ok(())
     }

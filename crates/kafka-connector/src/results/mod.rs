@@ -35,6 +35,7 @@ pub use self::seal::SEAL_HEADER;
 use self::topics::ResultsTopics;
 pub use self::topics::{Destinations, Withheld};
 use crate::brokers::Timings;
+use crate::topics::UNSYNCED_RESULTS;
 
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 /// Every checkpoint saves the marks. This interval covers an idle ledger, which takes no
@@ -264,7 +265,9 @@ impl Shell {
             Output::Flushed(counts) => {
                 for (partition, count) in counts {
                     self.note_marks(partition);
-                    self.checkpoint_store.release_results(partition, count);
+                    // However old they are, a replica may copy the last ones only now.
+                    let synced = count.saturating_sub(UNSYNCED_RESULTS);
+                    self.checkpoint_store.release_results(partition, synced);
                 }
             }
             Output::Foreign(partition, mark) => {

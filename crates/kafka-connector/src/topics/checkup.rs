@@ -50,7 +50,10 @@ impl Checkup {
             let (Ok(topic), Some(actual)) = (metadata.topic(name), actual.get(name)) else {
                 continue;
             };
-            self.problems.extend(settings::problems(name, role, config, topic, actual));
+            let problems = settings::problems(name, role, config, topic, actual);
+            let all = settings::unsafe_settings(name, role, config, actual);
+            self.warnings.extend(all.into_iter().filter(|it| !problems.contains(it)));
+            self.problems.extend(problems);
             for partition in &topic.partitions {
                 let lagging =
                     partition.replicas.iter().filter(|it| !partition.in_sync.contains(it));

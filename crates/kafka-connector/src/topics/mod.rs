@@ -40,7 +40,7 @@ use self::claims::{check_unused, claim};
 use self::placement::Wanted;
 pub use self::replace::NewTopics;
 use self::settings::Role;
-pub(super) use self::settings::unsynced_transactions;
+pub(super) use self::settings::{UNSYNCED_RESULTS, unsynced_transactions};
 pub(super) use self::watch::watch;
 
 /// A broker that has just woken may not know a topic yet, so absence must last to count.

@@ -14,6 +14,9 @@ const CREATOR_LABEL: &str = "delete.retention.ms";
 /// chosen passes for one.
 const FIRST_CLAIM: i64 = 7_000_000_000_000;
 
+/// A replica of a results partition has fewer records than this that are not fsynced.
+pub const UNSYNCED_RESULTS: u64 = 100;
+
 /// What a topic is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -47,6 +50,9 @@ enum Accepts {
     OnlyThat,
     AtLeast(i64),
     UnlimitedOrAtLeast(i64),
+    /// A topic with more raises an alert and gets fixed, but no command refuses it. Ledgers and
+    /// topics from before this rule must be able to go on.
+    PreferablyAtMost(i64),
     /// The setting helps, and no promise depends on it.
     Anything,
 }
@@ -57,7 +63,7 @@ pub fn least_in_sync(config: &KafkaConfig) -> usize {
 }
 
 fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
-    use Accepts::{Anything, AtLeast, OnlyThat, UnlimitedOrAtLeast};
+    use Accepts::{Anything, AtLeast, OnlyThat, PreferablyAtMost, UnlimitedOrAtLeast};
     let rule = |name, value: &dyn ToString, accepts, harm| Rule {
         name,
         value: value.to_string(),
@@ -104,6 +110,12 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
         Role::Results | Role::Posted => rules.extend([
             retained("brokers can forget the publisher and take a result twice"),
             stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
+            rule(
+                "flush.messages",
+                &UNSYNCED_RESULTS,
+                PreferablyAtMost(UNSYNCED_RESULTS as i64),
+                "a power cut can erase old results that a broker has just copied",
+            ),
             match role {
                 // Escaped as a JSON string, an event of 1 MiB can grow to more than 7 MiB.
                 Role::Posted => {
@@ -125,6 +137,7 @@ impl Rule {
             Accepts::OnlyThat => actual == self.value,
             Accepts::AtLeast(least) => number.is_ok_and(|n| n >= least),
             Accepts::UnlimitedOrAtLeast(least) => number.is_ok_and(|n| n < 0 || n >= least),
+            Accepts::PreferablyAtMost(most) => number.is_ok_and(|n| n <= most),
             Accepts::Anything => true,
         }
     }
@@ -175,14 +188,15 @@ pub fn unsafe_settings(
     config: &KafkaConfig,
     settings: &Settings,
 ) -> Vec<String> {
-    let brokers = config.brokers.join(",");
-    let describe = |(Rule { name: setting, value, harm, .. }, actual)| {
-        format!(
-            "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
-             --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
-        )
-    };
-    broken_rules(role, config, settings).map(describe).collect()
+    broken_rules(role, config, settings).map(|broken| describe(name, config, broken)).collect()
+}
+
+fn describe(name: &str, config: &KafkaConfig, (rule, actual): (Rule, &str)) -> String {
+    let (Rule { name: setting, value, harm, .. }, brokers) = (rule, config.brokers.join(","));
+    format!(
+        "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
+         --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
+    )
 }
 
 /// What is unsafe about Kafka's log of transactions, with its fix.
@@ -190,7 +204,7 @@ pub fn unsynced_transactions(config: &KafkaConfig, settings: &Settings) -> Optio
     unsafe_settings(TRANSACTION_STATE_TOPIC, Role::TransactionState, config, settings).pop()
 }
 
-/// Everything that is unsafe about a topic, each with its fix.
+/// Everything about a topic that commands refuse, each with its fix.
 pub fn problems(
     name: &str,
     role: Role,
@@ -199,7 +213,9 @@ pub fn problems(
     settings: &Settings,
 ) -> Vec<String> {
     let mut problems = Vec::from_iter(too_few_replicas(name, config, topic));
-    problems.extend(unsafe_settings(name, role, config, settings));
+    let broken = broken_rules(role, config, settings);
+    let refused = broken.filter(|(rule, _)| !matches!(rule.accepts, Accepts::PreferablyAtMost(_)));
+    problems.extend(refused.map(|broken| describe(name, config, broken)));
     problems
 }
 

@@ -18,7 +18,7 @@ use ledgerline_kafka::{
 };
 use ledgerline_kafka_connector::results::{Destinations, Publishing};
 use ledgerline_local::TestCluster;
-use ledgerline_publisher::{Doubt, Hold};
+use ledgerline_publisher::{Doubt, Hold, Settings};
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -115,6 +115,27 @@ impl Ledger {
     }
 
     pub fn replica_on(&self, runtime: &Runtime) -> Replica {
+        self.replica_with(runtime, Settings::default())
+    }
+
+    /// A replica for which results are old as soon as they are published.
+    pub fn hasty_replica(&self) -> Replica {
+        self.replica_with(
+            &self.runtime,
+            Settings { flushed_after: Duration::ZERO, ..Settings::default() },
+        )
+    }
+
+    /// Collects garbage, and returns the number of the first result that each partition still has there.
+    pub fn oldest_kept(&self) -> Vec<u64> {
+        let retention = ledgerline_checkpoints::Retention { checkpoints: 1, grace: Duration::ZERO };
+        self.within_patience(async {
+            self.checkpoint_store.collect_garbage(ShardId(0), retention).await.unwrap();
+            self.checkpoint_store.oldest_results().await.unwrap().into_values().collect()
+        })
+    }
+
+    fn replica_with(&self, runtime: &Runtime, settings: Settings) -> Replica {
         let _entered = runtime.enter();
         let (inputs, heard) = Inputs::new();
         let publishing = Publishing::start(
@@ -125,7 +146,7 @@ impl Ledger {
                     posted: Vec::new(),
                     withheld: Default::default(),
                 },
-                Default::default(),
+                settings,
             ),
             &self.identity,
             (ShardId(0), tokio::sync::watch::channel(Default::default()).1),

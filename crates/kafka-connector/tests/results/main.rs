@@ -141,6 +141,22 @@ fn a_tail_lost_while_idle_is_published_again_from_checkpoints_and_memory() {
     ledger.assert_holds(1..21);
 }
 
+/// A replica that catches up fsyncs every 100 records, so it can lose the last 99, however old.
+#[test]
+fn checkpoints_keep_each_partitions_last_hundred_results_however_old_they_are() {
+    let mut ledger = Ledger::create(TestCluster::steady_broker());
+    let mut replica = ledger.hasty_replica();
+    replica.publish(1..11, true);
+    replica.await_published(10);
+    (1..=10).for_each(|epoch| ledger.checkpoint(epoch));
+    let (first_needed, began) = (7 * PER_EPOCH, std::time::Instant::now());
+    while ledger.oldest_kept()[0] < first_needed {
+        assert!(began.elapsed() < Duration::from_secs(120), "{:?}", ledger.oldest_kept());
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!(ledger.oldest_kept()[0], first_needed);
+}
+
 /// An emptied partition takes any sequence, so only the publisher can keep these in their place.
 #[test]
 fn new_results_never_land_in_the_place_of_a_lost_tail() {

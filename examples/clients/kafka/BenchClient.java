@@ -58,7 +58,14 @@ public class BenchClient {
 
     static void consume(KafkaConsumer<String, String> consumer, Map<TopicPartition, String> routes) {
         while (true) {
-            var polled = consumer.poll(Duration.ofMillis(1));
+            ConsumerRecords<String, String> polled;
+            try {
+                polled = consumer.poll(Duration.ofMillis(1));
+            } catch (OffsetOutOfRangeException lostInPowerCut) {
+                // The position stays, and Ledgerline writes the results before it again.
+                java.util.concurrent.locks.LockSupport.parkNanos(50_000_000);
+                continue;
+            }
             var lines = new StringBuilder();
             for (TopicPartition results : polled.partitions()) {
                 String route = routes.get(results);

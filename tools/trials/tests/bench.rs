@@ -247,3 +247,11 @@ fn the_search_ends_if_no_rate_is_held() {
     }
     assert_eq!(search.highest_held(), None);
 }
+
+#[test]
+fn no_shipped_consumer_jumps_to_the_end_when_its_offset_is_out_of_range() {
+    let java = include_str!("../../../examples/clients/kafka/java-consumer.properties");
+    let librdkafka = include_str!("../../../examples/clients/kafka/librdkafka-consumer.properties");
+    assert!(java.lines().any(|line| line == "auto.offset.reset=none"));
+    assert!(librdkafka.lines().any(|line| line == "auto.offset.reset=error"));
+}

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseRecord, DeliveryResult, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 use rustix::io::ioctl_fionread;
@@ -117,21 +118,39 @@ fn consume(
     books: &Books,
     stopped: &CancellationToken,
 ) -> Result<()> {
-    let (mut assignment, mut routes) = (TopicPartitionList::new(), HashMap::new());
-    for Leg { route, results, results_end, .. } in legs {
-        assignment.add_partition_offset(
-            &results.topic,
-            results.index,
-            Offset::Offset(*results_end),
-        )?;
-        routes.insert((&*results.topic, results.index), *route);
-    }
-    consumer.assign(&assignment)?;
+    let places =
+        legs.iter().enumerate().map(|(at, it)| ((&*it.results.topic, it.results.index), at));
+    let places: HashMap<_, _> = places.collect();
+    let mut offsets: Vec<_> = legs.iter().map(|leg| leg.results_end).collect();
+    let assign = |offsets: &[i64]| {
+        let mut assignment = TopicPartitionList::new();
+        for (Leg { results, .. }, &offset) in legs.iter().zip(offsets) {
+            assignment.add_partition_offset(
+                &results.topic,
+                results.index,
+                Offset::Offset(offset),
+            )?;
+        }
+        consumer.assign(&assignment)
+    };
+    assign(&offsets)?;
     while !stopped.is_cancelled() {
-        // It reports each broken connection, and mends it by itself.
-        if let Some(Ok(result)) = consumer.poll(POLL_WAIT) {
-            let route = routes[&(result.topic(), result.partition())];
-            books.answered(route, [Answer::parse(result.payload().unwrap_or_default())])?;
+        match consumer.poll(POLL_WAIT) {
+            Some(Ok(result)) => {
+                let at = places[&(result.topic(), result.partition())];
+                offsets[at] = result.offset() + 1;
+                books.answered(
+                    legs[at].route,
+                    [Answer::parse(result.payload().unwrap_or_default())],
+                )?;
+            }
+            // The ledger writes results that Kafka has lost to the same offsets again.
+            Some(Err(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset))) => {
+                std::thread::sleep(POLL_WAIT);
+                assign(&offsets)?;
+            }
+            // It reports each broken connection, and mends it by itself.
+            _ => {}
         }
     }
     Ok(())

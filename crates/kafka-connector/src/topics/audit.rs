@@ -8,10 +8,10 @@ use anyhow::Context;
 use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
 use ledgerline_engine::StreamTopic;
-use ledgerline_kafka::{BrokerId, Client, Settings, TRANSACTION_STATE_TOPIC};
+use ledgerline_kafka::{BrokerId, Client, Error, ErrorCode, Settings, TRANSACTION_STATE_TOPIC};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::settings::{self, Role};
 use super::{TopicNames, Topics, UNREACHABLE, brokers};
@@ -21,6 +21,10 @@ use crate::results::Withheld;
 const INTERVAL: Duration = Duration::from_secs(5);
 /// How long brokers get to learn of a changed setting.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
+/// How long busy or starting brokers get to create Kafka's log of transactions.
+const TRANSACTION_STATE_PATIENCE: Duration = Duration::from_secs(90);
+const DENIALS: [ErrorCode; 2] =
+    [ErrorCode::TopicAuthorizationFailed, ErrorCode::TransactionalIdAuthorizationFailed];
 
 /// The topics' settings, as last seen by a running node.
 pub struct Audit {
@@ -134,16 +138,64 @@ fn audited(names: &TopicNames) -> impl Iterator<Item = (&str, Role)> {
 pub async fn fix(config: &KafkaConfig, application: &Application) -> anyhow::Result<Vec<String>> {
     let (client, names) = (config.client()?, TopicNames::new(config, application));
     client.describe(&[""; 0]).await.context(UNREACHABLE)?;
+    let mut changed = fix_topics(&client, config, &Vec::from_iter(names.all())).await?;
     if !config.allow_event_loss_on_power_cut {
-        let created = async {
-            client.create_transaction_state(names.group()).await?;
-            client.topic_settings(TRANSACTION_STATE_TOPIC).await
-        };
-        if let Err(error) = created.await {
-            tracing::warn!("topic `{TRANSACTION_STATE_TOPIC}` may stay unsynced: {error}");
-        }
+        changed.extend(sync_transactions(&client, config, &names).await.with_context(|| {
+            format!(
+                "topic `{TRANSACTION_STATE_TOPIC}` is not known to be fsynced, so the nodes may read \
+                 no producer's transaction. The ledger's own topics are fixed. Start as many brokers as \
+                 their `transaction.state.log.replication.factor` asks for, and try again. If no \
+                 producer uses transactions, you may go on without `--fix-topics`"
+            )
+        })?);
     }
-    fix_topics(&client, config, &Vec::from_iter(audited(&names))).await
+    Ok(changed)
+}
+
+/// Has Kafka create its log of transactions and fsync it, and returns once a broker confirms that.
+async fn sync_transactions(
+    client: &Client,
+    config: &KafkaConfig,
+    names: &TopicNames,
+) -> ledgerline_kafka::Result<Vec<String>> {
+    const TOPIC: &str = TRANSACTION_STATE_TOPIC;
+    let (deadline, mut changed) = (Instant::now() + TRANSACTION_STATE_PATIENCE, Vec::new());
+    loop {
+        let attempt = async {
+            let settings = match client.settings_of(&[TOPIC]).await?.remove(TOPIC) {
+                Some(settings) => settings,
+                None => {
+                    client.create_transaction_state(names.group()).await?;
+                    client.topic_settings(TOPIC).await?
+                }
+            };
+            Ok::<_, Error>(settings::fixes(Role::TransactionState, config, &settings))
+        };
+        match attempt.await {
+            Ok(fixes) if fixes.is_empty() => return Ok(changed),
+            Ok(_) if Instant::now() >= deadline && !changed.is_empty() => {
+                return Err(Error::Invalid("a broker does not learn of the new setting".into()));
+            }
+            Ok(fixes) => {
+                client.alter_topic(TOPIC, &fixes).await?;
+                changed = describe_fixes(TOPIC, &fixes).collect();
+            }
+            // A user of shared brokers may well lack this right, and need no transactions.
+            Err(error) if error.code().is_some_and(|code| DENIALS.contains(&code)) => {
+                tracing::warn!("topic `{TOPIC}` may stay unsynced: {error}");
+                return Ok(changed);
+            }
+            Err(error) if error.is_retriable() && Instant::now() < deadline => {
+                tracing::warn!("waiting for topic `{TOPIC}`: {error}");
+            }
+            Err(error) => return Err(error),
+        }
+        sleep(SETTLING_TIME).await;
+    }
+}
+
+fn describe_fixes(topic: &str, fixes: &[(String, String)]) -> impl Iterator<Item = String> {
+    fixes.iter().map(move |(name, value)| format!("{name}={value} on topic `{topic}`"))
 }
 
 pub(super) async fn fix_topics(
@@ -157,8 +209,7 @@ pub(super) async fn fix_topics(
         let fixes = seen.get(topic).map(|actual| settings::fixes(role, config, actual));
         if let Some(fixes) = fixes.filter(|fixes| !fixes.is_empty()) {
             client.alter_topic(topic, &fixes).await?;
-            changed
-                .extend(fixes.iter().map(|(name, it)| format!("{name}={it} on topic `{topic}`")));
+            changed.extend(describe_fixes(topic, &fixes));
         }
     }
     if !changed.is_empty() {

@@ -8,7 +8,7 @@ use ledgerline_protocol::{Epoch, Partition, Results};
 
 use crate::io::{Batch, Broker, Doubt, End, Hold, Leader, Look, Settings};
 use crate::survey::{Finding, Survey};
-use crate::{Mark, Marks, Published, Sequence};
+use crate::{Mark, Marks, Published};
 
 /// The most that Kafka's framing adds to a record of a batch.
 const RECORD_OVERHEAD_BYTES: usize = 16;

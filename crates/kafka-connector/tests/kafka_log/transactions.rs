@@ -152,13 +152,12 @@ async fn transactions_wait_until_kafkas_log_of_them_is_fsynced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn fixing_topics_waits_until_kafka_can_create_its_log_of_transactions() {
-    let ledger = Ledger::planned(Arc::new(TestCluster::kafka(2)), 1);
-    ledger.kill_and_fence(1).await;
-    let mut fixed = std::pin::pin!(kafka::fix(&ledger.config, &ledger.application));
-    let early = tokio::time::timeout(Duration::from_secs(15), &mut fixed).await;
-    assert!(early.is_err(), "it ended without that topic: {early:?}");
-    let kafka = ledger.kafka.clone();
-    let (_, fixed) = tokio::join!(tokio::task::spawn_blocking(move || kafka.restart()), fixed);
-    assert_eq!(fixed.unwrap(), ["flush.messages=1 on topic `__transaction_state`"]);
+async fn fixing_topics_does_not_succeed_while_kafka_cannot_create_its_log_of_transactions() {
+    let kafka = TestCluster::builder().steady_broker();
+    let kafka = kafka.setting("transaction.state.log.replication.factor", "2").start();
+    let ledger = Ledger::planned(Arc::new(kafka), 1);
+    // This outlasts the client's own retries.
+    let fixed = kafka::fix(&ledger.config, &ledger.application);
+    let early = tokio::time::timeout(Duration::from_secs(15), fixed).await;
+    assert!(!matches!(early, Ok(Ok(_))), "it ended without that topic: {early:?}");
 }

@@ -10,7 +10,7 @@ use ledgerline_checkpoints::{CheckpointStore, Delta, SortedPart, StartingTables}
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, Layout, Partition, Results, ShardId, SourceState,
+    Checkpoint, Epoch, Input, Layout, NodeId, Partition, Results, ShardId, SourceState,
 };
 use ledgerline_kafka::{
     BatchWriter, Batches, Client, Compression, FetchLimits, FetchOutcome, FetchPartition, NewTopic,
@@ -126,9 +126,13 @@ impl Ledger {
         )
     }
 
-    /// Collects garbage, and returns the number of the first result that each partition still has there.
+    /// Merges and collects, and returns the number of the first result that each partition still has there.
     pub fn oldest_kept(&self) -> Vec<u64> {
         let retention = ledgerline_checkpoints::Retention { checkpoints: 1, grace: Duration::ZERO };
+        let newest = self.within_patience(self.checkpoint_store.newest_manifest()).unwrap();
+        let (node, unpaced) = (NodeId { shard: ShardId(0), replica: 0 }, ControlFlow::Continue(()));
+        self.checkpoint_store.ask_for_bases();
+        self.checkpoint_store.merge_layers(node, &newest, |_, _| unpaced).unwrap();
         self.within_patience(async {
             self.checkpoint_store.collect_garbage(ShardId(0), retention).await.unwrap();
             self.checkpoint_store.oldest_results().await.unwrap().into_values().collect()

@@ -4,10 +4,11 @@
 
 **The cause.** Such a leader looks at its high watermark again only when it is sent a batch, so the publisher repeats the stuck one. That is safe only while the broker remembers it, and the publisher
 knew its age only if it had seen the partition's end in the last 50 s. It also needed all of the batch's results in memory.
+And a node that starts writes nothing until it has checked the partition's last result against the order log, which itself waits for the high watermark.
 
 **The fix.** The broker says whether it remembers the batch, and when it appended it. The batch is repeated if it is remembered and less than half of the broker's `producer.id.expiration.ms` old. Its results are
-recalled from the checkpoints if need be. A high watermark that stands below the log's end for a minute all the same raises `results_refused`, which names the way out.
+recalled from the checkpoints if need be. A repeat appends nothing, so it does not wait for that check. A high watermark that stands below the log's end for a minute all the same raises `results_refused`, which names the way out.
 
 **What it costs.** That age goes by the node's clock. By reasoning, a result is doubled only if that clock is behind by over half the expiry, which is 12 hours by default, and the broker also forgets the producer between its answer and the repeat.
 
-**The test.** `a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_far_from_forgetting`. The alert has no test.
+**The test.** `a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_far_from_forgetting`. The alert, and the way past the check, were seen only on real brokers by hand.

@@ -202,6 +202,8 @@ pub struct Batch {
     pub count: usize,
     /// Its sequence under the ledger's producer id.
     pub sequence: Sequence,
+    /// Whether the broker has it already, above its high watermark, and so will append nothing.
+    pub is_repeat: bool,
     /// They may begin before the batch does, and end after it.
     pub(crate) parts: Vec<Results>,
 }

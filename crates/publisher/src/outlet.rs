@@ -441,7 +441,8 @@ impl Outlet {
     pub fn batch(&self, partition: Partition, limit_bytes: usize) -> Batch {
         let Sighting { mark, stuck, .. } = self.end.expect("a write needs a known end");
         let Mark { count: first, next, .. } = mark;
-        let mut batch = Batch { partition, first, count: 0, sequence: next, parts: Vec::new() };
+        let (is_repeat, parts) = (stuck.is_some(), Vec::new());
+        let mut batch = Batch { partition, first, count: 0, sequence: next, is_repeat, parts };
         if let Some((count, _)) = stuck {
             let parts =
                 self.all_in_hand_from(first).take_while(|it| it.first < first + count as u64);

@@ -356,6 +356,8 @@ fn a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_fa
     let recalled = |epoch, counts| Input::Recalled(FIRST, vec![results(FIRST, epoch, counts)]);
     assert_eq!(story.handle(recalled(1, 0..1)), "recall 1");
     assert_eq!(story.handle(recalled(2, 1..2)), "write 0: 0..3");
+    let is_repeat = |it: &Output| matches!(it, Output::Send(_, Request::Produce { batches, .. }) if batches[0].is_repeat);
+    assert!(story.said(is_repeat), "the shell lets nothing else into an unchecked partition");
     assert_eq!(story.answer(Outcome::Unconfirmed), "read 0");
     assert_eq!(story.ends(3, 3), "write 0: 3..5");
 }

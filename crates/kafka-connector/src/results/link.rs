@@ -236,7 +236,8 @@ impl Link {
         expires: Instant,
     ) -> Result<Option<Input>> {
         let Provenance { read, is_listing, unchecked } = self.provenance.borrow().clone();
-        batches.retain(|batch| !is_listing && !unchecked.contains(&batch.partition));
+        // The check waits for a stuck high watermark, which only a repeat can move.
+        batches.retain(|it| !is_listing && (it.is_repeat || !unchecked.contains(&it.partition)));
         if batches.is_empty() {
             return Ok(Some(Input::Produced(self.broker(), BTreeMap::new())));
         }

@@ -16,6 +16,8 @@
 //! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
+//! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
+//! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
@@ -32,6 +34,7 @@
 mod cases;
 mod columns;
 mod configurations;
+mod coordinators;
 mod delta;
 mod document;
 mod error;
@@ -72,6 +75,7 @@ use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
+pub use self::coordinators::SeenCoordinators;
 pub use self::delta::Delta;
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};

@@ -1,7 +1,7 @@
 //! A cluster's sources and results, which are in Kafka.
 //!
 //! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
-//! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
+//! replica may use them. Broker faults and denials are waited out, and unsafe settings raise alerts.
 
 pub mod brokers;
 mod lag;
@@ -34,7 +34,7 @@ use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
 use self::sideline::{Keeper, Sideliner};
 pub use self::sources::skip_arguments;
-use self::sources::{Sources, Wishes};
+use self::sources::{Coordinators, Landmarks, Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
@@ -76,8 +76,12 @@ impl KafkaLog {
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
-        let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, checkpoint_store));
-        let (results, sink) = ((Destinations::of(&names), budget.publisher()), inputs.clone());
+        let landmarks = Arc::new(Landmarks::new(&client, config, topics.clone(), checkpoint_store));
+        let trimmer = Trimmer::new(&client, config, ids, (&topics, &landmarks), checkpoint_store);
+        let trimmer = Arc::new(trimmer);
+        let audit = Arc::new(Audit::new(&client, config, topics.clone()).await);
+        let destinations = Destinations { withheld: audit.withheld(), ..Destinations::of(&names) };
+        let (results, sink) = ((destinations, budget.publisher()), inputs.clone());
         let publishing = Publishing::start(
             &client,
             results,
@@ -97,9 +101,13 @@ impl KafkaLog {
         tasks.spawn(keeper.clone().run(sideliner, brokers.verdicts(), role));
         tasks.spawn(keeper.clone().watch_rights(client.clone(), names.clone()));
         let timings = publishing.timings.clone();
+        let coordinators = Arc::new(Coordinators::new(&client, config, topics.clone()));
+        tasks.spawn(coordinators.clone().run(checkpoint_store.clone()));
+        tasks.spawn(landmarks.clone().save());
         let sources = Sources::new(
             &client,
             (topics.clone(), timings.clone()),
+            (coordinators, landmarks),
             checkpoint_store,
             inputs.clone(),
             config,
@@ -109,8 +117,7 @@ impl KafkaLog {
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
         let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);
         let lag = Arc::new(Lag::at(checkpoint));
-        let audit = Arc::new(Audit::new(config, topics.clone()));
-        tasks.spawn(audit.clone().run(client.clone()));
+        tasks.spawn(audit.clone().run());
         tasks.spawn(monitor.run(lag.clone(), audit.clone()));
         if shard == ShardId(0) {
             tasks.spawn(trimmer.clone().run());
@@ -215,16 +222,16 @@ async fn wait_for_topics(
     names: &TopicNames,
     identity: &KafkaIdentity,
 ) -> anyhow::Result<Topics> {
+    names.check_known(identity)?;
+    // Posted events and reads need no Kafka, so nothing that is wrong there may stop the node.
     loop {
-        match Topics::check(client, config, names, Some(identity)).await {
-            Err(error)
-                if error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable) =>
-            {
-                tracing::warn!("waiting for Kafka: {error:#}");
-                tokio::time::sleep(Duration::from_millis(200)).await;
-            }
-            checked => return checked,
-        }
+        let error = match Topics::inspect(client, config, names, Some(identity)).await {
+            Ok((topics, _left_to_the_audit)) => return Ok(topics),
+            Err(error) => error,
+        };
+        tracing::warn!("waiting for Kafka: {error:#}");
+        let may_pass = error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable);
+        tokio::time::sleep(Duration::from_millis(if may_pass { 200 } else { 2000 })).await;
     }
 }
 

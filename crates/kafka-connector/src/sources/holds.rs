@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ledgerline_engine::{Decision, Partition, Position};
-use ledgerline_kafka::{Cause, Obstacle, TopicPartition};
+use ledgerline_kafka::{Cause, Landmark, Obstacle, TopicPartition};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
@@ -125,13 +125,46 @@ impl Holds {
         self.raise(name, "source_unreadable", message);
     }
 
+    pub fn hold_falling_epoch(&self, name: &TopicPartition, offset: i64) {
+        let message = format!(
+            "{name} is held at offset {offset}, because the batch there has a lower leader epoch \
+             than the one before it, so the leader's disk is damaged. Move the leadership to \
+             another replica. If all have the damage, save the records from there on, delete the \
+             topic, run `topics replace`, and send them again"
+        );
+        self.raise(name, "source_damaged", message);
+    }
+
+    pub fn hold_restored(&self, name: &TopicPartition, lost: Landmark) {
+        let Landmark { leader_epoch, offset, .. } = lost;
+        let message = format!(
+            "{name} is held, because Kafka has lost the records that were read at offset {offset}, \
+             and is using their leader epoch {leader_epoch} or an earlier one again, as after a \
+             restore from a backup. New events there would pass for old ones. Stop the producers, \
+             save the records that came after the restore, delete the topic, run `topics replace \
+             --config FILE --topic {}`, and send them again",
+            name.topic
+        );
+        self.raise(name, "source_restored", message);
+    }
+
     pub fn wait_for_transaction(&self, name: &TopicPartition, offset: i64) {
         let message = format!(
-            "{name} waits at offset {offset} for a producer to commit or abort its transaction. If \
-             that outlasts the producer's `transaction.timeout.ms`, run `kafka-transactions.sh \
-             find-hanging`; reading goes on by itself once the transaction ends"
+            "{name} waits at offset {offset} for a producer to commit or abort its transaction. \
+             Reading goes on by itself once that ends. If it outlasts the producer's \
+             `transaction.timeout.ms`, Kafka may have lost the marker of a transaction that was \
+             committed, so read \"LedgerlineOpenTransaction\" in docs/operations.md before you \
+             abort it"
         );
         self.raise(name, "open_transaction", message);
+    }
+
+    pub fn hold_transaction(&self, name: &TopicPartition, offset: i64, why: &str) {
+        let message = format!(
+            "{name} is held at offset {offset}, which belongs to a producer's transaction, because \
+             {why}"
+        );
+        self.raise(name, "source_transaction_unsafe", message);
     }
 
     pub fn is_held(&self, name: &TopicPartition) -> bool {

@@ -2,7 +2,7 @@
 
 use ledgerline_config::KafkaConfig;
 use ledgerline_engine::StreamTopic;
-use ledgerline_kafka::{Settings, Topic};
+use ledgerline_kafka::{Settings, TRANSACTION_STATE_TOPIC, Topic};
 
 const MIB: i64 = 1 << 20;
 const HOUR_MS: i64 = 3_600_000;
@@ -13,6 +13,9 @@ const CREATOR_LABEL: &str = "delete.retention.ms";
 /// The label of a results topic counts from here, which is 222 years. So no value that a person has
 /// chosen passes for one.
 const FIRST_CLAIM: i64 = 7_000_000_000_000;
+
+/// A replica of a results partition has fewer records than this that are not fsynced.
+pub const UNSYNCED_RESULTS: u64 = 100;
 
 /// What a topic is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +50,9 @@ enum Accepts {
     OnlyThat,
     AtLeast(i64),
     UnlimitedOrAtLeast(i64),
+    /// A topic with more raises an alert and gets fixed, but no command refuses it. Ledgers and
+    /// topics from before this rule must be able to go on.
+    PreferablyAtMost(i64),
     /// The setting helps, and no promise depends on it.
     Anything,
 }
@@ -57,7 +63,7 @@ pub fn least_in_sync(config: &KafkaConfig) -> usize {
 }
 
 fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
-    use Accepts::{Anything, AtLeast, OnlyThat, UnlimitedOrAtLeast};
+    use Accepts::{Anything, AtLeast, OnlyThat, PreferablyAtMost, UnlimitedOrAtLeast};
     let rule = |name, value: &dyn ToString, accepts, harm| Rule {
         name,
         value: value.to_string(),
@@ -96,7 +102,7 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
         }
         Role::TransactionState => {
             let harm = "a power cut can abort a producer's committed transaction, or leave one open \
-                        for ever. That matters only if producers of the sources use transactions";
+                        for ever, and the nodes read no transaction from the sources";
             rules.clear();
             rules
                 .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
@@ -104,6 +110,12 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
         Role::Results | Role::Posted => rules.extend([
             retained("brokers can forget the publisher and take a result twice"),
             stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
+            rule(
+                "flush.messages",
+                &UNSYNCED_RESULTS,
+                PreferablyAtMost(UNSYNCED_RESULTS as i64),
+                "a power cut can erase old results that a broker has just copied",
+            ),
             match role {
                 // Escaped as a JSON string, an event of 1 MiB can grow to more than 7 MiB.
                 Role::Posted => {
@@ -125,6 +137,7 @@ impl Rule {
             Accepts::OnlyThat => actual == self.value,
             Accepts::AtLeast(least) => number.is_ok_and(|n| n >= least),
             Accepts::UnlimitedOrAtLeast(least) => number.is_ok_and(|n| n < 0 || n >= least),
+            Accepts::PreferablyAtMost(most) => number.is_ok_and(|n| n <= most),
             Accepts::Anything => true,
         }
     }
@@ -175,17 +188,23 @@ pub fn unsafe_settings(
     config: &KafkaConfig,
     settings: &Settings,
 ) -> Vec<String> {
-    let brokers = config.brokers.join(",");
-    let describe = |(Rule { name: setting, value, harm, .. }, actual)| {
-        format!(
-            "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
-             --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
-        )
-    };
-    broken_rules(role, config, settings).map(describe).collect()
+    broken_rules(role, config, settings).map(|broken| describe(name, config, broken)).collect()
 }
 
-/// Everything that is unsafe about a topic, each with its fix.
+fn describe(name: &str, config: &KafkaConfig, (rule, actual): (Rule, &str)) -> String {
+    let (Rule { name: setting, value, harm, .. }, brokers) = (rule, config.brokers.join(","));
+    format!(
+        "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
+         --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
+    )
+}
+
+/// What is unsafe about Kafka's log of transactions, with its fix.
+pub fn unsynced_transactions(config: &KafkaConfig, settings: &Settings) -> Option<String> {
+    unsafe_settings(TRANSACTION_STATE_TOPIC, Role::TransactionState, config, settings).pop()
+}
+
+/// Everything about a topic that commands refuse, each with its fix.
 pub fn problems(
     name: &str,
     role: Role,
@@ -193,15 +212,28 @@ pub fn problems(
     topic: &Topic,
     settings: &Settings,
 ) -> Vec<String> {
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(too_few_replicas(name, config, topic));
+    let broken = broken_rules(role, config, settings);
+    let refused = broken.filter(|(rule, _)| !matches!(rule.accepts, Accepts::PreferablyAtMost(_)));
+    problems.extend(refused.map(|broken| describe(name, config, broken)));
+    problems
+}
+
+/// Whether a topic's settings can make its brokers forget the publishers' producer id.
+pub fn may_double_results(role: Role, config: &KafkaConfig, settings: &Settings) -> bool {
+    matches!(role, Role::Results | Role::Posted)
+        && broken_rules(role, config, settings)
+            .any(|(rule, _)| ["retention.ms", "message.timestamp.type"].contains(&rule.name))
+}
+
+/// What to say if some partition of a topic has too few replicas.
+pub fn too_few_replicas(name: &str, config: &KafkaConfig, topic: &Topic) -> Option<String> {
     let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
-    if copies < config.replication.into() {
-        problems.push(format!(
+    (copies < config.replication.into()).then(|| {
+        format!(
             "topic `{name}` has a replication factor of {copies}, but `replication` under [kafka] \
              is {}. Fix: add replicas with kafka-reassign-partitions.sh",
             config.replication
-        ));
-    }
-    problems.extend(unsafe_settings(name, role, config, settings));
-    problems
+        )
+    })
 }

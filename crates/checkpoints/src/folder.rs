@@ -13,6 +13,8 @@ use ledgerline_support::folders::create_durably;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 
+use super::objects::is_number;
+
 /// Opens a folder, creating it if need be. A write returns once the file and its name are synced,
 /// which `LocalFileSystem` does only when asked.
 pub(super) fn open(root: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
@@ -63,11 +65,17 @@ pub(super) fn sync(folder: &Path) -> io::Result<()> {
 pub(super) fn sweep(folder: &Path, before: SystemTime) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if entry.file_name().to_string_lossy().contains('#')
+        if is_half_written(&entry.file_name().to_string_lossy())
             && entry.metadata()?.modified()? < before
         {
             fs::remove_file(entry.path())?;
         }
     }
     Ok(())
+}
+
+/// In every folder that is swept, the store's own names begin with an epoch or a random id.
+fn is_half_written(name: &str) -> bool {
+    name.get(..16).is_some_and(|start| is_number(start, 16, 16))
+        && name.rsplit_once('#').is_some_and(|(_, end)| end.parse::<u64>().is_ok())
 }

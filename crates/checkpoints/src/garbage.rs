@@ -120,6 +120,7 @@ impl CheckpointStore {
         let epochs: Vec<_> =
             listed.iter().filter_map(|it| it.stem().parse().ok()).map(Epoch).collect();
         let pins = self.objects.list(PINS).await?.into_iter();
+        let pins = pins.filter(|pin| Pin::epoch_of(pin).is_some());
         let (lapsed, pins): (Vec<_>, Vec<_>) = pins.partition(|pin| pin.written < stale_before);
         let by_count = epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1)));
         let by_count = *by_count.ok_or_else(|| self.objects.missing("manifests/*.json"))?;

@@ -24,6 +24,9 @@ use super::{
 /// [`CheckpointStore::create_ledger`].
 #[derive(Debug)]
 pub struct StartingTables {
+    /// Says what they were loaded from, so that a later command can tell whether it is given the
+    /// same. It is [`StartingTables::NOTHING_LOADED`] at first.
+    pub digest: u64,
     layout: Layout,
     tables: Vec<String>,
     expiring: Vec<TableId>,
@@ -39,6 +42,9 @@ struct Root {
     identity: Identity,
     attempt: u64,
     locations: usize,
+    /// The starting tables' digest. A ledger in the older format has none.
+    #[serde(default)]
+    loaded: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +58,9 @@ fn genesis_path(attempt: u64) -> String {
 }
 
 impl StartingTables {
+    /// The digest of tables that came from nowhere.
+    pub const NOTHING_LOADED: u64 = 0;
+
     /// Tables of these names, with no rows.
     pub fn empty(tables: impl IntoIterator<Item = impl Into<String>>, layout: &Layout) -> Self {
         let tables: Vec<String> = tables.into_iter().map(Into::into).collect();
@@ -64,7 +73,8 @@ impl StartingTables {
             }
         }
         let (expiring, time) = Default::default();
-        Self { layout: layout.clone(), tables, expiring, time, attempt, bases }
+        let digest = Self::NOTHING_LOADED;
+        Self { digest, layout: layout.clone(), tables, expiring, time, attempt, bases }
     }
 
     /// An application's tables, with no rows, as of this time.
@@ -105,8 +115,13 @@ impl CheckpointStore {
         Ok(root.map(|root| root.identity))
     }
 
+    /// The [digest](StartingTables::digest) of the tables that the ledger began with, if it is known.
+    pub async fn starting_digest(&self) -> Result<Option<u64>> {
+        Ok(self.objects.read::<Root>(IDENTITY).await?.loaded)
+    }
+
     /// Makes the starting tables epoch 0 of a new ledger. Refuses if the checkpoint store holds one
-    /// already.
+    /// already. Whoever wrote the tables must have [claimed](Self::claim) it.
     pub async fn create_ledger(
         &self,
         identity: &Identity,
@@ -114,7 +129,7 @@ impl CheckpointStore {
         tables: &StartingTables,
     ) -> Result<()> {
         assert!(checkpoint.epoch == Epoch(0) && identity.layout == tables.layout);
-        let StartingTables { layout, tables, expiring, time, attempt, bases } = tables;
+        let StartingTables { digest, layout, tables, expiring, time, attempt, bases } = tables;
         let mut checkpoint = checkpoint.clone();
         checkpoint.lanes[0].time = *time;
         let manifest = Manifest {
@@ -126,10 +141,18 @@ impl CheckpointStore {
             expiring: expiring.clone(),
         };
         let genesis = Genesis { manifest, bases: bases.clone() };
-        self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;
-        self.objects.mark_locations(*attempt).await?;
         let locations = self.objects.apart().len();
-        let root = Root { identity: identity.clone(), attempt: *attempt, locations };
+        if locations > 1 {
+            self.claim().await?;
+            self.objects.mark_locations(*attempt).await?;
+        }
+        self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;
+        let root = Root {
+            identity: identity.clone(),
+            attempt: *attempt,
+            locations,
+            loaded: Some(*digest),
+        };
         let root = document::encode(&root);
         if self.objects.create(IDENTITY, root.clone()).await? != root {
             self.objects.delete(vec![genesis_path(*attempt)]).await?;
@@ -164,6 +187,7 @@ impl CheckpointStore {
             return self.manifest(newest).await;
         }
         let Genesis { manifest, bases } = self.objects.read(&genesis_path(attempt)).await?;
+        self.release_claims().await?;
         let indexes = stream::iter(bases).map(|(name, files)| async move {
             self.objects.put(&name.index_path(), document::encode(&files)).await
         });

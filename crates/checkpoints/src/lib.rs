@@ -3,6 +3,8 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
+//! creating.json  only until then: the claim on a location that was empty
+//! locations/     only if there are several: in each, its place among them
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
 //! order-log.json the current log servers, once the lanes exist on them
@@ -60,6 +62,7 @@ mod sorter;
 mod sources;
 mod staging;
 mod uploads;
+mod vacancy;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;

@@ -16,12 +16,13 @@ use object_store::{ObjectStore, RetryConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Objects;
-use super::{CheckpointStoreError, DATA, IDENTITY, Result, folder};
+use super::{CheckpointStoreError, DATA, Result, folder};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-const MARK: &str = "LOCATION";
+/// Where a ledger in the older format has its mark.
+const OLD_MARK: &str = "LOCATION";
 
 #[derive(Clone)]
 pub(super) struct Location {
@@ -78,15 +79,13 @@ pub(super) fn holding<'a>(all: &'a [Location], path: &str) -> &'a Location {
 }
 
 impl Objects {
-    /// Claims every location for the ledger that `attempt` creates.
+    /// Gives every location its place in the ledger that `attempt` creates.
     pub async fn mark_locations(&self, attempt: u64) -> Result<()> {
-        for (index, location) in self.apart().enumerate().filter(|_| self.apart().len() > 1) {
+        for (index, location) in self.apart().enumerate() {
             let mark = self.mark(attempt, index);
-            if location.get(IDENTITY).await?.is_some()
-                || location.create(MARK, mark.clone().into()).await? != mark
-            {
+            if location.create(&mark_path(attempt), mark.clone().into()).await? != mark {
                 return Err(CheckpointStoreError::Refused(format!(
-                    "{} is listed twice, or is another ledger's; name an empty location",
+                    "{} is listed twice; name an empty location",
                     location.locate("")
                 )));
             }
@@ -110,7 +109,11 @@ impl Objects {
             ));
         }
         for (index, location) in self.apart().enumerate().skip(1) {
-            if location.get(MARK).await?.is_none_or(|mark| mark != self.mark(attempt, index)) {
+            let found = match location.get(&mark_path(attempt)).await? {
+                None => location.get(OLD_MARK).await?,
+                found => found,
+            };
+            if found.is_none_or(|mark| mark != self.mark(attempt, index)) {
                 return refuse(format!("{} is not location {}", location.locate(""), index + 1));
             }
         }
@@ -120,6 +123,11 @@ impl Objects {
     fn mark(&self, attempt: u64, index: usize) -> String {
         format!("location {} of {} of store {attempt:016x}\n", index + 1, self.apart().len())
     }
+}
+
+/// Each attempt has its own, so that one that failed is in no other's way.
+fn mark_path(attempt: u64) -> String {
+    format!("locations/{attempt:016x}")
 }
 
 fn open_s3(config: &CheckpointsConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {

@@ -96,6 +96,17 @@ impl Listed {
     }
 }
 
+/// S3Proxy lists an unfinished upload as `NAME-UUID`. No extension of ours has a hyphen.
+fn is_unfinished_upload(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it.contains('-'))
+}
+
+/// Whether `text` is a number of exactly so many digits. The store's own names are made of those,
+/// and it deletes nothing with another name.
+pub(super) fn is_number(text: &str, digits: usize, radix: u32) -> bool {
+    text.len() == digits && text.chars().all(|digit| digit.is_digit(radix))
+}
+
 /// All of a checkpoint store's locations, seen as one.
 #[derive(Clone)]
 pub(super) struct Objects {
@@ -217,8 +228,7 @@ impl Objects {
                 |path: &str| std::ptr::eq(location::holding(&self.locations, path), location);
             objects.extend(list.into_iter().filter(|object| is_own(object.location.as_ref())));
         }
-        // S3Proxy lists an unfinished upload as `NAME-UUID`. No extension of ours has a hyphen.
-        objects.retain(|object| object.location.extension().is_none_or(|it| !it.contains('-')));
+        objects.retain(|object| !is_unfinished_upload(&object.location));
         self.settle(prefix).await?;
         objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         let listed = objects.into_iter().map(|object| Listed {
@@ -236,6 +246,28 @@ impl Objects {
         });
         let folders = lists.await?.into_iter().flat_map(|list| list.common_prefixes);
         Ok(folders.map(String::from).collect::<BTreeSet<_>>().into_iter().collect())
+    }
+
+    /// The path of some object in the first location that is not `harmless`, if there is one.
+    pub async fn any_object(&self, harmless: fn(&str) -> bool) -> Result<Option<String>> {
+        let find = move |store: Arc<dyn ObjectStore>, _| async move {
+            let counts = |object: &ObjectMeta| {
+                // S3's console makes a "folder" as an empty object with the prefix's own name.
+                let path = object.location.as_ref();
+                !path.is_empty() && !harmless(path) && !is_unfinished_upload(&object.location)
+            };
+            let top = store.list_with_delimiter(None).await?;
+            let mut found = top.objects.into_iter().find(counts);
+            // A new volume has this folder, and only root may read it.
+            for folder in top.common_prefixes.iter().filter(|it| it.as_ref() != "lost+found") {
+                if found.is_none() {
+                    let objects = store.list(Some(folder));
+                    found = objects.try_filter(|it| future::ready(counts(it))).try_next().await?;
+                }
+            }
+            Ok(found.map(|object| object.location.into()))
+        };
+        self.request("", find).await.map_err(|error| self.unavailable("list", "", error))
     }
 
     /// Deletes those of these objects that are there.

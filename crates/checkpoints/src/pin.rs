@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::PINS;
-use super::objects::{Listed, Objects, detach};
+use super::objects::{Listed, Objects, detach, is_number};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -45,8 +45,10 @@ impl Pin {
         let _ = self.keeper.await;
     }
 
+    /// `None` for an object that is no pin.
     pub fn epoch_of(pin: &Listed) -> Option<Epoch> {
-        pin.stem().parse().ok().map(Epoch)
+        let (epoch, id) = pin.path.strip_prefix(PINS)?.strip_prefix('/')?.split_once('.')?;
+        epoch.parse().ok().filter(|_| is_number(epoch, 20, 10) && is_number(id, 16, 16)).map(Epoch)
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 
+use super::objects::is_number;
 use super::{CheckpointStore, CheckpointStoreError, Result};
 
 const SCRATCH: &str = "doctor";
@@ -19,12 +20,17 @@ pub struct Scratch {
     began: SystemTime,
 }
 
+/// Whether some run of `doctor` wrote the object at this path.
+pub(super) fn is_scratch(path: &str) -> bool {
+    path.split_once('/').is_some_and(|(folder, id)| folder == SCRATCH && is_number(id, 16, 16))
+}
+
 impl CheckpointStore {
     /// Names a scratch object, and writes nothing yet.
     pub async fn scratch(&self, id: u64) -> Result<Scratch> {
         let path = format!("{SCRATCH}/{id:016x}");
         let left = self.objects.list(SCRATCH).await?.into_iter().map(|it| it.path);
-        let to_delete = left.chain([path.clone()]).collect();
+        let to_delete = left.filter(|it| is_scratch(it)).chain([path.clone()]).collect();
         Ok(Scratch { store: self.clone(), to_delete, path, began: SystemTime::now() })
     }
 }

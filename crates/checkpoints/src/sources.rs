@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_engine::{Checkpoint, Partition, Position, StreamTopic};
 
+use super::objects::is_number;
 use super::{CheckpointStore, Result, document};
 
 const CREATOR: &str = "creator.json";
@@ -56,6 +57,7 @@ impl CheckpointStore {
         self.objects.put(CLOCK, Bytes::from_static(b"now")).await?;
 
         let mut notes = self.objects.list(ORDERED).await?;
+        notes.retain(|it| it.path == CLOCK || is_note(&it.path));
         let Some(clock) = notes.pop_if(|it| it.path == CLOCK) else { return Ok(Positions::new()) };
         let age = age.saturating_add(CLOCK_STEP);
         notes.retain(|note| clock.written.duration_since(note.written).is_ok_and(|it| it >= age));
@@ -70,6 +72,11 @@ impl CheckpointStore {
         };
         Ok(noted.into_iter().filter_map(behind_checkpoint).collect())
     }
+}
+
+fn is_note(path: &str) -> bool {
+    let epoch = path.split_once('/').and_then(|(_, name)| name.strip_suffix(".json"));
+    epoch.is_some_and(|epoch| is_number(epoch, 20, 10))
 }
 
 fn old_gaps_path(topic_id: &str, index: i32) -> String {

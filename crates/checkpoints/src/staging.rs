@@ -13,7 +13,7 @@ use ledgerline_engine::{Epoch, Layout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::{LayerName, LayerWriter, parse_slots};
-use super::objects::{Objects, REQUESTS_AT_ONCE, block_on};
+use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, is_number};
 use super::row_file::RowFile;
 use super::{CheckpointStore, DATA, Result, STAGED, document};
 
@@ -36,9 +36,14 @@ impl CheckpointStore {
 
     /// Deletes the records of all pieces, once the ledger exists.
     pub(super) async fn forget_staged(&self) -> Result<()> {
-        let records = self.objects.list(STAGED).await?;
-        self.objects.delete(records.into_iter().map(|record| record.path).collect()).await
+        let paths = self.objects.list(STAGED).await?.into_iter().map(|object| object.path);
+        self.objects.delete(paths.filter(|path| is_record(path)).collect()).await
     }
+}
+
+fn is_record(path: &str) -> bool {
+    let [_, attempt, name] = path.split('/').collect::<Vec<_>>()[..] else { return false };
+    is_number(attempt, 16, 16) && name.strip_suffix(".json").and_then(parse_slots).is_some()
 }
 
 impl StagedTable {

@@ -10,6 +10,7 @@ use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_checkpoints::{
     CheckpointStore, Manifest, Plan, StagedTable, StartingTables, block_on,
 };
+use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Epoch, Layout};
 
 use super::{MAX_RESTARTS, cut_slots, is_missing, progress_bar, workers};
@@ -29,6 +30,7 @@ pub fn copy_checkpoint(
     epoch: Option<Epoch>,
     checkpoint_store: &CheckpointStore,
 ) -> Result<(StartingTables, Manifest)> {
+    block_on(checkpoint_store.claim())?;
     let copy = || copy_once(application, layout, source, epoch, checkpoint_store);
     for _ in 0..MAX_RESTARTS {
         match copy() {
@@ -55,6 +57,12 @@ pub fn checkpoint_to_copy(source: &CheckpointStore, epoch: Option<Epoch>) -> Res
     })
 }
 
+/// What [`copy_checkpoint`] makes the [`StartingTables::digest`] of a copy of this ledger. It leaves
+/// out the epoch, since the newest moves on.
+pub fn digest_of_copy(original: &Identity) -> u64 {
+    original.ledger
+}
+
 fn copy_once(
     application: &Application,
     layout: &Layout,
@@ -73,6 +81,7 @@ fn copy_once(
     let mut plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
     let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
+    tables.digest = digest_of_copy(&old);
     for table in application.tables() {
         let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
         let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;

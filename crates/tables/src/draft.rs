@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use ledgerline_support::folders::{create_durably, lock_patiently};
 
-use super::snapshot::{SNAPSHOT_FILE, files_of_export};
+use super::snapshot::SNAPSHOT_FILE;
 
 const WORK_FOLDER: &str = ".ledgerline-draft";
 const LOCK_FILE: &str = "lock";
@@ -48,8 +48,8 @@ impl Draft {
     }
 
     /// Replaces the folder's files by the draft's of the same names. It also deletes the files
-    /// named in `stale`, and what is left of an earlier export. Other files stay.
-    pub fn commit(self, stale: &[&str]) -> Result<()> {
+    /// named in `stale`, and any `snapshot.json`. The caller must know that all those are its own.
+    pub fn commit(self, stale: &[String]) -> Result<()> {
         let commit = || {
             self.decide(stale)?;
             self.move_into_place()?;
@@ -60,6 +60,11 @@ impl Draft {
             anyhow::Ok(())
         };
         commit().with_context(|| format!("cannot replace the tables in {}", self.folder.display()))
+    }
+
+    /// Gives up, and leaves no trace in a folder that turned out to hold somebody else's tables.
+    pub(super) fn withdraw(self) {
+        let _ = fs::remove_dir_all(&self.work);
     }
 
     /// Finishes a replacement in `folder` that was decided and then interrupted, if there is one.
@@ -101,7 +106,7 @@ impl Draft {
         }
     }
 
-    fn decide(&self, stale: &[&str]) -> Result<()> {
+    fn decide(&self, stale: &[String]) -> Result<()> {
         for entry in fs::read_dir(self.dir())? {
             let entry = entry?;
             let target = self.folder.join(entry.file_name());
@@ -111,8 +116,7 @@ impl Draft {
             sync(&entry.path())?;
         }
         sync(&self.dir())?;
-        let mut gone = files_of_export(&self.folder);
-        gone.extend(stale.iter().map(|&name| name.to_owned()));
+        let mut gone = stale.to_vec();
         gone.retain(|name| !self.dir().join(name).exists());
         let record = self.work.join(COMMIT_FILE);
         let unsynced = record.with_extension("next");

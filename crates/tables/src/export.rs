@@ -15,16 +15,19 @@ use ledgerline_checkpoints::{CheckpointStore, Manifest, Piece, Plan, block_on};
 use ledgerline_engine::Epoch;
 use parking_lot::Mutex;
 
+use super::out_folder::earlier_export;
 use super::parquet_writer::{ParquetFile, RowGroup};
-use super::snapshot::{checksum_of, files_of_export};
+use super::snapshot::checksum_of;
 use super::{
-    Draft, Format, MAX_RESTARTS, Snapshot, csv, is_missing, progress_bar, source_positions, workers,
+    Draft, Format, MAX_RESTARTS, Origin, Snapshot, csv, is_missing, progress_bar, source_positions,
+    workers,
 };
 
 const CSV_BUFFER_BYTES: usize = 1 << 20;
 
-/// Exports the newest complete checkpoint into the folder `out`. An earlier export there is replaced
-/// only once this one is whole and synced. It blocks.
+/// Exports the newest complete checkpoint into the folder `out`. An earlier export of the same
+/// ledger is replaced there, but only once this one is whole and synced. Other tables are refused. It
+/// blocks.
 pub fn export_newest(
     application: &Arc<Application>,
     checkpoint_store: &CheckpointStore,
@@ -37,7 +40,7 @@ pub fn export_newest(
         let manifest = block_on(checkpoint_store.newest_manifest())?;
         match write(application, checkpoint_store, &manifest, (out, &draft), format) {
             Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
-            written => return written.and_then(|snapshot| draft.commit(&[]).map(|()| snapshot)),
+            written => return finish(draft, written),
         }
     }
 }
@@ -52,8 +55,26 @@ pub fn export(
     format: Format,
 ) -> Result<Snapshot> {
     let draft = Draft::begin(out)?;
-    let snapshot = write(application, checkpoint_store, manifest, (out, &draft), format)?;
-    draft.commit(&[]).map(|()| snapshot)
+    let written = write(application, checkpoint_store, manifest, (out, &draft), format);
+    finish(draft, written)
+}
+
+/// What became of a draft that met no fault.
+enum Written {
+    /// It holds this export, which replaces those files of the folder.
+    Whole(Snapshot, Vec<String>),
+    /// The folder holds tables that must stay.
+    Refused(anyhow::Error),
+}
+
+fn finish(draft: Draft, written: Result<Written>) -> Result<Snapshot> {
+    match written? {
+        Written::Whole(snapshot, replaced) => draft.commit(&replaced).map(|()| snapshot),
+        Written::Refused(reason) => {
+            draft.withdraw();
+            Err(reason)
+        }
+    }
 }
 
 fn write(
@@ -62,7 +83,7 @@ fn write(
     manifest: &Manifest,
     (out, draft): (&Path, &Draft),
     format: Format,
-) -> Result<Snapshot> {
+) -> Result<Written> {
     let identity = block_on(checkpoint_store.identity_in(manifest.configuration))?;
     let application = identity.version_in(application)?;
     ensure!(
@@ -70,9 +91,13 @@ fn write(
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
         checkpoint_store.url(),
     );
-    let mut plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
-    check_nothing_stale(application, out, format).with_context(|| unwritable(out))?;
+    let origin = Origin::of(&identity);
+    let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
+        Ok(replaced) => replaced,
+        Err(reason) => return Ok(Written::Refused(reason.context(unwritable(out)))),
+    };
+    let mut plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
     let (mut rows, mut checksums) = (BTreeMap::new(), BTreeMap::new());
     for table in application.tables() {
@@ -99,10 +124,10 @@ fn write(
     block_on(plan.finish());
     let sources = source_positions(application, &identity, &manifest.checkpoint);
     let application = application.name().to_owned();
-    let snapshot =
-        Snapshot { epoch: manifest.epoch(), application, format, rows, checksums, sources };
+    let (epoch, origin) = (manifest.epoch(), Some(origin));
+    let snapshot = Snapshot { epoch, application, format, rows, checksums, sources, origin };
     snapshot.write(&draft.dir()).with_context(|| unwritable(out))?;
-    Ok(snapshot)
+    Ok(Written::Whole(snapshot, replaced))
 }
 
 /// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.
@@ -147,21 +172,6 @@ impl CsvStream {
 /// An export leaves half of the cores, as the ledger may be running on the same machine.
 fn export_threads() -> usize {
     workers::cores().div_ceil(2)
-}
-
-/// A table's file in the other format is deleted only if an earlier export wrote it.
-fn check_nothing_stale(application: &Application, out: &Path, format: Format) -> Result<()> {
-    let replaced = files_of_export(out);
-    for table in application.tables().iter().map(TableSchema::name) {
-        let others = Format::ALL.into_iter().filter(|&other| other != format);
-        for name in others.map(|other| other.file_name(table)).chain([format!("{table}.recipe")]) {
-            ensure!(
-                replaced.contains(&name) || !out.join(&name).exists(),
-                "its {name} is from no export, and would be left stale; name another folder"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// One table's rows in the checkpoint store.

@@ -34,9 +34,7 @@ pub fn generate_share(
     recipe: &str,
     (index, count): (usize, usize),
 ) -> Result<()> {
-    if block_on(checkpoint_store.identity())?.is_some() {
-        return Err(checkpoint_store.already_holds_a_ledger().into());
-    }
+    block_on(checkpoint_store.claim())?;
     let recipe = Recipe::new(application, layout, checkpoint_store, table, recipe)?;
     let edge = |index: usize| index * recipe.ranges.len() / count;
     recipe.write(&recipe.ranges[edge(index)..edge(index + 1)])

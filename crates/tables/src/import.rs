@@ -17,6 +17,7 @@ use ledgerline_checkpoints::{
     CheckpointStore, SlotSorter, StagedTable, StartingTables, block_on, rows_in,
 };
 use ledgerline_engine::Layout;
+use xxhash_rust::xxh3::Xxh3;
 
 use super::generate::Recipe;
 use super::snapshot::{SNAPSHOT_FILE, checksum_of, unfinished};
@@ -32,7 +33,8 @@ const DAMAGED_EXPORT: &str = "The export is incomplete or was changed, so copy o
     snapshot.json, and delete its entry under `checksums`";
 
 /// Checks the table files in `folder` and writes them to the checkpoint store. A table without a
-/// file is empty, as all are without a folder. An export must be whole. It blocks.
+/// file is empty, as all are without a folder. A folder must have some table's file, and an export
+/// must be whole. It blocks.
 ///
 /// The checkpoint store holds no ledger until the outcome is given to
 /// [`CheckpointStore::create_ledger`]. Temporary files, as large as the largest table, go where
@@ -43,9 +45,7 @@ pub fn import(
     folder: Option<&Path>,
     checkpoint_store: &CheckpointStore,
 ) -> Result<StartingTables> {
-    if block_on(checkpoint_store.identity())?.is_some() {
-        return Err(checkpoint_store.already_holds_a_ledger().into());
-    }
+    block_on(checkpoint_store.claim())?;
     let mut tables = StartingTables::of(application, layout, LedgerTime::START);
     let Some(folder) = folder else { return Ok(tables) };
     let files = find_whole_files(application, folder)?;
@@ -58,6 +58,7 @@ pub fn import(
         let staged = checkpoint_store.staged_table(layout, file.table.id(), source);
         file.load(layout, &staged, &mut tables, &progress)?;
     }
+    tables.digest = digest_of_tables(application, folder)?;
     ensure!(
         read == sources(&find_whole_files(application, folder)?)?,
         "the tables in {} changed while they were loaded; load them again",
@@ -77,6 +78,18 @@ pub fn import(
     Ok(tables)
 }
 
+/// What [`import`] makes the [`StartingTables::digest`] of this folder. It blocks.
+pub fn digest_of_tables(application: &Application, folder: &Path) -> Result<u64> {
+    let files = find_whole_files(application, folder)?.into_iter().map(|file| file.path);
+    let recipes = application.tables().iter().map(|table| recipe_path(folder, table));
+    let mut digest = Xxh3::new();
+    for path in files.chain(recipes.filter(|recipe| recipe.exists())) {
+        digest.update(path.file_name().unwrap_or_default().as_encoded_bytes());
+        digest.update(checksum_of(&path)?.as_bytes());
+    }
+    Ok(digest.digest())
+}
+
 fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
     folder.join(format!("{}.recipe", table.name()))
 }
@@ -86,6 +99,12 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
     let snapshot = Snapshot::of_folder(folder)?;
     let mut files = find_files(application, folder)?;
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
+    ensure!(
+        !files.is_empty() || application.tables().iter().any(|it| recipe_path(folder, it).exists()),
+        "{} holds no table file. Name the folder that has the files TABLE.csv or TABLE.parquet \
+         directly in it, or leave out --from to start with empty tables",
+        folder.display(),
+    );
     if !folder.join(SNAPSHOT_FILE).exists() {
         for file in files.iter().filter(|file| file.format == Format::Parquet) {
             ensure!(

@@ -11,6 +11,7 @@ mod draft;
 mod export;
 mod generate;
 mod import;
+mod out_folder;
 mod parquet_reader;
 mod parquet_writer;
 mod snapshot;
@@ -27,12 +28,13 @@ use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::Layout;
 use serde::{Deserialize, Serialize};
 
-pub use self::copy::{checkpoint_to_copy, copy_checkpoint};
+pub use self::copy::{checkpoint_to_copy, copy_checkpoint, digest_of_copy};
 pub use self::draft::Draft;
 pub use self::export::{CsvStream, export, export_newest};
 pub use self::generate::generate_share;
-pub use self::import::import;
-pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
+pub use self::import::{digest_of_tables, import};
+pub use self::out_folder::commit_generated;
+pub use self::snapshot::{Origin, Snapshot, SourcePositions, TopicPositions, source_positions};
 
 /// How often an export or a copy, or one of its tables, starts again after files were collected.
 const MAX_RESTARTS: usize = 8;

@@ -16,7 +16,7 @@ use super::{Draft, Format};
 
 pub(super) const SNAPSHOT_FILE: &str = "snapshot.json";
 /// A CSV file has no place to say that it is from an export, so this file says it for the folder.
-const NOTICE_FILE: &str = "EXPORT.txt";
+pub(super) const NOTICE_FILE: &str = "EXPORT.txt";
 const NOTICE: &str = "This folder holds an export of a Ledgerline ledger. It loads only together \
     with its snapshot.json, against which the tables are checked.\n";
 const CHECKSUM_FIELD: &str = "checksum";
@@ -38,6 +38,23 @@ pub struct Snapshot {
     /// Empty if the ledger has no Kafka.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sources: SourcePositions,
+    /// The ledger that it is from. An export in the older format does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
+}
+
+/// The ledger that some tables were taken from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Its id, in hexadecimal.
+    pub ledger: String,
+}
+
+impl Origin {
+    /// The ledger with this identity.
+    pub fn of(identity: &Identity) -> Origin {
+        Origin { ledger: format!("{:016x}", identity.ledger) }
+    }
 }
 
 /// How far a set of tables has applied each stream's source, by the stream's name.
@@ -108,7 +125,7 @@ pub(super) fn unfinished(folder: &Path) -> String {
 }
 
 /// A file with nothing but an epoch is a person's note, as `verify` takes one.
-fn read(folder: &Path) -> Result<Option<Snapshot>> {
+pub(super) fn read(folder: &Path) -> Result<Option<Snapshot>> {
     let path = folder.join(SNAPSHOT_FILE);
     let read = || {
         let text = match fs::read(&path) {
@@ -130,15 +147,6 @@ fn read(folder: &Path) -> Result<Option<Snapshot>> {
         Ok(Some(snapshot))
     };
     read().with_context(|| format!("cannot read {}; copy or export it again", path.display()))
-}
-
-/// The names of the other files that an export put in `folder`, as far as can be told.
-pub(super) fn files_of_export(folder: &Path) -> Vec<String> {
-    let mut names = vec![NOTICE_FILE.to_owned()];
-    if let Ok(Some(Snapshot { format, rows, .. })) = read(folder) {
-        names.extend(rows.keys().map(|table| format.file_name(table)));
-    }
-    names
 }
 
 /// Where `checkpoint` stands in the sources of the ledger that has this identity.

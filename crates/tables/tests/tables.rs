@@ -220,9 +220,9 @@ fn a_wrong_header_or_a_stray_file_is_refused() {
 
 #[test]
 fn parquet_with_other_columns_is_refused() {
+    let from = folder_with(&[("wallets.csv", b"id,currency,balance\n")]);
     let (out, _) =
-        convert(&Arc::new(tallyway::application()), tempdir().unwrap().path(), Format::Parquet)
-            .unwrap();
+        convert(&Arc::new(tallyway::application()), from.path(), Format::Parquet).unwrap();
     let wallets = fs::read(out.path().join("wallets.parquet")).unwrap();
     let message = refusal(&[("notes.parquet", &wallets), ("snapshot.json", b"{}")]);
     assert!(message.starts_with("notes.parquet, field `currency`: the table has no"), "{message}");
@@ -392,6 +392,6 @@ fn one_writer_at_a_time_drafts_a_folders_tables_and_readers_get_the_earlier_ones
     assert!(format!("{second:#}").contains("another process is writing tables there"));
     let rows = || convert(&notebook(), out.path(), Format::Csv).unwrap().1.rows["notes"];
     assert_eq!(rows(), 2);
-    draft.commit(&[]).unwrap();
+    draft.commit(&["EXPORT.txt".into()]).unwrap();
     assert_eq!((rows(), fs::read_dir(out.path()).unwrap().count()), (3, 1));
 }

@@ -56,7 +56,8 @@ impl Generate {
         if let Some(out) = &self.out {
             let draft = tables::Draft::begin(out)?;
             accounts.write_tables(&draft.dir())?;
-            draft.commit(&[&format!("{}.recipe", tallyway::ENTRIES.name())])?;
+            let recipe = format!("{}.recipe", tallyway::ENTRIES.name());
+            tables::commit_generated(draft, out, &[&recipe])?;
             println!("Wrote {wallets} wallets and {merchants} merchants to {}", out.display());
         }
         if let Some(config) = &self.into_config {

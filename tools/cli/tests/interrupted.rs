@@ -58,8 +58,9 @@ fn create(dir: &Path, name: &str, tables: &Path) -> anyhow::Result<()> {
     let node = "name = 'a'\nshard = 0\ndir = 'a'\nhttp = 'localhost:1'";
     fs::write(&file, format!("[checkpoints]\nurl = '{name}'\n[[nodes]]\n{node}\n"))?;
     let config = Config::load(&file)?;
-    let (checkpoint_store, identity) =
-        (CheckpointStore::open(&config.checkpoints)?, Identity::draw(&application, &config, None));
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+    // All pass for one ledger, since only its own exports may replace each other.
+    let identity = Identity { ledger: 1, ..Identity::draw(&application, &config, None) };
     let tables = tables::import(&application, &identity.layout, Some(tables), &checkpoint_store)?;
     let genesis = ledgerline_engine::Checkpoint::genesis(&identity.layout, []);
     Ok(futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &tables))?)

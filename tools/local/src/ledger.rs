@@ -90,7 +90,10 @@ impl TestLedger {
             vec![TestNode { binary, role: "log-server", name, dir, http_port, mesh_port }];
         fs::write(nodes[0].config_file(), config).expect("the configuration can be written");
         let ledger = TestLedger { nodes, log_servers, kafka, _ports: ports };
-        ledger.succeeds(&["init", "--from", &tables.to_string_lossy()]);
+        match fs::read_dir(tables).expect("a folder of tables").next() {
+            Some(_) => ledger.succeeds(&["init", "--from", &tables.to_string_lossy()]),
+            None => ledger.succeeds(&["init"]),
+        };
         ledger
     }
 

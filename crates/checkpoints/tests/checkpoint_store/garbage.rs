@@ -276,3 +276,16 @@ fn racing_mergers_and_impatient_collectors_never_lose_a_row() {
     assert!(files_under(&ledger.folder().join("parts")).len() < 40);
     ledger.assert_restores(0..SLOTS, None, ledger.newest());
 }
+
+#[test]
+fn objects_of_others_among_the_pins_are_never_collected() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    fs::create_dir_all(ledger.folder().join("pins")).unwrap();
+    let mine = ["pins/cards.txt", "pins/2026.txt", "pins/card#1", "manifests/notes#2"];
+    let mine = mine.map(|name| ledger.folder().join(name));
+    mine.iter().for_each(|path| fs::write(path, "mine").unwrap());
+    backdate(mine.clone());
+    ledger.run(5);
+    ledger.compact_and_collect(IMPATIENT);
+    assert!(mine.iter().all(|path| path.exists()));
+}

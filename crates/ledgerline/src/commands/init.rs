@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_engine::Checkpoint;
 use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
+use ledgerline_tables as tables;
+use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
 use super::origin::Origin;
@@ -66,6 +68,7 @@ impl Init {
             let identity = checkpoint_store.current_identity().await?;
             identity.check(&application, &config)?;
             identity.check_layout(&application, &config)?;
+            self.check_tables_were_loaded(&application, &config, &checkpoint_store).await?;
             if let Some(brokers) = &config.kafka {
                 let lost =
                     kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
@@ -80,6 +83,7 @@ impl Init {
             return Ok(());
         }
 
+        checkpoint_store.claim().await?;
         let origin = match &self.from_store {
             Some(named) => {
                 let old = open_store(named, &config.checkpoints)?.for_a_long_command();
@@ -134,6 +138,37 @@ impl Init {
                 println!("    The source existed already, so the ledger will never trim it.");
             }
         }
+        Ok(())
+    }
+
+    /// An `init` may be repeated, also once its tables are gone. But one with other tables must not
+    /// seem to have loaded them.
+    async fn check_tables_were_loaded(
+        &self,
+        application: &Arc<Application>,
+        config: &Config,
+        checkpoint_store: &CheckpointStore,
+    ) -> anyhow::Result<()> {
+        let given = match (&self.from, &self.from_store) {
+            (Some(folder), _) => {
+                let (application, folder) = (application.clone(), folder.clone());
+                spawn_blocking(move || tables::digest_of_tables(&application, &folder)).await?.ok()
+            }
+            (_, Some(named)) => match open_store(named, &config.checkpoints) {
+                Ok(old) => old.identity_in(0).await.ok().as_ref().map(tables::digest_of_copy),
+                Err(_) => None,
+            },
+            (None, None) => return Ok(()),
+        };
+        let loaded = checkpoint_store.starting_digest().await?;
+        ensure!(
+            loaded
+                .is_none_or(|it| it != StartingTables::NOTHING_LOADED && given.unwrap_or(it) == it),
+            "{} holds a ledger already, which did not start from these tables. No tables were \
+             loaded. To start from them, name an empty checkpoint store. To only check the ledger \
+             that is there, leave out --from and --from-store",
+            checkpoint_store.url()
+        );
         Ok(())
     }
 }

@@ -18,8 +18,8 @@ pub enum Snapshot {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The folder for the table files and `snapshot.json`. An earlier export there is replaced
-        /// once this one is whole.
+        /// The folder for the table files and `snapshot.json`. An earlier export of the same ledger
+        /// is replaced once this one is whole. A folder with any other tables is refused.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         /// The form of the table files.

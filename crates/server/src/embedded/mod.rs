@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
@@ -126,7 +126,16 @@ impl EmbeddedLedger {
         if checkpoint_store.identity().await?.is_none() {
             create(application, &config, checkpoint_store, options.from.clone()).await?;
         } else if let Some(from) = &options.from {
-            tracing::info!("the ledger exists already, so {} is not loaded", from.display());
+            // A restart repeats the first command, whatever has become of its tables since. So only
+            // a ledger that was made without any shows that they are meant to be loaded now.
+            ensure!(
+                checkpoint_store.starting_digest().await? != Some(StartingTables::NOTHING_LOADED),
+                "{} holds a ledger already, which started empty. No tables were loaded. To start \
+                 from {}, name another --dir. To run the ledger that is there, leave out --from",
+                options.dir.display(),
+                from.display(),
+            );
+            tracing::warn!("the ledger exists already, so {} is not loaded", from.display());
         }
         Ok((node, config, address))
     }

@@ -100,7 +100,10 @@ impl Site {
             "--memory-mib",
             &self.memory_mib.to_string(),
         ]);
-        command.arg("--dir").arg(self.dir()).arg("--from").arg(self.tables());
+        command.arg("--dir").arg(self.dir());
+        if !fs::read_dir(self.tables()).is_ok_and(|mut files| files.next().is_none()) {
+            command.arg("--from").arg(self.tables());
+        }
         command
     }
 

@@ -26,6 +26,9 @@ pub(super) async fn identity(
     }
     let store = CheckpointStore::open(&config.checkpoints)?;
     if store.identity().await?.is_none() {
+        if let Err(occupied) = store.check_vacant().await {
+            exam.find(Severity::Problem, occupied.to_string());
+        }
         return Ok(None);
     }
     let identity = store.current_identity().await?;

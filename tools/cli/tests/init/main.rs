@@ -1,4 +1,10 @@
-//! `init`, against a real broker.
+//! Making a ledger, and the folders and stores that it is made from and in. The tests in this file
+//! use a real broker.
+
+mod out_folders;
+mod site;
+mod starting_tables;
+mod stores;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -50,7 +56,8 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
     let created = init_from(WALLETS).unwrap();
     assert!(created.contains("payments.results") && !created.contains("never trim"), "{created}");
 
-    assert_says(init_from("id,currency,balance\n8,EUR,1\n").unwrap(), "No tables were loaded");
+    assert_says(init_from(WALLETS).unwrap(), "No tables were loaded");
+    assert_says(init_from("id,currency,balance\n8,EUR,1\n").unwrap_err(), "No tables were loaded");
     export().unwrap();
     assert_eq!(fs::read_to_string(dir.join("out/wallets.csv")).unwrap(), WALLETS);
 

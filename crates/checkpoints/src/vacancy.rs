@@ -1,0 +1,89 @@
+//! A ledger is made only in empty locations, since it would obey, load or collect whatever it found
+//! there under its own names.
+//!
+//! A creator writes many objects before the identity, and may be interrupted and repeated. So it
+//! first puts a *claim* into each empty location, and the claims go once the ledger exists. Objects
+//! beside a claim are from an unfinished creation. Any others are somebody else's, or the remains of
+//! an earlier ledger.
+
+use serde::{Deserialize, Serialize};
+
+use super::objects::Objects;
+use super::{CheckpointStore, CheckpointStoreError, IDENTITY, LAYERS, Result, document, scratch};
+
+const CLAIM: &str = "creating.json";
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Claim {
+    /// Drawn for the first location, and repeated in the others.
+    store: u64,
+    is_first: bool,
+}
+
+impl CheckpointStore {
+    /// Fails unless every location is empty, or holds only an unfinished creation of this store.
+    pub async fn check_vacant(&self) -> Result<()> {
+        if self.identity().await?.is_some() {
+            return Err(self.already_holds_a_ledger());
+        }
+        let mut store = None;
+        for (index, location) in self.objects.apart().enumerate() {
+            // The claim is read last, as another creator may write it and its objects meanwhile.
+            let found = location.any_object(scratch::is_scratch).await?;
+            match location.find::<Claim>(CLAIM).await? {
+                Some(claim) if index == 0 && claim.is_first => store = Some(claim.store),
+                Some(claim) if store == Some(claim.store) && !claim.is_first => {}
+                Some(_) => return Err(claimed_otherwise(&location)),
+                None => found.map_or(Ok(()), |path| Err(not_empty(&location, &path)))?,
+            }
+        }
+        // A creator that lost a race may have left its claim in a finished ledger.
+        let layers = self.objects.list(LAYERS).await?;
+        layers.first().map_or(Ok(()), |layer| Err(not_empty(&self.objects, &layer.path)))
+    }
+
+    /// Reserves every location for a ledger that is about to be created, if they
+    /// [are vacant](Self::check_vacant). A creator calls it before it writes anything else.
+    pub async fn claim(&self) -> Result<()> {
+        self.check_vacant().await?;
+        let mut store = rand::random();
+        for (index, location) in self.objects.apart().enumerate() {
+            let own = Claim { store, is_first: index == 0 };
+            let found = location.create(CLAIM, document::encode(&own)).await?;
+            match location.decode::<Claim>(CLAIM, &found)? {
+                found if own.is_first && found.is_first => store = found.store,
+                found if found == own => {}
+                _ => return Err(claimed_otherwise(&location)),
+            }
+        }
+        if self.objects.get(IDENTITY).await?.is_some() {
+            self.objects.delete(vec![CLAIM.into()]).await?;
+            return Err(self.already_holds_a_ledger());
+        }
+        Ok(())
+    }
+
+    /// Deletes the claims, once the identity exists.
+    pub(super) async fn release_claims(&self) -> Result<()> {
+        for location in self.objects.apart() {
+            location.delete(vec![CLAIM.into()]).await?;
+        }
+        Ok(())
+    }
+}
+
+fn not_empty(location: &Objects, path: &str) -> CheckpointStoreError {
+    CheckpointStoreError::Refused(format!(
+        "{} is not empty: it holds {path}. A new ledger could delete what is there, or take it for \
+         its own; name an empty location",
+        location.locate("")
+    ))
+}
+
+fn claimed_otherwise(location: &Objects) -> CheckpointStoreError {
+    CheckpointStoreError::Refused(format!(
+        "{} is listed twice, or an unfinished `init` has claimed it for another list of locations; \
+         name an empty location",
+        location.locate("")
+    ))
+}

@@ -1,0 +1,95 @@
+//! A folder for clusters without Kafka, each of one log server and one shard.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use ledgerline_local::{Ports, Reaper};
+use tempfile::TempDir;
+
+pub struct Site {
+    reaper: Reaper,
+    root: TempDir,
+    ports: Ports,
+}
+
+impl Site {
+    /// It has the folder `tables`, in which wallet 1 holds 100 and wallet 2 nothing.
+    pub fn new() -> Site {
+        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(4).unwrap());
+        let site = Site { reaper: Reaper::start().unwrap(), root, ports };
+        site.write("tables/wallets.csv", "id,currency,balance\n1,USD,100\n2,USD,0\n");
+        site
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    /// Writes `NAME.toml`, for a ledger with its checkpoints in these folders.
+    pub fn describe(&self, name: &str, locations: &[&str]) {
+        let [http, mesh, log, log_http] =
+            [0, 1, 2, 3].map(|index| format!("127.0.0.1:{}", self.ports.port(index)));
+        let locations = locations.join("'\n[[checkpoints.more]]\nurl = '");
+        let text = format!(
+            "[checkpoints]\nurl = '{locations}'\n[order_log]\nlanes = 2\n\
+             [tuning]\nmemory_mib = 512\ncheckpoint_interval_ms = 3600000\n\
+             [[log_servers]]\nname = 'log'\ndir = '{name}-log'\n\
+             address = '{log}'\nhttp = '{log_http}'\n\
+             [[nodes]]\nname = 'node'\nshard = 0\ndir = '{name}-node'\n\
+             mesh = '{mesh}'\nhttp = '{http}'\n"
+        );
+        self.write(&format!("{name}.toml"), &text);
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+        self.reaper.adopt(command.current_dir(&self.root).args(words.split(' ')));
+        command
+    }
+
+    pub fn run(&self, words: &str) -> Result<String, String> {
+        let output = self.command(words).output().unwrap();
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        if output.status.success() { Ok(text) } else { Err(text) }
+    }
+
+    #[track_caller]
+    pub fn succeeds(&self, words: &str) -> String {
+        self.run(words).unwrap_or_else(|error| panic!("`{words}` failed:\n{error}"))
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, words: &str, saying: &str) {
+        crate::assert_says(self.run(words).expect_err(words), saying);
+    }
+
+    /// All that is in a folder. A folder within it counts as an empty file.
+    pub fn contents(&self, folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+        fn add(folder: &Path, all: &mut BTreeMap<PathBuf, Vec<u8>>) {
+            for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+                if path.is_dir() {
+                    add(&path, all);
+                }
+                all.insert(path.clone(), fs::read(path).unwrap_or_default());
+            }
+        }
+        let mut all = BTreeMap::new();
+        add(&self.path(folder), &mut all);
+        all
+    }
+
+    /// As [`Site::refuses`], for a command that must also leave `folder` as it is.
+    #[track_caller]
+    pub fn spares(&self, folder: &str, words: &str, saying: &str) {
+        let before = self.contents(folder);
+        self.refuses(words, saying);
+        assert!(before == self.contents(folder), "`{words}` changed {folder}");
+    }
+}

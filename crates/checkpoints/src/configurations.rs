@@ -20,6 +20,8 @@ use super::layer::LayerName;
 use super::row_file::RowFile;
 use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
 
+const FINAL: &str = "final.json";
+
 /// A configuration that may follow the running one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
@@ -110,6 +112,17 @@ impl CheckpointStore {
     pub async fn decide(&self, configuration: u32, verdict: Verdict) -> Result<Verdict> {
         let path = verdict_path(configuration);
         self.objects.decode(&path, &self.objects.create(&path, document::encode(&verdict)).await?)
+    }
+
+    /// Notes that the ledger has ended at this checkpoint, and that it has no more results to
+    /// publish.
+    pub async fn mark_final(&self, epoch: Epoch) -> Result<()> {
+        self.objects.put(FINAL, document::encode(&epoch)).await
+    }
+
+    /// Whether this checkpoint is [marked as final](Self::mark_final).
+    pub async fn is_final(&self, epoch: Epoch) -> Result<bool> {
+        Ok(self.objects.find::<Epoch>(FINAL).await?.is_some_and(|marked| marked <= epoch))
     }
 
     /// The first number after `configuration` that is not cancelled, with its proposal if it is

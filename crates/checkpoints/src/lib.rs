@@ -7,6 +7,7 @@
 //! locations/     only if there are several: in each, its place among them
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
+//! final.json     only once the ledger has ended, and its results are published
 //! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys

@@ -38,6 +38,9 @@ pub struct Configuration {
     pub version: u32,
     /// Every node, in the order of their ids.
     pub members: Vec<Member>,
+    /// Whether the ledger has ended with the configuration before this one. No event runs in it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ended: bool,
 }
 
 /// One node of a configuration.
@@ -148,6 +151,16 @@ impl Identity {
             "the ledger at {} was created {} a [kafka] section, and that cannot be changed",
             config.checkpoints.url,
             if self.kafka.is_some() { "with" } else { "without" },
+        );
+        Ok(())
+    }
+
+    /// Refuses a ledger that has ended.
+    pub fn check_not_ended(&self) -> Result<()> {
+        ensure!(
+            !self.configuration.has_ended,
+            "the ledger was ended by `snapshot export --final`, and never runs again. Follow \
+             \"Starting over\" in docs/operations.md to go on with a new one"
         );
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod commands;
 mod decisions;
+mod ending;
 #[cfg(feature = "mimalloc")]
 mod memory;
 mod poison;

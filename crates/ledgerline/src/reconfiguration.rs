@@ -212,7 +212,7 @@ pub async fn cancel(application: &Arc<Application>, config: &Config) -> Result<O
     Ok(Some(described))
 }
 
-fn proposal(identity: Identity, version: &Application) -> Proposal {
+pub(crate) fn proposal(identity: Identity, version: &Application) -> Proposal {
     let tables = version.tables().iter().map(|table| table.name().to_owned()).collect();
     Proposal {
         identity,
@@ -257,6 +257,7 @@ impl<'a> Reconfiguration<'a> {
         let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
         let running = checkpoint_store.current_identity().await?;
         running.check(application, config)?;
+        running.check_not_ended()?;
         let client = config.security.client(Role::Admin)?;
         Ok(Reconfiguration {
             config,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LEAST_MEMORY_MIB, machine_memory_bytes};
@@ -27,23 +27,28 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::Application;
+use crate::ending::{Goal, Results, approve_end};
 
 const FOLDER_PREFIX: &str = "ledgerline-replay-";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the replicas may wait without finishing an epoch.
 const STALL_PATIENCE: Duration = Duration::from_secs(60);
-/// How long Kafka may take no result. It may be gone for good.
-const KAFKA_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Returns once the newest checkpoint holds all of the order log.
+/// Returns once the newest checkpoint holds all of the order log, and `goal` is met.
 pub(crate) async fn replay(
     application: &Arc<Application>,
     config: &Config,
     checkpoint_store: &CheckpointStore,
+    goal: Goal,
 ) -> Result<()> {
     // The order log may end in a later configuration, which has other nodes.
     loop {
         let identity = checkpoint_store.current_identity().await?;
+        let has_ended = identity.configuration.has_ended;
+        let results = || Results::newest(application, config, checkpoint_store);
+        if has_ended && (goal == Goal::Copy || results().await?.count_unpublished().await? == 0) {
+            return Ok(());
+        }
         let (mut config, folder) = (identity.configure(config), temporary_folder()?);
         let _lock = lock(if config.is_cluster() { folder.path() } else { &config.nodes[0].dir })?;
         if config.is_cluster() {
@@ -60,11 +65,25 @@ pub(crate) async fn replay(
             let _stop_all = stop.clone().drop_guard();
             node.run(stop.cancelled(), async || ()).await
         });
+        let reach_goal = async {
+            match has_ended {
+                true => until_restored(&gateways).await,
+                false => save_all(&gateways).await,
+            }
+            // Publishing comes before the end too, while nodes can still cure what is in its way.
+            results().await?.await_publishing(goal).await?;
+            if goal == Goal::Copy || has_ended {
+                return Ok(true);
+            }
+            approve_end(application, checkpoint_store, &identity).await?;
+            gateways.iter().for_each(|gateway| gateway.prompt());
+            std::future::pending().await
+        };
         let work = async {
             let _stop_all = stop.clone().drop_guard();
             tokio::select! {
-                saved = save_all(&gateways, checkpoint_store, &config) => saved.map(|()| true),
-                stall = until_stalled(&gateways) => bail!(stall),
+                reached = reach_goal => reached,
+                stall = until_stalled(&gateways), if !has_ended => bail!(stall),
                 ended = until_ended(checkpoint_store, &identity) => ended.map(|()| false),
                 () = stop.cancelled() => Ok(false),
             }
@@ -119,11 +138,8 @@ fn lock(folder: &Path) -> Result<File> {
     lock().with_context(|| format!("cannot lock {}; is `serve` starting?", folder.display()))
 }
 
-async fn save_all(
-    gateways: &[Arc<Gateway>],
-    checkpoint_store: &CheckpointStore,
-    config: &Config,
-) -> Result<()> {
+/// Returns once a checkpoint holds all of the order log.
+async fn save_all(gateways: &[Arc<Gateway>]) {
     let end = loop {
         let reports = statuses(gateways).await.into_iter().map(|status| status.engine);
         let ends = reports.map(|report| report.filter(|it| it.caught_up).map(|it| it.begun));
@@ -132,38 +148,16 @@ async fn save_all(
             None => sleep(POLL_INTERVAL).await,
         }
     };
-    let (mut unpublished, mut changed_at) = (u64::MAX, Instant::now());
-    while unpublished > 0 && changed_at.elapsed() < KAFKA_PATIENCE {
-        // A checkpoint also saves how far the results are published.
-        while !gateways[0].checkpoint().await.is_ok_and(|epoch| epoch >= end) {
-            sleep(POLL_INTERVAL).await;
-        }
-        if config.kafka.is_none() {
-            return Ok(());
-        }
-        let left = count_unpublished(checkpoint_store).await?;
-        if std::mem::replace(&mut unpublished, left) != left {
-            changed_at = Instant::now();
-        }
-        sleep(POLL_INTERVAL * u32::from(left > 0)).await;
+    while !gateways[0].checkpoint().await.is_ok_and(|epoch| epoch >= end) {
+        sleep(POLL_INTERVAL).await;
     }
-    if unpublished > 0 {
-        tracing::warn!(
-            "the tables hold every event, but Kafka may lack up to {unpublished} of their results, \
-             and a new ledger will not publish those. To publish them, start the nodes and cure \
-             what `status` reports, and then run this command again"
-        );
-    }
-    Ok(())
 }
 
-async fn count_unpublished(checkpoint_store: &CheckpointStore) -> Result<u64> {
-    let lanes = checkpoint_store.newest_manifest().await?.checkpoint.lanes;
-    let marks = try_join_all(lanes.iter().map(|lane| checkpoint_store.load_marks(lane))).await?;
-    let marks: std::collections::BTreeMap<_, _> = marks.into_iter().flatten().collect();
-    let published = |partition| marks.get(&partition).map_or(0, |it| it.newest.count);
-    let counts = lanes.iter().flat_map(|lane| lane.result_counts());
-    Ok(counts.map(|(partition, count)| count.saturating_sub(published(partition))).sum())
+/// A replica publishes nothing until its tables are restored, which may take any time.
+async fn until_restored(gateways: &[Arc<Gateway>]) {
+    while statuses(gateways).await.iter().any(|status| status.engine.is_none()) {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Says what the replicas wait for, once they have waited too long. Restoring may take any time.
@@ -187,7 +181,11 @@ async fn until_stalled(gateways: &[Arc<Gateway>]) -> String {
     }
 }
 
-async fn until_ended(checkpoint_store: &CheckpointStore, identity: &Identity) -> Result<()> {
+/// Returns once a later configuration has begun.
+pub(crate) async fn until_ended(
+    checkpoint_store: &CheckpointStore,
+    identity: &Identity,
+) -> Result<()> {
     while checkpoint_store.newest_manifest().await?.configuration == identity.configuration.number {
         sleep(POLL_INTERVAL).await;
     }

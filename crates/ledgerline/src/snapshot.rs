@@ -23,7 +23,8 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use crate::Application;
-use crate::replay::replay;
+use crate::ending::{Goal, Results, Unpublished, approve_end};
+use crate::replay::{replay, until_ended};
 
 pub(crate) const MAY_LACK_EVENTS: &str = "The last checkpoint may lack events that were \
     acknowledged. To copy it without them, pass --accept-missing-events";
@@ -80,30 +81,79 @@ pub(crate) async fn open_up_to_date(
     config: &Config,
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
-    if !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty() {
-        eprintln!(
-            "A node runs, so this copy may lack events that are acknowledged from now on. To start \
-             over, stop every node first."
-        );
+    if identity.configuration.has_ended {
+        return Ok(checkpoint_store);
+    }
+    if has_running_node(&identity, config).await {
+        eprintln!("A node runs, so this copy may lack events that are acknowledged from now on.");
         return open_after_checkpoint(application, config).await;
     }
     if has_run(&checkpoint_store).await? {
-        let recorded = checkpoint_store.log_servers().await?.unwrap_or_default();
-        let log_servers = recorded.update(&config.log_servers);
-        let log_servers = log_servers.iter().map(|server| &server.address);
-        ensure!(
-            !config.is_cluster() || !listening(log_servers).await.is_empty(),
-            "no node or log server runs. Start the log servers, so that the order log can be \
-             replayed. {MAY_LACK_EVENTS}"
-        );
-        eprintln!("No node runs, so this process replays the order log to its end.");
-        let replayed = replay(application, config, &checkpoint_store).await;
-        replayed.context(format!(
-            "cannot replay the order log. Cure the cause below, with the help of `status`, and try \
-             again. Failing that, only a checkpoint is left. {MAY_LACK_EVENTS}"
-        ))?;
+        replay_here(application, config, &checkpoint_store, Goal::Copy).await?;
     }
     Ok(checkpoint_store)
+}
+
+/// Ends the ledger for good, so that its next export is final: it holds every event that was ever
+/// acknowledged. It fails if Kafka may lack some of their results, unless that is accepted. It is
+/// safe to interrupt and to repeat.
+pub async fn end_ledger(
+    application: &Arc<Application>,
+    config: &Config,
+    accepts_missing_results: bool,
+) -> Result<()> {
+    let (checkpoint_store, mut identity) = open(application, config).await?;
+    if checkpoint_store.is_final(checkpoint_store.newest_manifest().await?.epoch()).await? {
+        return Ok(());
+    }
+    let goal = Goal::End { accepts_missing_results };
+    // Nodes that run spare this process the loading of their tables.
+    while !identity.configuration.has_ended && has_running_node(&identity, config).await {
+        eprintln!("A node runs, so the nodes end the ledger, and then stop.");
+        open_after_checkpoint(application, config).await?;
+        let results = Results::newest(application, config, &checkpoint_store).await?;
+        results.await_publishing(goal).await?;
+        approve_end(application, &checkpoint_store, &identity).await?;
+        timeout(CHECKPOINT_TIMEOUT, until_ended(&checkpoint_store, &identity)).await.context(
+            "the end is approved, but the nodes have not reached it. See `status`, and run this \
+             command again",
+        )??;
+        identity = checkpoint_store.current_identity().await?;
+    }
+    match identity.configuration.has_ended {
+        true => replay(application, config, &checkpoint_store, goal).await?,
+        false => replay_here(application, config, &checkpoint_store, goal).await?,
+    }
+    Ok(checkpoint_store.mark_final(checkpoint_store.newest_manifest().await?.epoch()).await?)
+}
+
+/// A node that is out of reach, or starts later, is missed. Only speed may depend on the answer.
+async fn has_running_node(identity: &Identity, config: &Config) -> bool {
+    !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty()
+}
+
+async fn replay_here(
+    application: &Arc<Application>,
+    config: &Config,
+    checkpoint_store: &CheckpointStore,
+    goal: Goal,
+) -> Result<()> {
+    let recorded = checkpoint_store.log_servers().await?.unwrap_or_default();
+    let log_servers = recorded.update(&config.log_servers);
+    let log_servers = log_servers.iter().map(|server| &server.address);
+    ensure!(
+        !config.is_cluster() || !listening(log_servers).await.is_empty(),
+        "no node or log server runs. Start the log servers, so that the order log can be \
+         replayed. {MAY_LACK_EVENTS}"
+    );
+    eprintln!("No node runs, so this process replays the order log to its end.");
+    match replay(application, config, checkpoint_store, goal).await {
+        Err(error) if !error.is::<Unpublished>() => Err(error.context(format!(
+            "cannot replay the order log. Cure the cause below, with the help of `status`, and try \
+             again. Failing that, only a checkpoint is left. {MAY_LACK_EVENTS}"
+        ))),
+        outcome => outcome,
+    }
 }
 
 /// Whether the ledger may have events that its first checkpoint lacks.

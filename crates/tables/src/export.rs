@@ -92,7 +92,7 @@ fn write(
         checkpoint_store.url(),
     );
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
-    let origin = Origin::of(&identity);
+    let origin = block_on(Origin::of(checkpoint_store, manifest))?;
     let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
         Ok(replaced) => replaced,
         Err(reason) => return Ok(Written::Refused(reason.context(unwritable(out)))),

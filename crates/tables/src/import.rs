@@ -99,8 +99,9 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
     let snapshot = Snapshot::of_folder(folder)?;
     let mut files = find_files(application, folder)?;
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
+    let has_recipe = application.tables().iter().any(|it| recipe_path(folder, it).exists());
     ensure!(
-        !files.is_empty() || application.tables().iter().any(|it| recipe_path(folder, it).exists()),
+        !files.is_empty() || has_recipe || snapshot.is_some(),
         "{} holds no table file. Name the folder that has the files TABLE.csv or TABLE.parquet \
          directly in it, or leave out --from to start with empty tables",
         folder.display(),

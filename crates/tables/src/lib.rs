@@ -11,6 +11,7 @@ mod draft;
 mod export;
 mod generate;
 mod import;
+mod origin;
 mod out_folder;
 mod parquet_reader;
 mod parquet_writer;
@@ -33,8 +34,9 @@ pub use self::draft::Draft;
 pub use self::export::{CsvStream, export, export_newest};
 pub use self::generate::generate_share;
 pub use self::import::{digest_of_tables, import};
+pub use self::origin::Origin;
 pub use self::out_folder::commit_generated;
-pub use self::snapshot::{Origin, Snapshot, SourcePositions, TopicPositions, source_positions};
+pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
 
 /// How often an export or a copy, or one of its tables, starts again after files were collected.
 const MAX_RESTARTS: usize = 8;

@@ -12,7 +12,7 @@ use ledgerline_engine::{Checkpoint, Epoch, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::{Draft, Format};
+use super::{Draft, Format, Origin};
 
 pub(super) const SNAPSHOT_FILE: &str = "snapshot.json";
 /// A CSV file has no place to say that it is from an export, so this file says it for the folder.
@@ -41,20 +41,6 @@ pub struct Snapshot {
     /// The ledger that it is from. An export in the older format does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
-}
-
-/// The ledger that some tables were taken from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    /// Its id, in hexadecimal.
-    pub ledger: String,
-}
-
-impl Origin {
-    /// The ledger with this identity.
-    pub fn of(identity: &Identity) -> Origin {
-        Origin { ledger: format!("{:016x}", identity.ledger) }
-    }
 }
 
 /// How far a set of tables has applied each stream's source, by the stream's name.

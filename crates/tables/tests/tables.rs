@@ -153,9 +153,15 @@ fn a_file_large_enough_to_be_split_everywhere_loses_no_row() {
 
 #[test]
 fn a_missing_file_is_an_empty_table_and_other_files_are_ignored() {
-    let from = folder_with(&[("README.md", b"hello"), ("snapshot.json", b"{}")]);
-    let (out, _) = through_parquet(&notebook(), from.path());
-    assert_eq!(fs::read_to_string(out.path().join("notes.csv")).unwrap(), HEADER);
+    let others: [NamedFile; 2] = [("README.md", b"hello"), ("snapshot.json", b"{}")];
+    assert!(refusal(&others).contains("holds no table file"));
+    let from =
+        folder_with(&[others[0], others[1], ("limits.csv", b"wallet,daily_limit,day,spent\n")]);
+    let (out, _) = through_parquet(&Arc::new(tallyway::application()), from.path());
+    assert_eq!(
+        fs::read_to_string(out.path().join("wallets.csv")).unwrap(),
+        "id,currency,balance\n"
+    );
 }
 
 #[test]

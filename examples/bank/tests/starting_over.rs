@@ -36,7 +36,7 @@ impl Bank {
         assert_eq!(bank.settled_balances(&[0]), ["0,997", "1,3"]);
         bank.ledger.kill_nodes();
         bank.pay(0, 2);
-        bank.ledger.succeeds(&["snapshot", "export", "--out", "export"]);
+        bank.ledger.succeeds(&["snapshot", "export", "--final", "--out", "export"]);
         bank.abandon();
         bank
     }

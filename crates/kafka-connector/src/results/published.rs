@@ -13,7 +13,7 @@ use futures::future::join_all;
 use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, LaneId, LogPosition, Partition, ShardId};
+use ledgerline_engine::{Epoch, LaneId, LogPosition, Mark, Partition, ShardId};
 use ledgerline_kafka::{
     Batch, Batches, BrokerId, Client, Connection, FetchOutcome, FetchPartition, OffsetOf, Position,
     Scratch,
@@ -50,6 +50,8 @@ pub struct LastResult {
     pub epoch: Epoch,
     /// How far its publisher had read the lane that the partition then had.
     pub read: LogPosition,
+    /// How many results the partition has had, with this one.
+    pub count: u64,
 }
 
 /// A reader of the ends of a ledger's results topics. Its calls wait out any outage.
@@ -94,6 +96,23 @@ impl Published {
     pub async fn last_results(&self) -> Vec<(Partition, LastResult)> {
         let ask = async |partition| Some((partition, self.last_result(partition).await?));
         join_all(self.partitions().await.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// How many of a partition's results are published, by what its leader holds now. The `saved`
+    /// mark counts only for records that were deleted since, as a power cut may have voided it.
+    pub async fn count(&self, partition: Partition, saved: Mark) -> u64 {
+        let place = self.topics.partition(partition);
+        let is_deleted = persist(|| async {
+            let metadata = self.client.metadata();
+            if is_lost(&metadata, &place.topic, self.topics.topic_id(partition)) {
+                return Ok(true);
+            }
+            let leader = metadata.leader(&place).context("it has no leader")?;
+            let start = self.connection(leader.broker)?.offset(&place, OffsetOf::Start).await?;
+            Ok(saved.place.offset <= start as u64)
+        });
+        let deleted = if is_deleted.await { saved.count } else { 0 };
+        self.last_result(partition).await.map_or(deleted, |last| last.count.max(deleted))
     }
 
     /// Reads ever longer stretches before the end, to get past the batches of other writers.
@@ -164,7 +183,8 @@ impl Published {
             }
             ControlFlow::Continue(())
         });
-        Some(LastResult { epoch: epoch?, read: read? })
+        let count = signer.count_after(partition, batch).unwrap_or(0);
+        Some(LastResult { epoch: epoch?, read: read?, count })
     }
 }
 

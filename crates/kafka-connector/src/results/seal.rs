@@ -73,6 +73,15 @@ impl Signer {
         stored
     }
 
+    /// How many results a partition has had by the end of this batch, if it bears the ledger's seal.
+    pub fn count_after(&self, partition: Partition, batch: &Batch) -> Option<u64> {
+        let Author::Ledger { first, .. } = self.author(partition, batch, &mut Scratch::default())
+        else {
+            return None;
+        };
+        Some(first? + (batch.end_offset() - batch.base_offset()) as u64)
+    }
+
     fn author(&self, partition: Partition, batch: &Batch, scratch: &mut Scratch) -> Author {
         if batch.producer_id() != self.producer_id {
             return Author::Foreign;

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
-use ledgerline_config::identity::Identity;
+use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
-use ledgerline_engine::Checkpoint;
+use ledgerline_engine::{Checkpoint, Partition, Position};
 use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
-use super::origin::Origin;
+use super::origin::{Origin, Past};
 use crate::Application;
 use crate::snapshot::{self, MAY_LACK_EVENTS};
 
@@ -37,8 +37,9 @@ pub struct Init {
     /// Which of that ledger's checkpoints, as `checkpoints` lists them. By default, the newest.
     #[arg(long, requires = "from_store")]
     epoch: Option<u64>,
-    /// Copies that checkpoint as it is, though it may lack events that were acknowledged.
-    #[arg(long, requires = "from_store")]
+    /// Goes on from a ledger that was not ended by `snapshot export --final`, though its export may
+    /// lack events that were acknowledged. With --from-store, it copies the checkpoint as it is.
+    #[arg(long)]
     accept_missing_events: bool,
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
@@ -67,6 +68,7 @@ impl Init {
         if checkpoint_store.identity().await?.is_some() {
             let identity = checkpoint_store.current_identity().await?;
             identity.check(&application, &config)?;
+            identity.check_not_ended()?;
             identity.check_layout(&application, &config)?;
             self.check_tables_were_loaded(&application, &config, &checkpoint_store).await?;
             if let Some(brokers) = &config.kafka {
@@ -98,37 +100,36 @@ impl Init {
                 }
                 Origin::Store(old, self.epoch)
             }
-            None => Origin::Folder(self.from),
+            None => Origin::Folder(self.from.clone()),
         };
+        let exported = origin.past(&application).await?;
         let Some(brokers) = &config.kafka else {
+            self.check_nothing_is_missing(&exported, None)?;
             let identity = Identity::draw(&application, &config, None);
-            let (tables, _) =
-                origin.load(&application, &identity.layout, &checkpoint_store).await?;
-            let genesis = Checkpoint::genesis(&identity.layout, []);
-            checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
+            let loaded = origin.load(&application, &identity.layout, &checkpoint_store).await?;
+            self.create(&config, &checkpoint_store, &identity, Vec::new(), loaded).await?;
             println!(
                 "Created the ledger in {}. It takes only posted events.",
                 checkpoint_store.url()
             );
             return Ok(());
         };
-        let exported = origin.positions(&application).await?;
         let prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
+        self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
         let trimmed = &prepared.identity.created_sources;
         let starts_at = async |positions| {
             prepared
                 .starts_at(brokers, &application, self.start, positions, &checkpoint_store)
                 .await
         };
-        let mut starts = starts_at(&exported).await?;
+        let mut starts = starts_at(&exported.positions).await?;
         let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
-        let (tables, loaded) =
-            origin.load(&application, &identity.layout, &checkpoint_store).await?;
-        if loaded != exported && self.start != Some(Start::Latest) {
-            starts = starts_at(&loaded).await?;
+        let loaded = origin.load(&application, &identity.layout, &checkpoint_store).await?;
+        let positions = loaded.1.positions.clone();
+        if positions != exported.positions && self.start != Some(Start::Latest) {
+            starts = starts_at(&positions).await?;
         }
-        let genesis = Checkpoint::genesis(&identity.layout, starts);
-        checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
+        self.create(&config, &checkpoint_store, &identity, starts, loaded).await?;
 
         println!("Created the ledger in {}", checkpoint_store.url());
         let names = TopicNames::new(brokers, &application);
@@ -138,6 +139,42 @@ impl Init {
                 println!("    The source existed already, so the ledger will never trim it.");
             }
         }
+        Ok(())
+    }
+
+    async fn create(
+        &self,
+        config: &Config,
+        checkpoint_store: &CheckpointStore,
+        identity: &Identity,
+        starts: Vec<(Partition, Position)>,
+        (tables, past): (StartingTables, Past),
+    ) -> anyhow::Result<()> {
+        // The export may have been replaced since it was first looked at.
+        self.check_nothing_is_missing(&past, identity.kafka.as_ref())?;
+        let mut genesis = Checkpoint::genesis(&identity.layout, starts);
+        past.ledger.refuse_retries_in(&mut genesis);
+        if past.is_continued_by(identity.kafka.as_ref(), self.start) {
+            let key_window = config.idempotency_window();
+            spawn_blocking(move || past.ledger.wait_out_retries(key_window)).await?;
+        }
+        Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
+    }
+
+    fn check_nothing_is_missing(
+        &self,
+        past: &Past,
+        kafka: Option<&KafkaIdentity>,
+    ) -> anyhow::Result<()> {
+        ensure!(
+            past.ledger.is_final
+                || self.accept_missing_events
+                || !past.is_continued_by(kafka, self.start),
+            "these tables are from a ledger that had not ended, so it may have acknowledged events \
+             that they lack. To replace that ledger, end it with `snapshot export --final`, as \
+             \"Starting over\" in docs/operations.md says. To restore a backup or make a copy \
+             without its later events, pass --accept-missing-events"
+        );
         Ok(())
     }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Manifest, StartingTables};
+use ledgerline_config::identity::KafkaIdentity;
 use ledgerline_engine::{Epoch, Layout};
+use ledgerline_kafka_connector::Start;
 use ledgerline_tables::{self as tables, Snapshot, SourcePositions};
 use tokio::task::spawn_blocking;
 
@@ -18,40 +20,59 @@ pub(super) enum Origin {
     Store(CheckpointStore, Option<u64>),
 }
 
+/// Which events some tables include. Tables that were written by hand have the default.
+#[derive(Default, PartialEq)]
+pub(super) struct Past {
+    pub positions: SourcePositions,
+    pub ledger: tables::Origin,
+}
+
+impl Past {
+    /// Whether a new ledger takes the old one's place, and is no mere copy beside it. With Kafka the
+    /// sources tell. Without it nothing does, and the cautious answer is yes.
+    pub fn is_continued_by(&self, kafka: Option<&KafkaIdentity>, start: Option<Start>) -> bool {
+        let mut topic_ids = kafka.iter().flat_map(|kafka| kafka.topic_ids.values());
+        let takes_sources = matches!(start, Some(Start::Export | Start::ExportSkippingLost))
+            || topic_ids.any(|id| self.positions.values().any(|old| old.topic_id == *id));
+        self.ledger.is_final
+            || self.ledger.has_log_servers && (self.positions.is_empty() || takes_sources)
+    }
+}
+
 impl Origin {
-    /// How far the tables have applied their sources at present.
-    pub async fn positions(&self, application: &Arc<Application>) -> Result<SourcePositions> {
+    /// What the tables include at present.
+    pub async fn past(&self, application: &Arc<Application>) -> Result<Past> {
         match self {
-            Origin::Folder(folder) => positions_in(folder.as_deref()),
+            Origin::Folder(folder) => past_in(folder.as_deref()),
             Origin::Store(source, epoch) => {
                 let (store, epoch) = (source.clone(), epoch.map(Epoch));
                 let manifest = spawn_blocking(move || tables::checkpoint_to_copy(&store, epoch));
-                positions_at(application, source, &manifest.await??).await
+                past_at(application, source, &manifest.await??).await
             }
         }
     }
 
-    /// Writes the tables to `checkpoint_store`. It also returns the positions of the tables that it
+    /// Writes the tables to `checkpoint_store`. It also returns the past of the tables that it
     /// wrote, since a running ledger may have made a newer checkpoint or export by now.
     pub async fn load(
         self,
         application: &Arc<Application>,
         layout: &Layout,
         checkpoint_store: &CheckpointStore,
-    ) -> Result<(StartingTables, SourcePositions)> {
+    ) -> Result<(StartingTables, Past)> {
         let (own, layout, checkpoint_store) =
             (application.clone(), layout.clone(), checkpoint_store.clone());
         match self {
             Origin::Folder(folder) => {
                 let import = move || {
-                    let positions = positions_in(folder.as_deref())?;
+                    let past = past_in(folder.as_deref())?;
                     let tables =
                         tables::import(&own, &layout, folder.as_deref(), &checkpoint_store)?;
                     ensure!(
-                        positions == positions_in(folder.as_deref())?,
+                        past == past_in(folder.as_deref())?,
                         "the export was replaced while it was loaded; run `init` again"
                     );
-                    Ok((tables, positions))
+                    Ok((tables, past))
                 };
                 spawn_blocking(import).await?
             }
@@ -62,22 +83,28 @@ impl Origin {
                 };
                 let (tables, manifest) = spawn_blocking(copy).await??;
                 println!("Copied the tables of {} as of epoch {}", source.url(), manifest.epoch());
-                Ok((tables, positions_at(application, &source, &manifest).await?))
+                Ok((tables, past_at(application, &source, &manifest).await?))
             }
         }
     }
 }
 
-fn positions_in(folder: Option<&Path>) -> Result<SourcePositions> {
-    let snapshot = folder.map(Snapshot::of_folder).transpose()?.flatten();
-    Ok(snapshot.map(|snapshot| snapshot.sources).unwrap_or_default())
+fn past_in(folder: Option<&Path>) -> Result<Past> {
+    let Some(export) = folder.map(Snapshot::of_folder).transpose()?.flatten() else {
+        return Ok(Past::default());
+    };
+    // An export in the older format does not say, so it may be of a cluster that has run on.
+    let unknown = || tables::Origin { has_log_servers: true, ..Default::default() };
+    Ok(Past { positions: export.sources, ledger: export.origin.unwrap_or_else(unknown) })
 }
 
-async fn positions_at(
+async fn past_at(
     application: &Arc<Application>,
     source: &CheckpointStore,
     manifest: &Manifest,
-) -> Result<SourcePositions> {
+) -> Result<Past> {
     let identity = source.identity_in(manifest.configuration).await?;
-    Ok(tables::source_positions(identity.version_in(application)?, &identity, &manifest.checkpoint))
+    let version = identity.version_in(application)?;
+    let positions = tables::source_positions(version, &identity, &manifest.checkpoint);
+    Ok(Past { positions, ledger: tables::Origin::of(source, manifest).await? })
 }

@@ -12,7 +12,7 @@ use crate::snapshot::{self, Format, MAY_LACK_EVENTS};
 #[derive(Debug, clap::Subcommand)]
 pub enum Snapshot {
     /// Writes every table as of one epoch, with every event that was acknowledged before this call.
-    /// A running ledger runs on. If no node runs, this replays the order log itself, which needs
+    /// Without --final, a running ledger runs on. If no node runs, this replays the order log itself, which needs
     /// the log servers but not Kafka.
     Export {
         /// The ledger's configuration file.
@@ -20,8 +20,8 @@ pub enum Snapshot {
         config: PathBuf,
         /// The folder for the table files and `snapshot.json`. An earlier export of the same ledger
         /// is replaced once this one is whole. A folder with any other tables is refused.
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
+        #[arg(long, value_name = "DIR", required_unless_present = "is_final")]
+        out: Option<PathBuf>,
         /// The form of the table files.
         #[arg(long, value_enum, default_value_t)]
         format: Format,
@@ -32,13 +32,33 @@ pub enum Snapshot {
         /// Exports the last checkpoint as it is, though it may lack events that were acknowledged.
         #[arg(long)]
         accept_missing_events: bool,
+        /// First ends the ledger for good, so that a new one can take its place. No node of it ever
+        /// runs again. Without --out it does only that, as `init --from-store` needs.
+        #[arg(long = "final", conflicts_with_all = ["last_checkpoint", "accept_missing_events"])]
+        is_final: bool,
+        /// Ends the ledger even if Kafka may lack some of its results, which are then never published.
+        #[arg(long, requires = "is_final")]
+        accept_missing_results: bool,
     },
 }
 
 impl Snapshot {
     pub(super) async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
-        let Self::Export { config, out, format, last_checkpoint, accept_missing_events } = self;
+        let Self::Export {
+            config,
+            out,
+            format,
+            last_checkpoint,
+            accept_missing_events,
+            is_final,
+            accept_missing_results,
+        } = self;
         let config = Config::load(&config)?;
+        if is_final {
+            snapshot::end_ledger(&application, &config, accept_missing_results).await?;
+            println!("The ledger has ended.");
+        }
+        let Some(out) = out else { return Ok(()) };
         if last_checkpoint && !accept_missing_events {
             let (checkpoint_store, _) = snapshot::open(&application, &config).await?;
             anyhow::ensure!(

@@ -43,8 +43,12 @@ impl Times {
         self.add_spans(&others.0);
     }
 
+    pub fn spans(&self) -> &[(u64, u64)] {
+        &self.0
+    }
+
     /// Closes every narrow gap, and as many of the next narrowest as the bound on spans demands.
-    fn add_spans(&mut self, added: &[(u64, u64)]) {
+    pub fn add_spans(&mut self, added: &[(u64, u64)]) {
         let spans = &mut self.0;
         spans.extend(added);
         spans.sort_unstable();

@@ -50,6 +50,9 @@ pub(crate) struct Setup {
 pub struct ClusterLog {
     order: OrderLog,
     kafka: Option<Arc<Kafka>>,
+    /// A replica of a ledger that has ended only publishes the results that Kafka lacks. Batches
+    /// that were logged beyond the end never run.
+    has_ended: bool,
     _tasks: AbortOnDropHandle<()>,
 }
 
@@ -104,7 +107,8 @@ impl ClusterLog {
             });
             kafka
         });
-        Ok(ClusterLog { order, kafka, _tasks: supervise(tasks, &setup.inputs) })
+        let has_ended = setup.identity.configuration.has_ended;
+        Ok(ClusterLog { order, kafka, has_ended, _tasks: supervise(tasks, &setup.inputs) })
     }
 
     fn started_kafka(&self) -> Option<&KafkaLog> {
@@ -184,6 +188,7 @@ impl Early {
 impl Log for ClusterLog {
     fn handle(&self, command: LogCommand) {
         match command {
+            LogCommand::ReadLog { .. } | LogCommand::Append { .. } if self.has_ended => {}
             LogCommand::ReadLog { lane, offset } => self.order.read(lane, offset),
             LogCommand::Append { lane, batch } => {
                 self.order.append(lane, batch);

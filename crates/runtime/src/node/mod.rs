@@ -183,6 +183,9 @@ impl Node {
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
+            if !self.only_replays {
+                identity.check_not_ended()?;
+            }
             let (configuration, id) =
                 (identity.configuration.number, identity.configuration.id_of(&self.own.name));
             let before = before.replace((configuration, id));

@@ -116,10 +116,19 @@ impl Surveyor {
         overview
     }
 
-    /// Why the ledger is halted, if it is. No node is left to say so.
+    /// Why the ledger is halted or has ended, if so. No node is left to say so.
     async fn halt(&self) -> Option<String> {
-        let checked = timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.check_not_halted());
-        let halted = checked.await.ok()?.err().filter(|error| !error.is_retryable())?;
+        let store = self.checkpoint_store.as_ref()?;
+        let (identity, checked) = tokio::join!(
+            timeout(STORE_PATIENCE, store.current_identity()),
+            timeout(STORE_PATIENCE, store.check_not_halted()),
+        );
+        if let Ok(Ok(identity)) = identity
+            && let Err(ended) = identity.check_not_ended()
+        {
+            return Some(format!("No node may run, as {ended}."));
+        }
+        let halted = checked.ok()?.err().filter(|error| !error.is_retryable())?;
         Some(format!("No node may run, as {halted}."))
     }
 

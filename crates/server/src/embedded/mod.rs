@@ -23,7 +23,7 @@ use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
 use ledgerline_engine::Checkpoint;
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
-use ledgerline_tables as tables;
+use ledgerline_tables::{self as tables, Snapshot};
 use tokio::task::spawn_blocking;
 
 use self::folder::{CHECKPOINTS_FOLDER, Folder, LOADING_FILE, remove};
@@ -186,9 +186,20 @@ async fn create(
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
     let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());
-    let import = move || tables::import(&application, &layout, from.as_deref(), &target);
-    let tables = spawn_blocking(import).await??;
-    let genesis = Checkpoint::genesis(&identity.layout, []);
+    let key_window = config.idempotency_window();
+    let import = move || {
+        let tables = tables::import(&application, &layout, from.as_deref(), &target)?;
+        let mut genesis = Checkpoint::genesis(&layout, []);
+        let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
+        if let Some(origin) = export.and_then(|export| export.origin) {
+            origin.refuse_retries_in(&mut genesis);
+            if origin.is_final {
+                origin.wait_out_retries(key_window);
+            }
+        }
+        anyhow::Ok((tables, genesis))
+    };
+    let (tables, genesis) = spawn_blocking(import).await??;
     checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
     // Once the ledger exists, nothing looks at this file.
     let _ = fs::remove_file(loading);

@@ -259,6 +259,10 @@ fn starting_over_as_the_runbook_says_keeps_and_publishes_every_acknowledged_even
         delete(&ledger, stream.posted_topic());
     }
     ledger.abandon();
+    // `init` waits out the idempotency window.
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, text.replace("[tuning]", "[tuning]\nidempotency_window_s = 5")).unwrap();
     run(&ledger, init);
     ledger.start();
     assert_holds_once(&ledger, RESULTS, 5);
@@ -297,4 +301,24 @@ fn without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_r
     std::fs::write(dir.join("ledgerline.toml"), new).unwrap();
     ledger.succeeds(&["init", "--from-store", "old.toml"]);
     assert_eq!(entries(&[]), Ok(100));
+}
+
+#[test]
+fn a_ledger_does_not_end_without_results_that_kafka_has_lost_since_they_were_counted() {
+    let ledger = start(1, 1, "");
+    send(&ledger, 0, "sent", 0..10);
+    assert_holds_once(&ledger, RESULTS, 10);
+    // A clean stop saves how many results are published.
+    drop(ledger.export());
+    ledgerline_local::shut_down(&ledger.nodes, PATIENCE);
+    ledger.kafka.kill_broker(0);
+    // Results are not fsynced, so a power cut can take them all.
+    let folder = ledger.kafka.broker(0).data_dir().join(format!("{RESULTS}-0"));
+    std::fs::File::create(folder.join(format!("{:020}.log", 0))).unwrap();
+
+    let end = ["snapshot", "export", "--final"];
+    assert!(ledger.run(&end).unwrap_err().contains("--accept-missing-results"));
+    ledger.kafka.restart();
+    ledger.succeeds(&end);
+    assert_holds_once(&ledger, RESULTS, 10);
 }

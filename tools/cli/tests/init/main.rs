@@ -3,6 +3,7 @@
 
 mod out_folders;
 mod site;
+mod starting_over;
 mod starting_tables;
 mod stores;
 

@@ -3,10 +3,23 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use ledgerline_local::{Ports, Reaper};
 use tempfile::TempDir;
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A node or a log server, which is killed when this is dropped.
+pub struct Running(pub Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
 
 pub struct Site {
     reaper: Reaper,
@@ -15,11 +28,11 @@ pub struct Site {
 }
 
 impl Site {
-    /// It has the folder `tables`, in which wallet 1 holds 100 and wallet 2 nothing.
+    /// It has the folder `tables`, in which wallet 1 holds a million and wallet 2 nothing.
     pub fn new() -> Site {
         let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(4).unwrap());
         let site = Site { reaper: Reaper::start().unwrap(), root, ports };
-        site.write("tables/wallets.csv", "id,currency,balance\n1,USD,100\n2,USD,0\n");
+        site.write("tables/wallets.csv", "id,currency,balance\n1,USD,1000000\n2,USD,0\n");
         site
     }
 
@@ -68,6 +81,49 @@ impl Site {
     #[track_caller]
     pub fn refuses(&self, words: &str, saying: &str) {
         crate::assert_says(self.run(words).expect_err(words), saying);
+    }
+
+    /// Starts the `node` or the `log` server of the ledger `NAME.toml`.
+    pub fn start(&self, name: &str, process: &str) -> Running {
+        let role = if process == "log" { "log-server" } else { "node" };
+        let mut command = self.command(&format!("{role} --config {name}.toml --name {process}"));
+        let running = Running(command.stderr(Stdio::null()).spawn().unwrap());
+        let (address, began) = (("127.0.0.1", self.ports.port(2)), Instant::now());
+        while process == "log" && std::net::TcpStream::connect(address).is_err() {
+            assert!(began.elapsed() < PATIENCE, "the log server does not listen");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        running
+    }
+
+    /// Sends one copy of a transfer of 1, whose key is its id. `None` if the node is not ready.
+    pub fn try_transfer(&self, id: &str, time_ms: Option<u128>) -> Option<String> {
+        let url = format!("http://127.0.0.1:{}/v1/streams/transfers/events", self.ports.port(0));
+        let mut request = reqwest::blocking::Client::new().post(url).header("Idempotency-Key", id);
+        if let Some(time_ms) = time_ms {
+            request = request.header("Idempotency-Time", time_ms.to_string());
+        }
+        let event =
+            format!(r#"{{"id":"{id}","time":0,"from":1,"to":2,"amount":1,"currency":"USD"}}"#);
+        let answer = request.body(event).send().ok()?.text().ok()?;
+        (answer.contains(r#""epoch""#) || answer.contains(r#""expired":true"#)).then_some(answer)
+    }
+
+    /// Sends copies until one gets a result, or is told that it has expired.
+    pub fn transfer(&self, id: &str, time_ms: Option<u128>) -> String {
+        let began = Instant::now();
+        loop {
+            if let Some(answer) = self.try_transfer(id, time_ms) {
+                return answer;
+            }
+            assert!(began.elapsed() < PATIENCE, "{id} gets no answer");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Replaces some text in a file.
+    pub fn edit(&self, name: &str, old: &str, new: &str) {
+        self.write(name, &fs::read_to_string(self.path(name)).unwrap().replace(old, new));
     }
 
     /// All that is in a folder. A folder within it counts as an empty file.

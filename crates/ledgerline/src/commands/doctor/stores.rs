@@ -35,6 +35,7 @@ pub(super) async fn identity(
     let checks = [
         identity.check(application, config),
         identity.version_in(application).map(drop),
+        identity.check_not_ended(),
         store.check_not_halted().await.map_err(Into::into),
     ];
     for error in checks.into_iter().flat_map(Result::err) {

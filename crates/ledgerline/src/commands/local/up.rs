@@ -137,7 +137,8 @@ impl Up {
         // These brokers are new, so the starting tables include nothing that they hold.
         init.args(["--start", "earliest", "--fix-topics"]);
         if let Some(tables) = &self.from {
-            init.arg("--from").arg(tables);
+            // A trial cluster is a copy, and replaces no ledger.
+            init.arg("--from").arg(tables).arg("--accept-missing-events");
         }
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;

@@ -1,0 +1,147 @@
+//! Ending a ledger for good, so that a new one can go on from its last checkpoint.
+//!
+//! No probe can show that every node is stopped, or will stay so. The end is therefore a
+//! [reconfiguration](crate::reconfiguration), to a configuration in which no node may run. Lane 0
+//! marks its epoch in the order log, and no replica answers anything beyond that mark.
+//!
+//! A new ledger publishes none of the old one's results. So the last checkpoint is *final* only once
+//! Kafka is seen to hold them all.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::future::{join_all, try_join_all};
+use ledgerline_checkpoints::{CheckpointStore, Verdict};
+use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Decision, LaneState, Mark, Partition};
+use ledgerline_kafka_connector::Published;
+use tokio::time::{sleep, timeout};
+
+use crate::Application;
+use crate::reconfiguration::proposal;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long Kafka may take no result before a command warns of that. It may be gone for good.
+const PATIENCE_TO_WARN: Duration = Duration::from_secs(10);
+const PATIENCE_TO_FAIL: Duration = Duration::from_secs(60);
+
+/// What a command that brings a ledger's checkpoint up to date is after.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Goal {
+    /// The ledger may run on, and publish then what it has not yet.
+    Copy,
+    /// The ledger ends.
+    End { accepts_missing_results: bool },
+}
+
+/// Kafka may lack so many results, and nobody has accepted that.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "Kafka may lack up to {0} of the ledger's results, and a new ledger would not publish those. \
+     Bring Kafka back, and run this command again. If a topic is lost or held, first start the \
+     nodes and cure what `status` reports. To go on without them, pass --accept-missing-results"
+)]
+pub(crate) struct Unpublished(u64);
+
+/// Has the nodes end the ledger at their next checkpoint. If another reconfiguration is approved
+/// already, that comes instead, and this must be called again in its configuration.
+pub(crate) async fn approve_end(
+    application: &Arc<Application>,
+    checkpoint_store: &CheckpointStore,
+    running: &Identity,
+) -> Result<()> {
+    let mut ended = running.clone();
+    ended.configuration.has_ended = true;
+    let wanted = proposal(ended, running.version_in(application)?);
+    loop {
+        let next = checkpoint_store.propose(running.configuration.number, wanted.clone()).await?;
+        let is_ours = next.identity.configuration.has_ended;
+        let verdict = if is_ours { Verdict::Approved } else { Verdict::Cancelled };
+        if checkpoint_store.decide(next.configuration(), verdict).await? == Verdict::Approved {
+            return Ok(());
+        }
+    }
+}
+
+/// The results of one checkpoint, and how many of them Kafka lacks.
+pub(crate) struct Results<'a> {
+    checkpoint_store: &'a CheckpointStore,
+    lanes: Vec<LaneState>,
+    kafka: Option<Published>,
+}
+
+impl<'a> Results<'a> {
+    /// Those of the newest checkpoint.
+    pub async fn newest(
+        application: &Arc<Application>,
+        config: &Config,
+        checkpoint_store: &'a CheckpointStore,
+    ) -> Result<Results<'a>> {
+        let manifest = checkpoint_store.newest_manifest().await?;
+        let identity = checkpoint_store.identity_in(manifest.configuration).await?;
+        let version = identity.version_in(application)?;
+        let kafka = config.kafka.as_ref().map(|it| Published::new(it, version, &identity));
+        let (lanes, kafka) = (manifest.checkpoint.lanes, kafka.transpose()?);
+        Ok(Results { checkpoint_store, lanes, kafka })
+    }
+
+    /// Waits while somebody publishes them. If some stay unpublished, `goal` decides whether that is
+    /// an error.
+    pub async fn await_publishing(&self, goal: Goal) -> Result<()> {
+        let must_succeed = goal == Goal::End { accepts_missing_results: false };
+        let patience = if must_succeed { PATIENCE_TO_FAIL } else { PATIENCE_TO_WARN };
+        let (mut changed_at, mut left) = (Instant::now(), self.count_unpublished().await?);
+        while left > 0 && changed_at.elapsed() < patience {
+            sleep(POLL_INTERVAL).await;
+            let now_left = self.count_unpublished().await?;
+            if now_left < left {
+                (left, changed_at) = (now_left, Instant::now());
+            }
+        }
+        if left > 0 && must_succeed {
+            return Err(Unpublished(left).into());
+        } else if left > 0 {
+            tracing::warn!(
+                "the tables hold every event, but Kafka may lack up to {left} of their results, and \
+                 a new ledger will not publish those"
+            );
+        }
+        Ok(())
+    }
+
+    /// Asks the brokers. The results of a partition that gives no answer all count as unpublished.
+    pub async fn count_unpublished(&self) -> Result<u64> {
+        let Some(kafka) = &self.kafka else { return Ok(0) };
+        let marks = self.lanes.iter().map(|lane| self.checkpoint_store.load_marks(lane));
+        let marks = BTreeMap::from_iter(try_join_all(marks).await?.into_iter().flatten());
+        let due = self.lanes.iter().flat_map(|lane| {
+            let counts = lane.result_counts();
+            counts.filter(|&(partition, count)| count > count_given_up(lane, partition))
+        });
+        let due = Vec::from_iter(due);
+        // This also brings the partitions' leaders up to date.
+        if due.is_empty() || timeout(PATIENCE_TO_WARN, kafka.partitions()).await.is_err() {
+            return Ok(due.iter().map(|(_, count)| count).sum());
+        }
+        let lacking = due.into_iter().map(|(partition, count)| {
+            let saved = marks.get(&partition).map_or(Mark::default(), |marks| marks.newest);
+            let published = timeout(PATIENCE_TO_WARN, kafka.count(partition, saved));
+            async move { count.saturating_sub(published.await.unwrap_or(0)) }
+        });
+        Ok(join_all(lacking).await.into_iter().sum())
+    }
+}
+
+/// How many of a partition's results an operator has declared to be published or too old.
+fn count_given_up(lane: &LaneState, partition: Partition) -> u64 {
+    let replaced = lane.replacements.iter().flat_map(|it| it.origins.iter().copied());
+    let released = lane.decisions.iter().filter_map(|decision| match *decision {
+        Decision::ReleaseResults { partition, mark } => Some((partition, mark)),
+        _ => None,
+    });
+    let own = replaced.chain(released).filter(|(it, _)| *it == partition);
+    own.map(|(_, mark)| mark.count).max().unwrap_or(0)
+}

@@ -1,0 +1,104 @@
+//! "Starting over" in docs/operations.md, without Kafka.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use ledgerline_local::sorted_rows;
+
+use crate::site::{Running, Site};
+
+const END: &str = "snapshot export --config old.toml --final --out export";
+const INIT: &str = "init --config new.toml --from export";
+
+/// The ledger `old`, its log server and its node, which has run one transfer. `init` waits for at
+/// most a second on behalf of the ledger `new`.
+pub fn running_ledger() -> (Site, Running, Running) {
+    let site = Site::new();
+    site.describe("old", &["old"]);
+    site.describe("new", &["new"]);
+    site.edit("new.toml", "[tuning]", "[tuning]\nidempotency_window_s = 1");
+    site.succeeds("init --config old.toml --from tables");
+    let (log, node) = (site.start("old", "log"), site.start("old", "node"));
+    site.transfer("first", None);
+    (site, log, node)
+}
+
+#[test]
+fn a_ledger_is_replaced_only_once_it_has_ended_and_then_never_runs_again() {
+    let (site, _log, node) = running_ledger();
+    drop(node);
+    site.succeeds("snapshot export --config old.toml --out export");
+    let node = site.start("old", "node");
+    site.transfer("after-the-backup", None);
+    drop(node);
+    site.refuses(INIT, "--final");
+    site.refuses("init --config new.toml --from-store old.toml", "--final");
+
+    (0..2).for_each(|_| _ = site.succeeds(END));
+    assert_eq!(sorted_rows(&site.path("export"), "entries").len(), 2);
+    site.refuses("node --config old.toml --name node", "the ledger was ended");
+    site.refuses("status --config old.toml", "the ledger was ended");
+    site.succeeds(INIT);
+    fs::remove_dir_all(site.path("new")).unwrap();
+    site.succeeds("init --config new.toml --from-store old.toml");
+}
+
+#[test]
+fn a_backup_is_restored_only_with_a_flag_that_names_the_loss() {
+    let (site, _log, _node) = running_ledger();
+    site.succeeds("snapshot export --config old.toml --out export");
+    site.refuses(INIT, "--accept-missing-events");
+    site.succeeds(&format!("{INIT} --accept-missing-events"));
+}
+
+#[test]
+fn a_node_that_runs_on_answers_nothing_that_the_final_export_lacks() {
+    for is_in_reach in [false, true] {
+        let (site, _log, mut node) = running_ledger();
+        if !is_in_reach {
+            // Nothing listens at that address, as if a firewall were in the way.
+            site.edit("old.toml", "http = '127.0.0.1", "http = '127.0.0.2");
+        }
+        let has_stopped = AtomicBool::new(false);
+        let answered = std::thread::scope(|threads| {
+            let client = threads.spawn(|| {
+                let ids =
+                    (0..).map(|it| format!("t{it}")).take_while(|_| !has_stopped.load(Relaxed));
+                let answers = ids.filter_map(|id| Some((site.try_transfer(&id, None)?, id)));
+                Vec::from_iter(answers.filter(|(answer, _)| answer.contains("applied")))
+            });
+            let ended = site.run(END).map(|_| node.0.wait());
+            has_stopped.store(true, Relaxed);
+            ended.map(|_| client.join().unwrap()).unwrap()
+        });
+        let rows = sorted_rows(&site.path("export"), "entries");
+        let exported = BTreeSet::from_iter(rows.iter().filter_map(|row| row.split(',').next()));
+        assert!(answered.iter().all(|(_, id)| exported.contains(id.as_str())));
+    }
+}
+
+#[test]
+fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
+    const WINDOW_S: u64 = 5;
+    let (site, log, node) = running_ledger();
+    let now_ms = || Some(UNIX_EPOCH.elapsed().unwrap().as_millis());
+    let sent_ms = now_ms();
+    assert!(site.transfer("timed", sent_ms).contains("applied"));
+    drop(node);
+    let ending_began = Instant::now();
+    site.succeeds(END);
+    drop(log);
+
+    // A retry without a time is safe only because it must come within the window.
+    site.edit("new.toml", "window_s = 1", &format!("window_s = {WINDOW_S}"));
+    site.succeeds(INIT);
+    assert!(ending_began.elapsed() >= Duration::from_secs(WINDOW_S));
+
+    // With this window, no clock says that the retry is late.
+    site.edit("new.toml", &format!("window_s = {WINDOW_S}"), "window_s = 3600");
+    let _running = ["log", "node"].map(|process| site.start("new", process));
+    assert!(site.transfer("timed", sent_ms).contains("expired"));
+    assert!(site.transfer("new", now_ms()).contains("applied"));
+}

@@ -11,19 +11,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, LEAST_MEMORY_MIB, machine_memory_bytes};
+use ledgerline_config::{Config, LEAST_MEMORY_MIB, NodeConfig, machine_memory_bytes};
 use ledgerline_engine::Epoch;
 use ledgerline_runtime::Node;
+use ledgerline_runtime::checkpoint::overdue_step;
 use ledgerline_runtime::gateway::Gateway;
-use ledgerline_runtime::log::order::LAST_READ_FILE;
+use ledgerline_runtime::log::order::{LAST_READ_FILE, connect};
 use ledgerline_runtime::status::{Phase, Status};
 use ledgerline_support::folders::lock_patiently;
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Application;
@@ -52,6 +53,9 @@ pub(crate) async fn replay(
         let (mut config, folder) = (identity.configure(config), temporary_folder()?);
         let _lock = lock(if config.is_cluster() { folder.path() } else { &config.nodes[0].dir })?;
         if config.is_cluster() {
+            if !has_ended {
+                check_witnesses_are_here(&config, &identity, checkpoint_store).await?;
+            }
             move_here(&mut config, &identity, folder.path())?;
         }
         let first_replicas = identity.configuration.members.iter().filter(|it| it.id.replica == 0);
@@ -84,6 +88,7 @@ pub(crate) async fn replay(
             tokio::select! {
                 reached = reach_goal => reached,
                 stall = until_stalled(&gateways), if !has_ended => bail!(stall),
+                step = until_overdue() => bail!(step),
                 ended = until_ended(checkpoint_store, &identity) => ended.map(|()| false),
                 () = stop.cancelled() => Ok(false),
             }
@@ -94,6 +99,35 @@ pub(crate) async fn replay(
             return Ok(());
         }
     }
+}
+
+/// A lane that has resumed may have done so on old disks, which perhaps only the nodes' folders can
+/// show. A checkpoint of such a history would make the loss permanent. So the first to append to
+/// that lane must have those folders at hand.
+async fn check_witnesses_are_here(
+    config: &Config,
+    identity: &Identity,
+    checkpoint_store: &CheckpointStore,
+) -> Result<()> {
+    let layout = &identity.layout;
+    let is_here = |node: &NodeConfig| node.dir.join(LAST_READ_FILE).exists();
+    let mut shards = Vec::from_iter(layout.all_shards());
+    shards.retain(|shard| !config.nodes.iter().any(|node| node.shard == shard.0 && is_here(node)));
+    if shards.is_empty() || checkpoint_store.log_servers().await?.is_none() {
+        return Ok(());
+    }
+    let client = connect(config, identity.ledger, checkpoint_store).await?;
+    for lane in shards.into_iter().flat_map(|shard| layout.lanes_of(shard)) {
+        let history = timeout(STALL_PATIENCE, client.history(lane.0)).await;
+        let history = history.with_context(|| format!("lane {lane} has no leader"))?;
+        ensure!(
+            history.resumed_at() < Some(history.end()),
+            "the log servers of lane {lane} have restarted since the nodes stopped, and only the \
+             nodes' folders can show whether they came back on old disks. Run this command where \
+             those folders are, or start the nodes and run it while they run"
+        );
+    }
+    Ok(())
 }
 
 /// A folder that only this user can read. It first deletes the tables that killed replays have left.
@@ -178,6 +212,15 @@ async fn until_stalled(gateways: &[Arc<Gateway>]) -> String {
                 .fold("the replay has stalled".into(), |all, it| format!("{all}\n  {it}"));
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn until_overdue() -> String {
+    loop {
+        match overdue_step() {
+            Some(step) => return step,
+            None => sleep(POLL_INTERVAL).await,
+        }
     }
 }
 

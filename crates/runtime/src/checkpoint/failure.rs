@@ -1,12 +1,22 @@
 //! Which failures pass with time, and how long to wait for that.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_state::StateStoreError;
+use parking_lot::Mutex;
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const OVERDUE_AFTER: Duration = Duration::from_secs(60);
+
+static OVERDUE: Mutex<Option<String>> = Mutex::new(None);
+
+/// A step that some node of this process has tried in vain for a minute, and why it failed. A node
+/// goes on trying, but a command that runs nodes has somebody waiting, and gives up.
+pub fn overdue_step() -> Option<String> {
+    OVERDUE.lock().clone()
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
@@ -30,11 +40,12 @@ impl Failure {
 pub(super) struct Backoff {
     step: &'static str,
     wait: Duration,
+    failing_since: Option<Instant>,
 }
 
 impl Backoff {
     pub fn new(step: &'static str) -> Backoff {
-        Backoff { step, wait: FIRST_WAIT }
+        Backoff { step, wait: FIRST_WAIT, failing_since: None }
     }
 
     /// How long to wait before the next try, or the failure itself if waiting does not cure it.
@@ -48,6 +59,9 @@ impl Backoff {
 
     pub fn next_wait(&mut self, failure: &Failure) -> Duration {
         tracing::warn!("{} is delayed: {failure}", self.step);
+        if self.failing_since.get_or_insert_with(Instant::now).elapsed() > OVERDUE_AFTER {
+            *OVERDUE.lock() = Some(format!("{} has failed for a minute: {failure}", self.step));
+        }
         let wait = self.wait;
         self.wait = LONGEST_WAIT.min(wait * 2);
         wait

@@ -17,4 +17,5 @@ mod restore;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
 pub use self::compaction::Retire;
+pub use self::failure::overdue_step;
 pub use self::restore::{restore, restore_keys};

@@ -214,6 +214,8 @@ impl Node {
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
+            // Nobody is going to make room in a command's temporary folder.
+            _ if self.only_replays => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}

@@ -2,6 +2,7 @@
 //! use a real broker.
 
 mod out_folders;
+mod replays;
 mod site;
 mod starting_over;
 mod starting_tables;

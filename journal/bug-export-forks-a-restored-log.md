@@ -1,0 +1,15 @@
+# An export beside restored log disks made a recoverable loss permanent
+
+**How it showed.** The nodes were down, and the log servers came back on old disks. An export on another machine replayed the short log, and wrote its checkpoint
+into the live store. Putting the newer disks back then no longer lifted the halt.
+
+**The cause.** The replay is a node, and so appends, checkpoints and publishes. It checks the log against the nodes' folders only if they are on its machine, and
+took their absence for consent.
+
+**The fix.** If a lane has resumed and has no record since, no node has checked it. The replay then needs the folder of a node of that lane's shard, and otherwise
+fails before it writes anything. Writing to a scratch store instead would still have passed a short history off as every acknowledged event.
+
+**What it costs.** After a restart of the log servers, an export from another machine needs the nodes to run. If only one replica's folder is at hand and that replica
+had fallen behind, the check is only as good as that replica's own start would be.
+
+**The test.** `an_export_far_from_the_nodes_folders_writes_no_checkpoint_of_a_log_that_may_be_restored`, which failed without the fix.

@@ -136,6 +136,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="wrong_clock",subject="log-1",job="ledgerline",instance="b"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="split_store",subject="b",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="client_clock",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -143,6 +145,7 @@ tests:
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
+          - { labels: '{alertname="LedgerlineSplitStore"}', value: 1 }
           - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
           - { labels: '{alertname="LedgerlineClientClock"}', value: 1 }
 

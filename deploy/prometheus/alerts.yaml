@@ -165,6 +165,13 @@ groups:
           description: "To take it out of the in-sync replicas, run `ledgerline kafka sideline BROKER --config FILE`."
           runbook: docs/operations.md#ledgerlineslowbroker
 
+      - alert: LedgerlineSplitStore
+        expr: max by (job) (ledgerline_alert{kind="split_store"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The nodes use different copies of the checkpoint store, so the order log is not trimmed."
+          runbook: docs/operations.md#ledgerlinesplitstore
+
       - alert: LedgerlineWrongClock
         expr: max by (job, subject) (ledgerline_alert{kind="wrong_clock"}) == 1
         for: 1m

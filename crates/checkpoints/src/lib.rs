@@ -23,6 +23,8 @@
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
 //! builds/        which executable each node runs
+//! tokens/        one per node, by which its peers know that it uses this copy of the store
+//! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
@@ -59,6 +61,7 @@ mod results;
 mod row_file;
 mod rows;
 mod scratch;
+mod sharing;
 mod sorter;
 mod sources;
 mod staging;

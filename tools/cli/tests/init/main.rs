@@ -1,6 +1,7 @@
 //! Making a ledger, and the folders and stores that it is made from and in. The tests in this file
 //! use a real broker.
 
+mod moved_store;
 mod out_folders;
 mod replays;
 mod site;

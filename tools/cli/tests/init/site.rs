@@ -30,7 +30,7 @@ pub struct Site {
 impl Site {
     /// It has the folder `tables`, in which wallet 1 holds a million and wallet 2 nothing.
     pub fn new() -> Site {
-        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(4).unwrap());
+        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(6).unwrap());
         let site = Site { reaper: Reaper::start().unwrap(), root, ports };
         site.write("tables/wallets.csv", "id,currency,balance\n1,USD,1000000\n2,USD,0\n");
         site
@@ -61,6 +61,16 @@ impl Site {
         self.write(&format!("{name}.toml"), &text);
     }
 
+    /// Adds the node `sibling` to `NAME.toml`, as a second replica.
+    pub fn add_sibling(&self, name: &str) {
+        let [http, mesh] = [4, 5].map(|index| format!("127.0.0.1:{}", self.ports.port(index)));
+        let sibling = format!(
+            "[[nodes]]\nname = 'sibling'\nshard = 0\ndir = '{name}-sibling'\n\
+             mesh = '{mesh}'\nhttp = '{http}'\n[[nodes]]"
+        );
+        self.edit(&format!("{name}.toml"), "[[nodes]]", &sibling);
+    }
+
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
         self.reaper.adopt(command.current_dir(&self.root).args(words.split(' ')));
@@ -83,7 +93,7 @@ impl Site {
         crate::assert_says(self.run(words).expect_err(words), saying);
     }
 
-    /// Starts the `node` or the `log` server of the ledger `NAME.toml`.
+    /// Starts a node, or the `log` server, of the ledger `NAME.toml`.
     pub fn start(&self, name: &str, process: &str) -> Running {
         let role = if process == "log" { "log-server" } else { "node" };
         let mut command = self.command(&format!("{role} --config {name}.toml --name {process}"));

@@ -10,6 +10,7 @@ mod packing;
 mod reader;
 mod recover;
 mod servers;
+mod store_copies;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
 pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
+use self::store_copies::Elsewhere;
 use self::witnesses::{Witnesses, watch_for_halt};
 use super::cluster::Setup;
 
@@ -52,6 +54,8 @@ pub struct OrderLog {
     provenance: watch::Receiver<Provenance>,
     /// For each of those lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
+    elsewhere: watch::Receiver<Elsewhere>,
+    store_url: String,
 }
 
 struct Lane {
@@ -106,8 +110,15 @@ impl OrderLog {
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
-        tasks.spawn(trim_retired(client.clone(), retired.subscribe()));
-        Ok(OrderLog { client, lanes, caught_up, provenance, retired })
+        let (compared, elsewhere) = watch::channel(None);
+        // A replay borrows the nodes' names, and must leave their tokens alone.
+        if !setup.only_replays {
+            tasks.spawn(store_copies::announce(setup.clone()));
+        }
+        tasks.spawn(store_copies::compare(setup.clone(), compared));
+        tasks.spawn(trim_retired(client.clone(), retired.subscribe(), elsewhere.clone()));
+        let store_url = checkpoint_store.url().into();
+        Ok(OrderLog { client, lanes, caught_up, provenance, retired, elsewhere, store_url })
     }
 
     pub(super) fn append(&self, lane: LaneId, batch: Bytes) {
@@ -153,11 +164,13 @@ impl OrderLog {
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
-        self.client.problems().into_iter().map(|message| Alert {
+        let problems = self.client.problems().into_iter().map(|message| Alert {
             kind: "order_log".into(),
             subject: "log servers".into(),
             message,
-        })
+        });
+        let elsewhere = self.elsewhere.borrow().clone().into_iter().flatten();
+        problems.chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
     }
 }
 
@@ -197,8 +210,10 @@ async fn append_packed(
 async fn trim_retired(
     client: Client,
     mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
+    mut elsewhere: watch::Receiver<Elsewhere>,
 ) -> Result<()> {
     while retired.changed().await.is_ok() {
+        let _ = elsewhere.wait_for(|nodes| nodes.as_ref().is_some_and(Vec::is_empty)).await;
         let lanes = retired.borrow_and_update().clone();
         let trims = lanes.into_iter().map(async |(lane, offset)| {
             if let Err(error) = client.trim(lane.0, offset).await {

@@ -1,0 +1,57 @@
+//! How nodes prove to each other that they use the same checkpoint store, and not copies of one.
+//!
+//! A copy has the same identity and the same checkpoints, and one store may have several addresses.
+//! So a node that starts writes a random *token*, and its peers look for that in their own store.
+
+use bytes::Bytes;
+
+use super::objects::is_number;
+use super::{CheckpointStore, Result};
+
+const TOKENS: &str = "tokens";
+const ELSEWHERE: &str = "elsewhere";
+
+fn token_path(node: &str, token: u64) -> String {
+    format!("{TOKENS}/{node}/{token:016x}")
+}
+
+fn elsewhere_path(node: &str) -> String {
+    format!("{ELSEWHERE}/{node}.txt")
+}
+
+impl CheckpointStore {
+    /// Writes a node's token in place of its earlier ones. Each has a name of its own, so a request
+    /// that comes late spoils nothing.
+    pub async fn leave_token(&self, node: &str, token: u64) -> Result<()> {
+        let path = token_path(node, token);
+        let mut earlier = self.objects.list(&format!("{TOKENS}/{node}")).await?;
+        earlier.retain(|it| it.path != path && is_number(it.stem(), 16, 16));
+        self.objects.put(&path, Bytes::new()).await?;
+        self.objects.delete(earlier.into_iter().map(|it| it.path).collect()).await
+    }
+
+    /// Whether that node has left this token here.
+    pub async fn has_token(&self, node: &str, token: u64) -> Result<bool> {
+        Ok(self.objects.get(&token_path(node, token)).await?.is_some())
+    }
+
+    /// Notes whether a node was last found to use another copy of this store.
+    pub async fn note_elsewhere(&self, node: &str, is_elsewhere: bool) -> Result<()> {
+        let path = elsewhere_path(node);
+        match is_elsewhere {
+            true => self.objects.put(&path, "It uses another copy of this store.\n".into()).await,
+            false => self.objects.delete(vec![path]).await,
+        }
+    }
+
+    /// Those of `nodes` that are [noted](Self::note_elsewhere) as using another copy.
+    pub async fn nodes_elsewhere(&self, nodes: &[String]) -> Result<Vec<String>> {
+        let notes = self.objects.list(ELSEWHERE).await?;
+        let is_noted = |node: &&String| {
+            // A listing escapes some characters of a name.
+            let path = object_store::path::Path::from(elsewhere_path(node));
+            notes.iter().any(|note| note.path == path.as_ref())
+        };
+        Ok(nodes.iter().filter(is_noted).cloned().collect())
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::executor::block_on;
 use ledgerline_kafka::{BatchWriter, Client, Compression, ProducerSequence, TopicPartition};
@@ -305,19 +306,32 @@ fn without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_r
 
 #[test]
 fn a_ledger_does_not_end_without_results_that_kafka_has_lost_since_they_were_counted() {
-    let ledger = start(1, 1, "");
+    let kafka = ledgerline_local::TestCluster::builder().brokers(1);
+    let (kafka, tables) = (kafka.session(Duration::from_secs(15)), tempfile::tempdir().unwrap());
+    let ledger = TestLedger::create_on(kafka.start(), crate::BINARY, (1, 1), tables.path());
+    ledger.start();
     send(&ledger, 0, "sent", 0..10);
     assert_holds_once(&ledger, RESULTS, 10);
     // A clean stop saves how many results are published.
     drop(ledger.export());
     ledgerline_local::shut_down(&ledger.nodes, PATIENCE);
-    ledger.kafka.kill_broker(0);
     // Results are not fsynced, so a power cut can take them all.
-    let folder = ledger.kafka.broker(0).data_dir().join(format!("{RESULTS}-0"));
-    std::fs::File::create(folder.join(format!("{:020}.log", 0))).unwrap();
+    let cut_power = || {
+        ledger.kafka.kill_broker(0);
+        let folder = ledger.kafka.broker(0).data_dir().join(format!("{RESULTS}-0"));
+        std::fs::File::create(folder.join(format!("{:020}.log", 0))).unwrap();
+    };
 
     let end = ["snapshot", "export", "--final"];
+    cut_power();
     assert!(ledger.run(&end).unwrap_err().contains("--accept-missing-results"));
+    ledger.kafka.restart();
+    ledger.succeeds(&end);
+    assert_holds_once(&ledger, RESULTS, 10);
+
+    // The same, as if the command had been interrupted just after the ledger had ended.
+    std::fs::remove_file(ledger.kafka.dir().join("store/final.json")).unwrap();
+    cut_power();
     ledger.kafka.restart();
     ledger.succeeds(&end);
     assert_holds_once(&ledger, RESULTS, 10);

@@ -301,6 +301,7 @@ fn without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_r
     std::fs::write(dir.join("old.toml"), old).unwrap();
     std::fs::write(dir.join("ledgerline.toml"), new).unwrap();
     ledger.succeeds(&["init", "--from-store", "old.toml"]);
+    std::fs::remove_dir_all(dir.join("export")).unwrap();
     assert_eq!(entries(&[]), Ok(100));
 }
 

@@ -91,13 +91,16 @@ fn write(
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
         checkpoint_store.url(),
     );
+    let mut plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     let origin = block_on(Origin::of(checkpoint_store, manifest))?;
     let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
         Ok(replaced) => replaced,
-        Err(reason) => return Ok(Written::Refused(reason.context(unwritable(out)))),
+        Err(reason) => {
+            block_on(plan.finish());
+            return Ok(Written::Refused(reason.context(unwritable(out))));
+        }
     };
-    let mut plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
     let (mut rows, mut checksums) = (BTreeMap::new(), BTreeMap::new());
     for table in application.tables() {

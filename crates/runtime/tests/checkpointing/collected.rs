@@ -1,6 +1,7 @@
 //! A pin keeps a checkpoint, but not its layers. Readers that lose those to a merge plan again.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::sync::Arc;
 
 use ledgerline_engine::Checkpoint;
@@ -56,9 +57,10 @@ async fn an_export_plans_again_when_a_merge_replaces_its_layers() {
         move || tables::export(&application, &checkpoint_store, &manifest, &into, Format::Csv);
     let export = std::thread::spawn(export);
 
-    let pipe = File::options().write(true).open(&seal).unwrap();
+    let mut pipe = File::options().write(true).open(&seal).unwrap();
     merge_and_collect(&ledger).await;
     fs::remove_file(seal).unwrap();
+    pipe.write_all(b"{}").unwrap();
     drop(pipe);
     assert_eq!(export.join().unwrap().unwrap().rows["first"], EPOCHS);
     let text = fs::read_to_string(table).unwrap();

@@ -14,4 +14,6 @@ since it may be a backup.
 cluster without Kafka, which cannot be told from a successor, and an export in the older format. `serve --from` and `local up --from` still take any export.
 An older binary does not know of the end, so all nodes must be upgraded first.
 
-**The test.** `starting_over.rs` in the `init` suite. One test sends requests throughout to a node that the command cannot reach.
+**The test.** `starting_over.rs` in the `init` suite. One test sends requests throughout to a node that the command cannot reach. Against the old binary, two
+fail because `init` takes a backup, and two only for want of the flag. Once in about 200 runs, on a machine that was short of ports, `--final` failed with a message that
+was not kept. The guess is that a replaying node found its mesh port taken, so a replay now tries again with other ports.

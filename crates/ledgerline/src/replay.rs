@@ -5,6 +5,7 @@
 //! as any node does, and publish the results that Kafka lacks, if it can be reached.
 
 use std::fs::{self, File, Permissions};
+use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -94,11 +95,18 @@ pub(crate) async fn replay(
             }
         };
         let (ran, is_done) = tokio::join!(join_all(running), work);
-        ran.into_iter().collect::<Result<()>>()?;
-        if is_done? {
-            return Ok(());
+        match ran.into_iter().collect::<Result<()>>() {
+            // Another process has taken a port between our choosing it and listening on it.
+            Err(error) if is_port_taken(&error) => tracing::info!("replaying again: {error:#}"),
+            Err(error) => return Err(error),
+            Ok(()) if is_done? => return Ok(()),
+            Ok(()) => {}
         }
     }
+}
+
+fn is_port_taken(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::AddrInUse)
 }
 
 /// A lane that has resumed may have done so on old disks, which perhaps only the nodes' folders can

@@ -34,7 +34,6 @@ pub fn generate_share(
     recipe: &str,
     (index, count): (usize, usize),
 ) -> Result<()> {
-    block_on(checkpoint_store.claim())?;
     let recipe = Recipe::new(application, layout, checkpoint_store, table, recipe)?;
     let edge = |index: usize| index * recipe.ranges.len() / count;
     recipe.write(&recipe.ranges[edge(index)..edge(index + 1)])
@@ -45,6 +44,7 @@ pub(super) struct Recipe<'a> {
     rows: Box<dyn GeneratedRows>,
     ranges: Vec<Range<u16>>,
     staged: StagedTable,
+    checkpoint_store: CheckpointStore,
 }
 
 /// One thread's buffers.
@@ -75,6 +75,7 @@ impl<'a> Recipe<'a> {
             rows,
             ranges,
             staged: checkpoint_store.staged_table(layout, table.id(), &source),
+            checkpoint_store: checkpoint_store.clone(),
         })
     }
 
@@ -87,6 +88,7 @@ impl<'a> Recipe<'a> {
         let missing = self.staged.missing(ranges)?;
         let progress = progress_bar(missing.len() as u64);
         progress.set_message(format!("generating {}", self.table.name()));
+        block_on(self.checkpoint_store.claim())?;
         let range_rows = self.rows.count() / self.ranges.len() as u64 + 1;
         let sweeps = (missing.len() as u64 * range_rows).div_ceil(SWEEP_ROWS).max(1);
         let per_sweep = missing.len().div_ceil(sweeps as usize).max(1);

@@ -189,6 +189,10 @@ impl Node {
             let (configuration, id) =
                 (identity.configuration.number, identity.configuration.id_of(&self.own.name));
             let before = before.replace((configuration, id));
+            // A replay starts new nodes for each configuration.
+            if self.only_replays && before.is_some_and(|(number, _)| number != configuration) {
+                return Ok(());
+            }
             self.note_configuration(&identity, before);
             match id {
                 Some(id) => {

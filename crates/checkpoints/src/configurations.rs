@@ -22,6 +22,8 @@ use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
 
+const FINAL: &str = "final.json";
+
 /// A configuration that may follow the running one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
@@ -131,6 +133,17 @@ impl CheckpointStore {
         let verdict = if proposal.is_sound() { verdict } else { Verdict::Cancelled };
         let path = verdict_path(configuration);
         self.objects.decode(&path, &self.objects.create(&path, document::encode(&verdict)).await?)
+    }
+
+    /// Notes that the ledger has ended at this checkpoint, and that it has no more results to
+    /// publish.
+    pub async fn mark_final(&self, epoch: Epoch) -> Result<()> {
+        self.objects.put(FINAL, document::encode(&epoch)).await
+    }
+
+    /// Whether this checkpoint is [marked as final](Self::mark_final).
+    pub async fn is_final(&self, epoch: Epoch) -> Result<bool> {
+        Ok(self.objects.find::<Epoch>(FINAL).await?.is_some_and(|marked| marked <= epoch))
     }
 
     /// The first number after `configuration` that is not cancelled, with its proposal if it is

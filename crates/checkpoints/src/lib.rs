@@ -3,8 +3,11 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
+//! creating.json  only until then: the claim on a location that was empty
+//! locations/     only if there are several: in each, its place among them
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
+//! final.json     only once the ledger has ended, and its results are published
 //! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
@@ -22,6 +25,8 @@
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
 //! builds/        which executable each node runs
+//! tokens/        one per node, by which its peers know that it uses this copy of the store
+//! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
@@ -59,10 +64,12 @@ mod results;
 mod row_file;
 mod rows;
 mod scratch;
+mod sharing;
 mod sorter;
 mod sources;
 mod staging;
 mod uploads;
+mod vacancy;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;

@@ -153,9 +153,15 @@ fn a_file_large_enough_to_be_split_everywhere_loses_no_row() {
 
 #[test]
 fn a_missing_file_is_an_empty_table_and_other_files_are_ignored() {
-    let from = folder_with(&[("README.md", b"hello"), ("snapshot.json", b"{}")]);
-    let (out, _) = through_parquet(&notebook(), from.path());
-    assert_eq!(fs::read_to_string(out.path().join("notes.csv")).unwrap(), HEADER);
+    let others: [NamedFile; 2] = [("README.md", b"hello"), ("snapshot.json", b"{}")];
+    assert!(refusal(&others).contains("holds no table file"));
+    let from =
+        folder_with(&[others[0], others[1], ("limits.csv", b"wallet,daily_limit,day,spent\n")]);
+    let (out, _) = through_parquet(&Arc::new(tallyway::application()), from.path());
+    assert_eq!(
+        fs::read_to_string(out.path().join("wallets.csv")).unwrap(),
+        "id,currency,balance\n"
+    );
 }
 
 #[test]
@@ -220,9 +226,9 @@ fn a_wrong_header_or_a_stray_file_is_refused() {
 
 #[test]
 fn parquet_with_other_columns_is_refused() {
+    let from = folder_with(&[("wallets.csv", b"id,currency,balance\n")]);
     let (out, _) =
-        convert(&Arc::new(tallyway::application()), tempdir().unwrap().path(), Format::Parquet)
-            .unwrap();
+        convert(&Arc::new(tallyway::application()), from.path(), Format::Parquet).unwrap();
     let wallets = fs::read(out.path().join("wallets.parquet")).unwrap();
     let message = refusal(&[("notes.parquet", &wallets), ("snapshot.json", b"{}")]);
     assert!(message.starts_with("notes.parquet, field `currency`: the table has no"), "{message}");
@@ -392,6 +398,6 @@ fn one_writer_at_a_time_drafts_a_folders_tables_and_readers_get_the_earlier_ones
     assert!(format!("{second:#}").contains("another process is writing tables there"));
     let rows = || convert(&notebook(), out.path(), Format::Csv).unwrap().1.rows["notes"];
     assert_eq!(rows(), 2);
-    draft.commit(&[]).unwrap();
+    draft.commit(&["EXPORT.txt".into()]).unwrap();
     assert_eq!((rows(), fs::read_dir(out.path()).unwrap().count()), (3, 1));
 }

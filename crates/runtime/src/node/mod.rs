@@ -178,9 +178,16 @@ impl Node {
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
+            if !self.only_replays {
+                identity.check_not_ended()?;
+            }
             let (configuration, id) =
                 (identity.configuration.number, identity.configuration.id_of(&self.own.name));
             let before = before.replace((configuration, id));
+            // A replay starts new nodes for each configuration.
+            if self.only_replays && before.is_some_and(|(number, _)| number != configuration) {
+                return Ok(());
+            }
             self.note_configuration(&identity, before);
             match id {
                 Some(id) => {
@@ -206,6 +213,8 @@ impl Node {
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
+            // Nobody is going to make room in a command's temporary folder.
+            _ if self.only_replays => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}

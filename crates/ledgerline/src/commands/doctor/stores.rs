@@ -26,12 +26,16 @@ pub(super) async fn identity(
     }
     let store = CheckpointStore::open(&config.checkpoints)?;
     if store.identity().await?.is_none() {
+        if let Err(occupied) = store.check_vacant().await {
+            exam.find(Severity::Problem, occupied.to_string());
+        }
         return Ok(None);
     }
     let identity = store.current_identity().await?;
     let checks = [
         identity.check(application, config),
         identity.version_in(application).map(drop),
+        identity.check_not_ended(),
         store.check_not_halted().await.map_err(Into::into),
     ];
     for error in checks.into_iter().flat_map(Result::err) {

@@ -9,7 +9,7 @@ use std::iter::from_fn;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
-use ledgerline_engine::{Changes, Spill};
+use ledgerline_engine::{Changes, Spill, spilled};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
@@ -66,7 +66,11 @@ impl Delta {
     pub fn of(changes: &Changes, threads: usize) -> Self {
         match changes.have_spilled() {
             false => Self::of_ranges(changes.by_range(), threads),
-            true => Self::spilled(changes.iter(), &changes.spill),
+            true => {
+                let delta = Self::spilled(changes.iter(), &changes.spill);
+                changes.check();
+                delta
+            }
         }
     }
 
@@ -134,7 +138,7 @@ impl Delta {
     pub fn rows_in<'a>(&'a self, pieces: &'a [Bytes]) -> impl Iterator<Item = Row<'a>> {
         pieces.iter().flat_map(|piece| {
             self.spill.note_reading(piece.len());
-            rows_in(piece)
+            spilled::checking(piece, rows_in(piece))
         })
     }
 

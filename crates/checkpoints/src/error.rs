@@ -47,6 +47,8 @@ pub enum CheckpointStoreError {
         shard: ShardId,
         /// The checkpoint.
         epoch: Epoch,
+        /// The checkpoint before it.
+        previous: Epoch,
         /// What differs.
         what: &'static str,
     },

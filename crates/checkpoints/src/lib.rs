@@ -4,6 +4,7 @@
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
+//! disputed/      only after replicas disagreed: which checkpoints must be computed again
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
 //! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
@@ -33,6 +34,7 @@ mod cases;
 mod columns;
 mod configurations;
 mod delta;
+mod disputes;
 mod document;
 mod error;
 mod folder;
@@ -156,7 +158,9 @@ impl CheckpointStore {
 
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
-        let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
+        let Some(reason) = self.objects.get(HALTED).await? else {
+            return self.check_not_disputed().await;
+        };
         let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(
@@ -164,8 +168,8 @@ impl CheckpointStore {
                  a majority\" in docs/order-log.md"
             ),
             reason => format!(
-                "the ledger is halted: {reason}\nOnce the cause is fixed, delete {object} and start \
-                 the nodes"
+                "the ledger is halted: {reason}\nOnce the cause is fixed and every node is stopped, \
+                 delete {object} and start the nodes"
             ),
         }))
     }

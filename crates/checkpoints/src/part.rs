@@ -133,7 +133,8 @@ impl CheckpointStore {
             }
         };
         if let Some(what) = first.summary.difference(&summary) {
-            return Err(CheckpointStoreError::Diverged { shard, epoch: part.epoch, what });
+            let SortedPart { epoch, previous, .. } = *part;
+            return Err(CheckpointStoreError::Diverged { shard, epoch, previous, what });
         }
         Ok(is_complete || self.complete(newest, shard, part).await?)
     }

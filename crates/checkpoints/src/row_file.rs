@@ -70,9 +70,12 @@ pub(crate) fn take_row<'a>(input: &mut &'a [u8]) -> Option<Row<'a>> {
     Some((key, value))
 }
 
-/// The rows of a buffer that [`put_row`] filled.
+/// The rows of a buffer that [`put_row`] filled. It panics at anything else, which must never pass
+/// for the end.
 pub fn rows_in(mut encoded: &[u8]) -> impl Iterator<Item = Row<'_>> {
-    std::iter::from_fn(move || take_row(&mut encoded))
+    std::iter::from_fn(move || {
+        (!encoded.is_empty()).then(|| take_row(&mut encoded).expect("a buffer of rows is damaged"))
+    })
 }
 
 #[inline]

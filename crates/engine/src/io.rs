@@ -69,6 +69,8 @@ pub enum Input {
     PostedTopicsLost(Vec<StreamId>),
     /// Whether the publisher holds so many unpublished results that the sources must wait.
     Backlog(bool),
+    /// The shell has found a reason to stop. Peers hear of it as if the replica had found it.
+    Stop(Stop),
 }
 
 /// Something for the shell to do. None of it may block the replica.

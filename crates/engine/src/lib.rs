@@ -71,6 +71,7 @@ pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
+pub use ledgerline_protocol::spilled;
 pub use part::Part;
 pub use replica::Replica;
 pub use report::{Awaited, Report, Trace, Wait};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 
-use crate::{KeyFilter, Layout, NodeId, Settings, Spill, Threads};
+use crate::{KeyFilter, Layout, Name, NodeId, Payload, Settings, Spill, Threads};
 
 /// What a replica is told once, at its start.
 #[derive(Clone)]
@@ -37,5 +37,11 @@ impl Setup {
     pub(crate) fn spill_if_huge(&self, body: impl Into<Bytes>) -> Bytes {
         let body = body.into();
         if body.len() > 2 * self.layout.limits.slice_bytes { self.spill.keep(body) } else { body }
+    }
+
+    /// A payload whose digest is taken before its body can be [spilled](Self::spill_if_huge).
+    pub(crate) fn payload(&self, name: Name, body: Vec<u8>) -> Payload {
+        let payload = Payload::new(name, body);
+        Payload { body: self.spill_if_huge(payload.body), ..payload }
     }
 }

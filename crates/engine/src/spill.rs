@@ -26,11 +26,17 @@ impl Spill {
         Spill(Some(Arc::new(store)))
     }
 
-    /// Returns the same bytes, which may now be backed by a file.
+    /// Returns the same bytes, which may now be backed by a file. Their readers must
+    /// [check](crate::spilled::check) them.
     pub fn keep(&self, bytes: impl Into<Bytes>) -> Bytes {
         let bytes = bytes.into();
         match &self.0 {
-            Some(store) if !bytes.is_empty() => store.clone().keep(bytes),
+            Some(store) if !bytes.is_empty() => {
+                // They may be spilled already, and a copy must not get checksums of their damage.
+                let kept = store.clone().keep(bytes.clone());
+                crate::spilled::check(&bytes);
+                kept
+            }
             _ => bytes,
         }
     }

@@ -22,6 +22,7 @@ pub mod replacement;
 pub mod results;
 pub mod settings;
 pub mod source;
+pub mod spilled;
 
 pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, Partition};
+use crate::{Epoch, Partition, spilled};
 
 /// How a posted event's record, `{"event":TEXT,"result":{...}}`, begins.
 pub const EVENT: &[u8] = br#"{"event":"#;
@@ -58,7 +58,8 @@ impl Results {
     /// Each result's key, which is its event's id, and its JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
         let mut reader = Reader(&self.records);
-        std::iter::from_fn(move || Some((reader.optional().ok()?, reader.bytes().ok()?)))
+        let next = move || Some((reader.optional().ok()?, reader.bytes().ok()?));
+        spilled::checking(&self.records, std::iter::from_fn(next))
     }
 
     /// Appends those of the posted events' results with these numbers that it holds, as a client
@@ -86,7 +87,10 @@ impl Results {
         head.put_number(pieces.iter().map(|piece| u64::from(piece.count)).sum());
         head.put_count(pieces.iter().map(Results::bytes).sum());
         each(&head);
-        pieces.iter().for_each(|piece| each(&piece.records));
+        for piece in pieces {
+            each(&piece.records);
+            spilled::check(&piece.records);
+        }
     }
 
     /// Reads back any number of encoded results.

@@ -3,8 +3,11 @@
 //! They stay in memory while they fit into a share of it. Beyond that each piece is written to a
 //! file without a name and mapped, so that all its readers still see plain bytes. The system frees
 //! the file with the last of them, or with the process, and a restarted node recomputes it.
+//! The files' checksums stay in memory, and readers [check](ledgerline_engine::spilled) against them.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -12,9 +15,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_engine::spilled::{SpillFile, Spilled};
 use ledgerline_engine::{Spill, SpillStore};
+use ledgerline_support::Inputs;
 use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MemoryGauge;
 
@@ -23,20 +29,28 @@ const LEAST_FILE_BYTES: usize = 128 << 10;
 /// Files are written in pieces of this size. The kernel may cache a file in folios as large as its
 /// writes, and maps a whole folio when any of it is read.
 const WRITE_BYTES: usize = 64 << 10;
+/// Each block of this size has a checksum, so that reading one row checks little else.
+const BLOCK_BYTES: usize = 4 << 10;
 /// Pages that were read count as the process's own memory until they are let go.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(4);
 const SWEEP_EVERY_BYTES: usize = 16 << 20;
 
 /// Keeps up to `memory_bytes` in memory, and the rest in `dir`, which is made when it is needed.
-pub(crate) fn spill_into(dir: PathBuf, memory_bytes: usize, gauge: MemoryGauge) -> Spill {
-    let (used_bytes, mapped, unswept_bytes, is_failing) = Default::default();
-    Spill::new(Spiller { dir, memory_bytes, gauge, used_bytes, mapped, unswept_bytes, is_failing })
+/// Damage to a file stops the replica that has these `inputs`.
+pub(crate) fn spill_into(
+    dir: PathBuf,
+    memory_bytes: usize,
+    gauge: MemoryGauge,
+    inputs: Inputs,
+) -> Spill {
+    Spill::new(Spiller::new(dir, memory_bytes, gauge, inputs))
 }
 
 struct Spiller {
     dir: PathBuf,
     memory_bytes: usize,
     gauge: MemoryGauge,
+    inputs: Inputs,
     used_bytes: AtomicUsize,
     /// A thread sweeps these for as long as there are any.
     mapped: Mutex<Vec<Weak<Mmap>>>,
@@ -49,10 +63,12 @@ impl SpillStore for Spiller {
         let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
         if !fits && bytes.len() >= LEAST_FILE_BYTES {
             self.gauge.note_large_rows();
-            let mapped = self.map(&bytes);
+            let file =
+                std::fs::create_dir_all(&self.dir).and_then(|()| tempfile::tempfile_in(&self.dir));
+            let mapped = file.and_then(|mut file| self.clone().keep_in(&mut file, &bytes));
             let was_failing = self.is_failing.swap(mapped.is_err(), Relaxed);
             match mapped {
-                Ok(map) => return Bytes::from_owner(Mapped(map)),
+                Ok(mapped) => return mapped,
                 Err(_) if was_failing => {}
                 Err(error) => tracing::warn!(
                     "cannot spill large rows or results to {}: {error}. They stay in memory, \
@@ -76,12 +92,16 @@ impl SpillStore for Spiller {
 }
 
 impl Spiller {
-    fn map(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Arc<Mmap>> {
-        std::fs::create_dir_all(&self.dir)?;
-        let mut file = tempfile::tempfile_in(&self.dir)?;
+    fn new(dir: PathBuf, memory_bytes: usize, gauge: MemoryGauge, inputs: Inputs) -> Spiller {
+        let (used_bytes, mapped, unswept_bytes, is_failing) = Default::default();
+        Spiller { dir, memory_bytes, gauge, inputs, used_bytes, mapped, unswept_bytes, is_failing }
+    }
+
+    fn keep_in(self: Arc<Self>, file: &mut File, bytes: &[u8]) -> io::Result<Bytes> {
+        let checksums = bytes.chunks(BLOCK_BYTES).map(xxh3_64).collect();
         bytes.chunks(WRITE_BYTES).try_for_each(|chunk| file.write_all(chunk))?;
-        #[expect(unsafe_code, reason = "the file has no name, and its only handle is closed here")]
-        let map = Arc::new(unsafe { Mmap::map(&file) }?);
+        #[expect(unsafe_code, reason = "the file has no name, and nothing writes to it again")]
+        let map = Arc::new(unsafe { Mmap::map(&*file) }?);
         let mut mapped = self.mapped.lock();
         if mapped.is_empty() {
             let this = self.clone();
@@ -93,7 +113,7 @@ impl Spiller {
         drop(mapped);
         // A thread that spills is often copying bytes that were spilled earlier.
         self.note_reading(bytes.len());
-        Ok(map)
+        Ok(Bytes::from_owner(Spilled::new(Arc::new(Mapped { map, checksums, spiller: self }))))
     }
 
     fn sweep_while_mapped(&self) {
@@ -117,11 +137,35 @@ impl Spiller {
     }
 }
 
-struct Mapped(Arc<Mmap>);
+struct Mapped {
+    map: Arc<Mmap>,
+    /// Of each block, as it was before it was written.
+    checksums: Vec<u64>,
+    spiller: Arc<Spiller>,
+}
 
-impl AsRef<[u8]> for Mapped {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
+impl SpillFile for Mapped {
+    fn bytes(&self) -> &[u8] {
+        &self.map
+    }
+
+    fn check(&self, range: Range<usize>) {
+        let blocks = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
+        let contents = self.map[blocks.start * BLOCK_BYTES..].chunks(BLOCK_BYTES);
+        for (block, &checksum) in contents.zip(&self.checksums[blocks]) {
+            if xxh3_64(block) != checksum {
+                let problem = format!(
+                    "rows or results that were spilled to {} are damaged. Check that disk, then \
+                     restart this node, which will recompute them",
+                    self.spiller.dir.display()
+                );
+                self.spiller.inputs.fail(anyhow::anyhow!(problem.clone()));
+                panic!("{problem}");
+            }
+            if range.len() >= LEAST_FILE_BYTES {
+                self.spiller.note_reading(block.len());
+            }
+        }
     }
 }
 
@@ -137,5 +181,82 @@ impl AsRef<[u8]> for Counted {
 impl Drop for Counted {
     fn drop(&mut self) {
         self.1.used_bytes.fetch_sub(self.0.len(), Relaxed);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::FileExt;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use ledgerline_api::erased::StreamId;
+    use ledgerline_checkpoints::Delta;
+    use ledgerline_engine::{Epoch, LaneId, Message, Partition, Reply, Results, spilled};
+
+    use super::*;
+
+    /// Spills into files that the test can reach, which differ from a node's only in that.
+    struct Reachable(Arc<Spiller>, Arc<Mutex<Vec<File>>>);
+
+    impl SpillStore for Reachable {
+        fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes {
+            let mut file = tempfile::tempfile().unwrap();
+            let kept = self.0.clone().keep_in(&mut file, &bytes).unwrap();
+            self.1.lock().push(file);
+            kept
+        }
+
+        fn note_reading(&self, _: usize) {}
+    }
+
+    /// Reads something once while it is whole, and again after a block of each file is zeroed.
+    fn assert_damage_stops_the_node<T>(make: impl Fn(&Spill) -> T, read: impl Fn(&T)) {
+        let ((inputs, received), files) = (Inputs::new(), Arc::default());
+        let spiller = Spiller::new("kept".into(), 0, MemoryGauge::new(1 << 30), inputs);
+        let made = make(&Spill::new(Reachable(Arc::new(spiller), Arc::clone(&files))));
+        read(&made);
+        assert!(received.is_empty());
+        files.lock().iter().for_each(|file| file.write_all_at(&[0; 4096], 8192).unwrap());
+        assert!(catch_unwind(AssertUnwindSafe(|| read(&made))).is_err(), "it was read in silence");
+        let error = received.try_recv().unwrap().err().unwrap();
+        assert!(error.to_string().contains("spilled to kept are damaged"), "{error}");
+    }
+
+    #[test]
+    fn a_damaged_delta_is_never_read() {
+        let (keys, row) = (Vec::from_iter((0..9).map(|it| [0, 0, 0, it])), vec![7; 50_000]);
+        let rows = || keys.iter().map(|key| (&key[..], Some(&row[..])));
+        assert_damage_stops_the_node(
+            |spill| Delta::spilled(rows(), spill),
+            |delta| assert_eq!(delta.rows().count(), 9),
+        );
+    }
+
+    #[test]
+    fn damaged_results_are_neither_published_nor_saved() {
+        let make = |spill: &Spill| {
+            let partition = Partition::posted(StreamId(0), LaneId(0));
+            let results = Results::new(partition, Epoch(1), 0, [(None, &[7; 50_000][..])]);
+            Results { records: spill.keep(results.records.clone()), ..results }
+        };
+        assert_damage_stops_the_node(make, |results| assert_eq!(results.iter().count(), 1));
+        assert_damage_stops_the_node(make, |results| results.encode(&mut Vec::new()));
+    }
+
+    #[test]
+    fn a_damaged_reply_is_neither_sent_nor_answered() {
+        let make = |spill: &Spill| spill.keep(vec![7; 50_000]).slice(10_000..11_000);
+        assert_damage_stops_the_node(make, |body| _ = spilled::in_memory(body.clone()));
+        assert_damage_stops_the_node(make, |body| {
+            Message::Replies(vec![Reply { number: 0, body: body.clone() }]).encode(&mut Vec::new());
+        });
+    }
+
+    #[test]
+    fn damage_is_not_spilled_again_under_new_checksums() {
+        assert_damage_stops_the_node(
+            |spill| (spill.clone(), spill.keep(vec![7; 50_000])),
+            |(spill, bytes)| _ = spill.keep(bytes.clone()),
+        );
     }
 }

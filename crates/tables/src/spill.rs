@@ -4,10 +4,11 @@ use std::fs::File;
 use std::io::{Read, Seek, Write};
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_api::erased::{SLOTS, slot_of};
 use ledgerline_checkpoints::{put_row, rows_in};
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::ReadRow;
 
@@ -24,7 +25,8 @@ pub(super) struct Spill {
 pub(super) struct SpilledRange {
     /// All of one shard.
     pub slots: Range<u16>,
-    file: Mutex<File>,
+    /// With a hash of all that was written to it.
+    file: Mutex<(File, Xxh3)>,
 }
 
 /// One thread's rows that are not yet in the files, by range.
@@ -40,7 +42,7 @@ impl Spill {
         for slots in ranges {
             spill.range_of_slot[slots.start.into()..slots.end.into()]
                 .fill(Some(spill.ranges.len()));
-            let file = tempfile::tempfile().with_context(cannot_spill)?.into();
+            let file = (tempfile::tempfile().with_context(cannot_spill)?, Xxh3::new()).into();
             spill.ranges.push(SpilledRange { slots, file });
         }
         Ok(spill)
@@ -56,7 +58,9 @@ impl Spill {
 
     pub fn flush(&self, buffer: &mut Buffer) -> Result<()> {
         for (range, rows) in self.ranges.iter().zip(&mut buffer.ranges) {
-            range.file.lock().write_all(rows).with_context(cannot_spill)?;
+            let (file, hasher) = &mut *range.file.lock();
+            file.write_all(rows).with_context(cannot_spill)?;
+            hasher.update(rows);
             // A file that is itself an export comes in slot order, and fills each range in turn.
             rows.clear();
             rows.shrink_to(2 * BUFFER_BYTES / self.ranges.len());
@@ -68,8 +72,14 @@ impl Spill {
 
 impl SpilledRange {
     pub fn read_by_slot(self) -> Result<Vec<Vec<u8>>> {
-        let (mut file, mut rows) = (self.file.into_inner(), Vec::new());
+        let ((mut file, hasher), mut rows) = (self.file.into_inner(), Vec::new());
         file.rewind().and_then(|()| file.read_to_end(&mut rows)).with_context(cannot_spill)?;
+        ensure!(
+            xxh3_64(&rows) == hasher.digest(),
+            "a temporary file in {} is damaged; check that disk or point TMPDIR at another, and \
+             repeat the command",
+            std::env::temp_dir().display()
+        );
         let mut slots = vec![Vec::new(); self.slots.len()];
         for (key, value) in rows_in(&rows) {
             put_row(&mut slots[usize::from(slot_of(key) - self.slots.start)], key, value);
@@ -81,4 +91,21 @@ impl SpilledRange {
 fn cannot_spill() -> String {
     let folder = std::env::temp_dir();
     format!("cannot use a temporary file in {}; point TMPDIR at a disk with room", folder.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn damaged_rows_are_not_loaded() {
+        let (mut spill, mut rows) = (Spill::new(vec![0..1, 1..SLOTS]).unwrap(), Vec::new());
+        put_row(&mut rows, &[0, 0, 0, 1], Some(&[7; 100]));
+        spill.flush(&mut Buffer { ranges: vec![rows], bytes: 0 }).unwrap();
+        let range = spill.ranges.remove(0);
+        range.file.lock().0.write_all_at(&[8], 50).unwrap();
+        assert!(range.read_by_slot().unwrap_err().to_string().contains("damaged"));
+    }
 }

@@ -72,6 +72,7 @@ impl Exchange {
                 self.unused_bytes -= body.len();
             }
         }
+        bodies.iter().for_each(|body| _ = crate::spilled::check(body));
         gather.take().map(|gather| gather.bodies)
     }
 

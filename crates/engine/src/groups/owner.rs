@@ -18,7 +18,7 @@ use crate::jobs::forwarding::{self, Away};
 use crate::jobs::lending::Request;
 use crate::jobs::plan::Plan;
 use crate::shard::Shard;
-use crate::{Epoch, Name, Payload, RangeId, Step, Stop};
+use crate::{Epoch, Name, Payload, RangeId, Step, Stop, spilled};
 
 /// Only for judging how many threads some keys are worth.
 const USUAL_KEY_BYTES: usize = 12;
@@ -116,7 +116,9 @@ impl Owner {
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
-        oldest.take_back(&bodies, shard)?;
+        let taken = oldest.take_back(&bodies, shard);
+        bodies.iter().for_each(|body| _ = spilled::check(body));
+        taken?;
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             oldest.stage = if oldest.is_planned { Stage::Fetching } else { Stage::BetweenSlices };
@@ -207,7 +209,7 @@ impl Lending {
             let Some(body) = loan.finish(epoch, time, shard) else { return Ok(()) };
             let name =
                 Name { epoch, slice, step: Step::Lend, from: loan.range.0, to: loan.executor.0 };
-            self.written.push(Payload::new(name, shard.context.setup.spill_if_huge(body)));
+            self.written.push(shard.context.setup.payload(name, body));
         }
         let loans = std::mem::take(&mut self.written);
         self.stage = Stage::Lent;

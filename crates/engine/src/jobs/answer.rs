@@ -10,7 +10,7 @@ use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
 use crate::limits::USUAL_OUTCOME_BYTES;
 use crate::source::Record;
-use crate::{Epoch, LaneId, NodeId, Reply, Results, Setup, Ticket};
+use crate::{Epoch, LaneId, NodeId, Reply, Results, Setup, Ticket, spilled};
 
 const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
 
@@ -51,7 +51,7 @@ pub(crate) fn answer(
         if body.is_empty()
             && let Some(next) = later.next()
         {
-            *body = Reader(next);
+            *body = Reader(spilled::check(next));
         }
         body.bytes()
     };
@@ -118,6 +118,7 @@ pub(crate) fn answer(
         }
         answers.reply(ticket, setup.spill_if_huge(body));
     }
+    outcomes.bodies.iter().flatten().for_each(|body| _ = spilled::check(body));
     Ok(answers)
 }
 

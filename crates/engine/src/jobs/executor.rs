@@ -16,7 +16,7 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Epoch, ExecutorId, LaneId, Limits, RangeId, Setup};
+use crate::{Epoch, ExecutorId, LaneId, Limits, RangeId, Setup, spilled};
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
 pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_large","detail":"the rows that the event declares have more than 64 MiB in all""#;
@@ -41,6 +41,13 @@ pub(crate) struct Borrowing {
 impl Borrowing {
     pub(super) fn bytes(&self) -> usize {
         self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values()).map(Bytes::len).sum()
+    }
+
+    /// Checks, after a slice has run, whatever of its input is spilled.
+    pub(super) fn check(&self, stretches: &[Stretch]) {
+        let rows = self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values());
+        let events = stretches.iter().map(|stretch| &stretch.transactions);
+        rows.chain(events).for_each(|body| _ = spilled::check(body));
     }
 
     pub(super) fn lenders(&self) -> impl ExactSizeIterator<Item = RangeId> {

@@ -127,6 +127,7 @@ impl Slices {
             }
             (self.read_bytes, worked) = (executor.runner.read_bytes, executor.runner.rows);
         }
+        borrowing.check(&slice.stretches);
         Ok(self.hand_on(setup, worked, all_ran)?)
     }
 
@@ -151,8 +152,7 @@ impl Slices {
             let mut body = Vec::new();
             Request::write(requests.get(index), &mut body);
             worked.put_changes(index, &mut body);
-            let body = setup.spill_if_huge(body);
-            payloads.push(Payload::new(self.name(Step::Return, owner.0, self.number), body));
+            payloads.push(setup.payload(self.name(Step::Return, owner.0, self.number), body));
         }
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();

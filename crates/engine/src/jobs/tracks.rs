@@ -151,6 +151,7 @@ impl Tracks {
         let slices = self.slices.lock().expect("nothing panics with it").take();
         let finish = |slices: Box<Slices>| match joined {
             Some((worked, all_ran)) => {
+                self.borrowing.check(&self.stretches);
                 Ok(Executed { is_from_tracks: true, ..slices.hand_on(setup, worked, all_ran)? })
             }
             None => slices.run((setup, guard), &self.borrowing),

@@ -90,6 +90,7 @@ impl Replica {
                     .for_each(|it| it.sequencer.posts.handle_lost_topics(&streams));
             }
             Input::Backlog(backlog) => self.backlog = backlog,
+            Input::Stop(stop) => return Err(stop),
         }
         Ok(())
     }

@@ -31,6 +31,11 @@ impl Changes {
         self.generations.iter().any(|rows| rows.has_spilled())
     }
 
+    /// [Checks](crate::spilled::check) the spilled rows again, for a reader that has copied them.
+    pub fn check(&self) {
+        self.generations.iter().for_each(|rows| rows.check());
+    }
+
     /// No more rows than this were written.
     pub fn most_rows(&self) -> usize {
         self.generations.iter().map(|rows| rows.cells() + rows.log.writes).sum()

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::index::{CellId, Index};
 use super::write_log::WriteLog;
-use crate::Spill;
+use crate::{Spill, spilled};
 
 /// With its share of the index.
 const CELL_BYTES: usize = size_of::<Cell>() + 16;
@@ -64,6 +64,12 @@ impl Generation {
     /// Whether its keys, rows or log have outgrown their share of the memory.
     pub fn has_spilled(&self) -> bool {
         !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty() || self.log.has_spilled()
+    }
+
+    /// Checks all of it that is spilled.
+    pub fn check(&self) {
+        let blocks = self.keys.spilled.values().chain(self.rows.spilled.values());
+        blocks.chain(&self.log.full).for_each(|block| _ = spilled::check(block));
     }
 
     pub fn cells(&self) -> usize {
@@ -272,7 +278,7 @@ impl Arena {
     fn get(&self, place: Place, length: usize) -> &[u8] {
         let range = place.offset as usize..place.offset as usize + length;
         let in_memory = self.blocks[place.block as usize].get(range.clone());
-        in_memory.unwrap_or_else(|| &self.spilled[&place.block][range])
+        in_memory.unwrap_or_else(|| spilled::check(&self.spilled[&place.block][range]))
     }
 
     /// `None` if its block is spilled.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::generation::Overflow;
 use crate::codec::{Put, Reader};
+use crate::spilled;
 
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;
@@ -13,7 +14,7 @@ const LENGTHS_BYTES: usize = 8;
 /// It grows by blocks, so nothing is ever copied.
 #[derive(Default)]
 pub(super) struct WriteLog {
-    full: Vec<Bytes>,
+    pub full: Vec<Bytes>,
     block: Vec<u8>,
     overflow: Overflow,
     pub writes: usize,
@@ -63,7 +64,8 @@ impl WriteLog {
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
         self.full.iter().map(|block| &block[..]).chain([&self.block[..]]).flat_map(|block| {
             let mut reader = Reader(block);
-            std::iter::from_fn(move || reader.bytes().ok().zip(reader.optional().ok()))
+            let next = move || reader.bytes().ok().zip(reader.optional().ok());
+            spilled::checking(block, std::iter::from_fn(next))
         })
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Bundle, Hop, Message, Name, Payload, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
-use crate::{Epoch, Inquiry, LaneId, Post, PostReply, Proposal};
+use crate::{Epoch, Inquiry, LaneId, Post, PostReply, Proposal, spilled};
 
 /// A message's first byte.
 mod kind {
@@ -40,6 +40,7 @@ impl Message {
                 out.push(kind::PAYLOAD);
                 payload.name.write(out);
                 out.put_fixed(payload.digest);
+                spilled::check(&payload.body);
                 return payload.body.clone();
             }
             Message::Digests(digests) => {
@@ -88,6 +89,7 @@ impl Message {
             Message::Replies(replies) => put_list(out, kind::REPLIES, replies, |out, reply| {
                 out.put_fixed(reply.number);
                 out.put_bytes(&reply.body);
+                spilled::check(&reply.body);
             }),
             Message::Bundle(Bundle { epoch, hop, payloads }) => {
                 put_numbers(out, kind::BUNDLE, [epoch.0, *hop as u64]);
@@ -95,6 +97,7 @@ impl Message {
                     payload.name.write(out);
                     out.put_fixed(payload.digest);
                     out.put_bytes(&payload.body);
+                    spilled::check(&payload.body);
                 });
             }
             Message::Bulletin(bulletin) => {

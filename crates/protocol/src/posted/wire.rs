@@ -143,7 +143,10 @@ impl PostReply {
                 out.put_number((*first_line).into());
                 out.put_number((*count).into());
                 match results {
-                    LineResults::Text(text) => out.put_bytes(text),
+                    LineResults::Text(text) => {
+                        out.put_bytes(text);
+                        crate::spilled::check(text);
+                    }
                     LineResults::Stored { partition, first } => {
                         out.put_partition(*partition);
                         out.put_number(*first);

@@ -133,10 +133,14 @@ impl Checkpointer {
 }
 
 /// Writes the marker that stops every node at its next checkpoint, and keeps them from starting.
-pub async fn halt(checkpoint_store: &CheckpointStore, reason: &str) {
+/// The checkpoints after `trusted` will be computed again.
+pub async fn halt(checkpoint_store: &CheckpointStore, reason: &str, trusted: Epoch) {
     tracing::error!("halting the ledger: {reason}");
-    let written =
-        timeout(HALT_WITHIN, persist("halting the ledger", || checkpoint_store.halt(reason))).await;
+    let written = timeout(
+        HALT_WITHIN,
+        persist("halting the ledger", || checkpoint_store.halt_and_dispute(reason, trusted)),
+    )
+    .await;
     if !matches!(written, Ok(Ok(()))) {
         tracing::error!(
             "cannot write the halt marker to {}; stop all nodes",
@@ -152,10 +156,11 @@ async fn supervise(
     inputs: Inputs,
 ) {
     let outcome = AssertUnwindSafe(task).catch_unwind().await;
-    if let Ok(Err(Failure::CheckpointStore(diverged @ CheckpointStoreError::Diverged { .. }))) =
-        &outcome
+    if let Ok(Err(Failure::CheckpointStore(
+        diverged @ CheckpointStoreError::Diverged { previous, .. },
+    ))) = &outcome
     {
-        halt(&checkpoint_store, &diverged.to_string()).await;
+        halt(&checkpoint_store, &diverged.to_string(), *previous).await;
     }
     match outcome.ok().context("the checkpointer panicked; this is a bug") {
         Ok(Ok(()) | Err(Failure::StateStore(StateStoreError::Superseded))) => {}

@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvError, select_biased};
+use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::{Epoch, Fetch, Input, Job, Output, Replica, Report, Stop};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
@@ -93,8 +94,8 @@ pub(crate) enum Ending {
     Dismissed,
     /// It is too far behind, and must start again from the newest checkpoint.
     StateSync,
-    /// It can't go on.
-    Stop(Stop),
+    /// It can't go on. The checkpoint that it stored last is the newest that it can vouch for.
+    Stop(Stop, Epoch),
 }
 
 /// One replica, and all that it is connected to.
@@ -162,7 +163,7 @@ impl Driver {
                 if let Ok(Input::CheckpointStored(epoch)) = input {
                     self.stored = epoch;
                 }
-                self.replica.handle(input?, self.started.elapsed());
+                self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
             }
             if reviewed.replace(self.stored) != Some(self.stored)
                 || self.shell.state_store.has_news_of_tables()
@@ -181,7 +182,8 @@ impl Driver {
                         tracing::warn!("{line}");
                     }
                 }
-                if let ControlFlow::Break(ending) = self.shell.carry_out(output, &mut self.replica)
+                if let ControlFlow::Break(ending) =
+                    self.shell.carry_out(output, &mut self.replica, self.stored)
                 {
                     return Ok(ending);
                 }
@@ -211,8 +213,23 @@ impl Driver {
     }
 }
 
+/// The sibling whose checkpoint differs may be the faulty one, so it must hear at once and stop too.
+fn stop_for_divergence(error: anyhow::Error) -> Result<Input> {
+    let Some(CheckpointStoreError::Diverged { shard, epoch, what, .. }) = error.downcast_ref()
+    else {
+        return Err(error);
+    };
+    let reason = format!("those of shard {} differ on {what} at epoch {epoch}", shard.0);
+    Ok(Input::Stop(Stop::Diverged(reason)))
+}
+
 impl Shell {
-    fn carry_out(&self, output: Output, replica: &mut Replica) -> ControlFlow<Ending> {
+    fn carry_out(
+        &self,
+        output: Output,
+        replica: &mut Replica,
+        stored: Epoch,
+    ) -> ControlFlow<Ending> {
         match output {
             Output::Log(command) => self.log.handle(command),
             Output::Mesh(command) => {
@@ -245,7 +262,7 @@ impl Shell {
                 self.gateway.metrics.record_epoch(&trace);
             }
             Output::StateSync => return ControlFlow::Break(Ending::StateSync),
-            Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop)),
+            Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop, stored)),
         }
         ControlFlow::Continue(())
     }

@@ -22,7 +22,7 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{
-    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket,
+    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket, spilled,
 };
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
@@ -237,6 +237,8 @@ impl Gateway {
             }
             reply = self.ask(waits_ms, request).await?;
         }
+        // The rows are slices of the reply, and a slow client would read a spilled one much later.
+        let reply = spilled::in_memory(reply);
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }

@@ -136,7 +136,10 @@ impl Gateway {
         let mut lines = Vec::new();
         for (count, results) in pieces {
             match results {
-                LineResults::Text(text) => lines.extend_from_slice(&text),
+                LineResults::Text(text) => {
+                    lines.extend_from_slice(&text);
+                    ledgerline_engine::spilled::check(&text);
+                }
                 LineResults::Stored { partition, first } => {
                     let numbers = first..first + u64::from(count);
                     let out = (&mut lines, allowance);

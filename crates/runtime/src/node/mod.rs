@@ -164,6 +164,10 @@ impl Node {
         if first_slots.is_some() && !patiently(|| checkpoint_store.has_proposals()).await? {
             first.check_layout(&self.application, &self.config)?;
         }
+        // A replay for an export borrows a node's name, and so cannot claim anything under it.
+        if !self.only_replays {
+            patiently(|| checkpoint_store.settle_disputes(&self.own.name)).await?;
+        }
         let resources = Resources {
             memory_bytes: self.config.state_store_memory_bytes(),
             cores: self.config.cores(),
@@ -297,16 +301,16 @@ impl Node {
         };
         // A replica's last message tells its peers that it has diverged, and the mesh must outlive
         // the replica to send it.
-        let has_diverged = matches!(ending, Ok(Ending::Stop(Stop::Diverged(_))));
+        let has_diverged = matches!(ending, Ok(Ending::Stop(Stop::Diverged(_), _)));
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
         match ending? {
             Ending::Dismissed => {}
             Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
-            Ending::Stop(stop) => {
+            Ending::Stop(stop, trusted) => {
                 if has_diverged {
                     let reason = stop.to_string();
-                    let halt = checkpoint::halt(&ledger.checkpoint_store, &reason);
+                    let halt = checkpoint::halt(&ledger.checkpoint_store, &reason, trusted);
                     tokio::join!(halt, sleep(LAST_MESSAGE_WITHIN));
                 }
                 return Err(stop.into());

@@ -109,6 +109,7 @@ impl Node {
                 self.own.dir.join(KEPT_PAYLOADS_FOLDER),
                 self.budget(role).spill_bytes(),
                 self.memory(),
+                inputs.clone(),
             ),
             threads: start_threads(
                 self.config.cores(),

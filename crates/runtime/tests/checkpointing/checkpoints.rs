@@ -123,6 +123,54 @@ async fn a_replica_that_diverges_stores_nothing_and_halts_the_whole_ledger() {
 }
 
 #[tokio::test]
+async fn deleting_the_halt_does_not_adopt_the_checkpoint_of_a_faulty_replica_that_uploaded_first() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload([1]).await;
+    let (faulty, sound) = (ledger.replica(0).await, ledger.replica(1).await);
+    let mut changes = changes_at(2);
+    changes.insert(key(0, 1), Some(b"other".into()));
+    faulty.checkpointer.save(ledger.part(2, &changes));
+    assert_eq!(faulty.stored().await.unwrap(), 2);
+    sound.checkpointer.save(ledger.part(2, &changes_at(2)));
+    assert!(sound.stored().await.unwrap_err().to_string().contains("disagree"));
+    drop((faulty.checkpointer, sound.checkpointer));
+
+    let store = &ledger.checkpoint_store;
+    store.settle_disputes("sound").await.unwrap();
+    assert_eq!(store.checkpoints().await.unwrap().pop(), Some(Epoch(2)), "it is still halted");
+    std::fs::remove_file(folder.path().join("checkpoints/HALTED")).unwrap();
+    let refusal = restore(&sound.state_store, store, 0).await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("in doubt"), "{refusal:#}");
+
+    std::fs::write(folder.path().join("checkpoints/disputed/claim"), "sound").unwrap();
+    assert!(store.settle_disputes("faulty").await.unwrap_err().is_retryable());
+    store.settle_disputes("sound").await.unwrap();
+    assert_eq!(ledger.restore(&sound.state_store).await, 1);
+    ledger.upload([2, 3]).await;
+    store.settle_disputes("faulty").await.unwrap();
+    for state_store in [&faulty.state_store, &sound.state_store] {
+        assert_eq!(ledger.restore(state_store).await, 3);
+        check_holds(state_store, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_dispute_that_reaches_back_past_the_kept_checkpoints_is_left_to_an_operator() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=3).await;
+    ledger.compact_and_collect().await;
+    let store = &ledger.checkpoint_store;
+    store.halt_and_dispute("replicas disagree", Epoch(1)).await.unwrap();
+    std::fs::remove_file(folder.path().join("checkpoints/HALTED")).unwrap();
+    let refusal = store.settle_disputes("node").await.unwrap_err().to_string();
+    std::fs::remove_file(refusal.rsplit_once("delete ").unwrap().1).unwrap();
+    store.settle_disputes("another node").await.unwrap();
+    assert_eq!(ledger.restore(&ledger.store("fresh")).await, 3);
+}
+
+#[tokio::test]
 async fn a_checkpoint_store_or_a_disk_that_takes_no_writes_only_delays_a_checkpoint() {
     let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
     let ledger = Ledger::create(folder.path(), 1).await;

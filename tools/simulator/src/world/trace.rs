@@ -109,6 +109,7 @@ fn describe_input(input: &Input) -> String {
         Input::Published(counts) => format!("Published {counts:?}"),
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
         Input::Backlog(backlog) => format!("Backlog {backlog}"),
+        Input::Stop(stop) => format!("Stop: {stop}"),
     }
 }
 

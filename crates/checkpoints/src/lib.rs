@@ -20,6 +20,7 @@
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
+//! answers/       digests of the results since the newest checkpoint, which a replay must match
 //! builds/        which executable each node runs
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
@@ -30,6 +31,7 @@
 //! [`CheckpointStore::collect_garbage`]. The way back is [`CheckpointStore::newest_manifest`],
 //! [`CheckpointStore::plan`] and [`CheckpointStore::read`].
 
+mod answers;
 mod cases;
 mod columns;
 mod configurations;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::context::{Context, Urgency};
 use crate::jobs::{Answers, Declared, Outcomes, Passage, Product, answer, declare};
 use crate::lane::Ordered;
-use crate::{Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Results};
+use crate::{AnswerDigest, Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Output, Results};
 
 pub(crate) struct InFlight {
     /// Released answers to posted events, for their lanes to take.
@@ -113,6 +113,10 @@ impl InFlight {
         {
             *released = released.next();
             context.trace(*released).answered = Some(context.now);
+            if let Some(digest) = answers.digest {
+                let (epoch, batch) = (*released, stay.state_after.digest);
+                context.output(Output::Answering(AnswerDigest { epoch, batch, digest }));
+            }
             let posted = std::mem::take(&mut answers.posted);
             self.posted_answers.extend((!posted.is_empty()).then_some((*released, lane, posted)));
             stay.stage = Stage::Released(release(std::mem::take(answers), stay.ours, context));

@@ -88,6 +88,9 @@ pub enum Output {
     /// A table is resident no longer. The state store must have its rows before the replica is
     /// polled again, so that it answers fetches from them and they miss no checkpoint.
     Evicted(EvictedTable),
+    /// Later outputs will let out a batch's results and replies. If it had others in an earlier run,
+    /// give the replica an [`Input::Stop`] before it is polled again.
+    Answering(AnswerDigest),
     /// Answers to this node's reads and proposals. One may come twice, or be meant for an earlier
     /// process.
     Replies(Vec<Reply>),
@@ -113,12 +116,30 @@ pub enum Output {
     Stop(Stop),
 }
 
+/// What one batch came to. It is the same whenever and wherever that batch is run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AnswerDigest {
+    /// The batch's epoch.
+    pub epoch: Epoch,
+    /// The batch's own digest, which covers its lane and the batches before it there.
+    pub batch: u64,
+    /// Of its events' outcomes, the rows that they changed, and what its reads found.
+    pub digest: u64,
+}
+
 /// Why a node must stop.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
     /// Two replicas made different payloads. No node may go on until a person has looked.
     #[error("replicas disagree: {0}. The application is not deterministic, or a machine is faulty")]
     Diverged(String),
+    /// A batch came to something else than when it was answered.
+    #[error(
+        "{0}. The application's logic has changed under the same version, or it is not \
+         deterministic. Go back to the build that gave the results; \"When a replay gives other \
+         results\" in docs/applications.md has the steps, and says what to do if there is none"
+    )]
+    Changed(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]
     Corrupt(String),

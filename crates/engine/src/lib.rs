@@ -47,7 +47,7 @@ mod transaction;
 use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
 
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
-pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
+pub use io::{AnswerDigest, Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::schedule::MOST_TRACKS;
 pub use jobs::{Finished, Job};
 pub use ledgerline_protocol::chain::{Chain, LogPosition};

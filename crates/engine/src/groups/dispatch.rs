@@ -24,6 +24,7 @@ pub(super) struct Dispatch {
     /// From sending the transactions until their outcomes are all here.
     executors: Option<Vec<Awaited>>,
     weight: u64,
+    writes: u64,
 }
 
 /// The outcomes that one executor owes, in one body for each slice that ran any of the batch.
@@ -52,8 +53,9 @@ impl Dispatch {
             while let Some(mut body) =
                 shard.exchange.collect(&mut awaited.next).and_then(|mut bodies| bodies.pop())
             {
-                let Trailer { weight, has_more } = Trailer::take(&mut body)?;
+                let Trailer { weight, writes, has_more } = Trailer::take(&mut body)?;
                 self.weight = self.weight.saturating_add(weight);
+                self.writes = self.writes.wrapping_add(writes);
                 if has_more || body.len() > self.executor_of.len() * USUAL_OUTCOME_BYTES {
                     body = shard.context.setup.spill.keep(body);
                 }
@@ -66,7 +68,7 @@ impl Dispatch {
         if let Some(all) = self.executors.take_if(|all| all.iter().all(|it| it.next.is_none())) {
             let bodies = all.into_iter().map(|awaited| awaited.bodies).collect();
             let body_of = std::mem::take(&mut self.executor_of);
-            let outcomes = Outcomes { bodies, body_of, weight: self.weight };
+            let outcomes = Outcomes { bodies, body_of, weight: self.weight, writes: self.writes };
             shard.in_flight.handle_outcomes(epoch, lane, outcomes, &mut shard.context);
         }
         Ok(())

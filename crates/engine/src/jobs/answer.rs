@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::declare::{Declared, Envelope};
 use super::lines::{Lines, Passage};
@@ -22,6 +23,8 @@ pub(crate) struct Outcomes {
     pub body_of: Vec<u16>,
     /// The bytes of the events' rows and outcomes.
     pub weight: u64,
+    /// A digest of the rows that they changed.
+    pub writes: u64,
 }
 
 /// All that a batch's clients get.
@@ -29,6 +32,8 @@ pub(crate) struct Outcomes {
 pub(crate) struct Answers {
     /// How many events there were, and the bytes of their rows and outcomes.
     pub ran: (usize, usize),
+    /// Of the outcomes and the writes. `None` if the batch has no event and no read.
+    pub digest: Option<u64>,
     pub results: Vec<Results>,
     /// The answers to posted requests, in the order of their pieces.
     pub posted: Vec<Passage>,
@@ -57,6 +62,7 @@ pub(crate) fn answer(
     };
     let ran = (declared.events(), outcomes.weight as usize);
     let mut answers = Answers { ran, ..Answers::default() };
+    let mut digest = outcomes.writes;
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
     let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
@@ -75,6 +81,7 @@ pub(crate) fn answer(
             {
                 let envelope = Envelope::read(&mut envelopes)?;
                 let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+                digest = xxh3_64_with_seed(outcome, digest);
                 if let Some(rest) = outcome.strip_prefix(REJECTED) {
                     answers
                         .count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
@@ -110,6 +117,7 @@ pub(crate) fn answer(
     }
     for (position, &ticket) in (position..).zip(&declared.reads) {
         let (mut body, outcome) = (Vec::new(), next_outcome()?);
+        digest = xxh3_64_with_seed(outcome, digest);
         // A deferred read has no outcome, and its reply has no body.
         if !outcome.is_empty() {
             body.put_number(epoch.0);
@@ -119,6 +127,7 @@ pub(crate) fn answer(
         answers.reply(ticket, setup.spill_if_huge(body));
     }
     outcomes.bodies.iter().flatten().for_each(|body| _ = spilled::check(body));
+    answers.digest = (declared.events() + declared.reads.len() > 0).then_some(digest);
     Ok(answers)
 }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{Effects, StreamId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::{Lent, LoanReader};
 use super::plan::Use;
@@ -70,6 +71,8 @@ pub(crate) struct Ran {
     pub outcomes: Vec<u8>,
     /// The bytes of the rows and outcomes of its events.
     pub weight: usize,
+    /// The sum of its transactions' [digests](Runner::writes).
+    pub writes: u64,
 }
 
 /// On whose behalf, and under which guard, a thread calls the application.
@@ -125,6 +128,7 @@ impl<'a> Executor<'a> {
             if matches!(next.1, Transaction::Event(..)) {
                 ran.weight += self.bytes(&ran) - before;
             }
+            ran.writes = ran.writes.wrapping_add(std::mem::take(&mut self.runner.writes));
             ran.count += 1;
         }
         self.outcome_bytes += ran.outcomes.len();
@@ -172,6 +176,9 @@ pub(super) struct Runner {
     effects: Effects,
     /// What the reads that were answered have taken so far, in all slices of the epoch.
     pub read_bytes: usize,
+    /// A digest of the rows that the last transaction changed, for the caller to take. It goes by
+    /// their values and the event's position, so it does not depend on how the epoch was planned.
+    pub writes: u64,
 }
 
 impl Runner {
@@ -240,7 +247,8 @@ impl Runner {
             outcomes.put_bytes(ROWS_TOO_LARGE);
             return Ok(());
         }
-        let (application, Runner { declared, effects, rows, .. }) = (&setup.application, self);
+        let (application, Runner { declared, effects, rows, writes, .. }) =
+            (&setup.application, self);
         if usize::from(stream.0) >= application.streams().len() {
             return Err(Malformed("an event is of an unknown stream").into());
         }
@@ -260,7 +268,13 @@ impl Runner {
         if !guard.leave() {
             return Err(Unfinished::Held);
         }
-        effects.writes().for_each(|(key, value)| rows.set(declared[key], value));
+        for (key, value) in effects.writes() {
+            if rows.get(declared[key]) != value {
+                let seed = id.position << 1 | u64::from(value.is_some());
+                *writes = writes.wrapping_add(xxh3_64_with_seed(value.unwrap_or_default(), seed));
+            }
+            rows.set(declared[key], value);
+        }
         outcomes.put_bytes(effects.outcome());
         Ok(())
     }

@@ -66,6 +66,8 @@ pub(crate) struct Executed {
 pub(crate) struct Trailer {
     /// The bytes of the events' rows and outcomes, by which the sequencer sizes later batches.
     pub weight: u64,
+    /// A digest of the rows that they changed.
+    pub writes: u64,
     /// Whether the same executor sends more outcomes to this lane.
     pub has_more: bool,
 }
@@ -73,9 +75,11 @@ pub(crate) struct Trailer {
 impl Trailer {
     /// Cuts it off the end of a body.
     pub fn take(body: &mut Bytes) -> Result<Trailer, Malformed> {
-        let at = body.len().checked_sub(8).ok_or(Malformed("outcomes are cut short"))?;
-        let bits = Reader(&body.split_off(at)).fixed()?;
-        Ok(Trailer { weight: bits >> 1, has_more: bits & 1 == 1 })
+        let at = body.len().checked_sub(16).ok_or(Malformed("outcomes are cut short"))?;
+        let trailer = body.split_off(at);
+        let mut reader = Reader(crate::spilled::check(&trailer));
+        let (writes, bits) = (reader.fixed()?, reader.fixed()?);
+        Ok(Trailer { weight: bits >> 1, writes, has_more: bits & 1 == 1 })
     }
 }
 
@@ -167,11 +171,14 @@ impl Slices {
 
     fn outcomes(&mut self, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
         let mut all = Vec::new();
-        for (stretch, Ran { count, mut outcomes, weight }) in slice.stretches.iter().zip(all_ran) {
+        for (stretch, Ran { count, mut outcomes, weight, writes }) in
+            slice.stretches.iter().zip(all_ran)
+        {
             if count == 0 {
                 continue;
             }
             let has_more = count < self.remainder.count_of(stretch.lane);
+            outcomes.put_fixed(writes);
             outcomes.put_fixed((weight as u64) << 1 | u64::from(has_more));
             let sent = self.outcomes_sent.filter(|(lane, _)| *lane == stretch.lane);
             let sent = sent.map_or(0, |(_, times)| times);
@@ -224,6 +231,6 @@ fn verdict_on_sizes(setup: &Setup, borrowing: &Borrowing) -> Result<Option<Ran>,
     }
     let mut outcomes = Vec::new();
     outcomes.put_bytes(ROWS_TOO_LARGE);
-    let ran = Ran { count: 1, weight: outcomes.len(), outcomes };
+    let ran = Ran { count: 1, weight: outcomes.len(), outcomes, writes: 0 };
     Ok((bytes > setup.layout.limits.transaction_bytes).then_some(ran))
 }

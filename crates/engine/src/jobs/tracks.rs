@@ -98,6 +98,8 @@ struct Track {
     outcomes: Vec<u8>,
     /// Its part of each stretch's [weight](Ran::weight).
     weights: Vec<usize>,
+    /// Likewise of their [writes](Ran::writes).
+    writes: Vec<u64>,
 }
 
 /// Why the tracks cannot finish.
@@ -178,7 +180,8 @@ impl Tracks {
             let rows = Worked::new([].into_iter(), steps.len(), 2 * bytes);
             let outcomes = Vec::with_capacity(event_bytes / 2);
             let (runner, weights) = (Runner::new(rows), vec![0; self.stretches.len()]);
-            Apart(Mutex::new(Track { runner, outcomes, weights, ..Track::default() }))
+            let writes = vec![0; self.stretches.len()];
+            Apart(Mutex::new(Track { runner, outcomes, weights, writes, ..Track::default() }))
         };
         Some(Run {
             lent,
@@ -256,8 +259,9 @@ impl Tracks {
         let (mut transactions, mut all_ran) = (schedule.transactions.iter(), Vec::new());
         for (index, stretch) in self.stretches.iter().enumerate() {
             let weight = tracks.iter().map(|track| track.weights[index]).sum();
+            let writes = tracks.iter().map(|track| track.writes[index]).fold(0, u64::wrapping_add);
             let room = Vec::with_capacity(stretch.transactions.len());
-            let mut ran = Ran { count: stretch.count, outcomes: room, weight };
+            let mut ran = Ran { count: stretch.count, outcomes: room, weight, writes };
             for &(track, _) in transactions.by_ref().take(stretch.count as usize) {
                 ran.outcomes.put_bytes(outcomes[usize::from(track)].bytes()?);
             }
@@ -312,6 +316,8 @@ impl Track {
                 if matches!(transaction, Transaction::Event(..)) {
                     self.weights[index] += first_bytes + self.bytes() - before;
                 }
+                let writes = std::mem::take(&mut self.runner.writes);
+                self.writes[index] = self.writes[index].wrapping_add(writes);
                 self.hand_over(steps, run);
                 check_room([&*self].into_iter(), caller.setup)?;
                 self.steps += steps.len();

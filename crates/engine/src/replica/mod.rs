@@ -315,7 +315,7 @@ impl Replica {
         let context = &mut self.shard.context;
         self.ended = true;
         context.outputs.retain(|output| matches!(output, Output::Evicted(_)));
-        if let Stop::Diverged(reason) = &stop {
+        if let Stop::Diverged(reason) | Stop::Changed(reason) = &stop {
             context.tell_everyone(Message::Diverged(reason.clone()));
         }
         context.output(Output::Stop(stop));

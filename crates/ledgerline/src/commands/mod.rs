@@ -51,7 +51,7 @@ pub enum Command {
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
-    /// Acts on a results partition that is held.
+    /// Acts on a results partition that is held, or on results that a replay would change.
     #[command(subcommand)]
     Results(results::Results),
     /// Acts on topics that were deleted or recreated.

@@ -1,8 +1,9 @@
-//! `results release`.
+//! `results release` and `results accept-changes`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::Decision;
 use ledgerline_publisher::Hold;
@@ -11,7 +12,7 @@ use ledgerline_support::HeldResults;
 
 use crate::decisions;
 
-/// What to do about a results partition.
+/// What to do about results.
 #[derive(Debug, clap::Subcommand)]
 pub enum Results {
     /// Lets a held results partition go on, from a count of results that the ledger cannot prove.
@@ -27,12 +28,42 @@ pub enum Results {
         #[arg(long, value_name = "N")]
         count: u64,
     },
+    /// Lets the next replay change results that clients have had, if no build gives them any more.
+    AcceptChanges {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 impl Results {
     pub(super) async fn run(self) -> Result<()> {
-        let Self::Release { config, partition: name, count } = self;
-        let config = Config::load(&config)?;
+        match self {
+            Self::Release { config, partition, count } => {
+                Self::release(&config, partition, count).await
+            }
+            Self::AcceptChanges { config } => Self::accept_changes(&config).await,
+        }
+    }
+
+    async fn accept_changes(config: &Path) -> Result<()> {
+        let checkpoint_store = CheckpointStore::open(&Config::load(config)?.checkpoints)?;
+        ensure!(
+            checkpoint_store.identity().await?.is_some(),
+            "{} holds no ledger",
+            checkpoint_store.url()
+        );
+        checkpoint_store.accept_changed_results().await?;
+        println!(
+            "The next start keeps whatever the events after epoch {} do then. Clients may have had \
+             other results for them.",
+            checkpoint_store.newest_manifest().await?.epoch()
+        );
+        Ok(())
+    }
+
+    async fn release(config: &Path, name: String, count: u64) -> Result<()> {
+        let config = Config::load(config)?;
         let overview = Surveyor::survey_ledger(&config).await?;
         let statuses: Vec<&Status> = overview.nodes.iter().flat_map(|it| &it.status).collect();
         ensure!(!statuses.is_empty(), "no node answers; start the ledger, and try again");

@@ -26,6 +26,7 @@ use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
+use crate::answers::Answers;
 use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
@@ -50,6 +51,7 @@ pub(crate) struct Shell {
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
+    pub answers: Answers,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -150,6 +152,28 @@ impl Driver {
         imager.note_stored(self.stored, state_store.newest());
     }
 
+    /// The replica's next output. Answers come only once their digests are checked and recorded.
+    fn next_output(&mut self) -> Option<Output> {
+        let answers = &mut self.shell.answers;
+        loop {
+            let now = self.started.elapsed();
+            if let Some(released) = answers.next_released(now) {
+                return Some(released);
+            }
+            let output = match self.replica.poll(now)? {
+                Output::Answering(digest) => {
+                    let stop = answers.check(digest, now).err();
+                    stop.into_iter().for_each(|it| self.replica.handle(Input::Stop(it), now));
+                    continue;
+                }
+                output => answers.hold(output),
+            };
+            if output.is_some() {
+                return output;
+            }
+        }
+    }
+
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
@@ -162,6 +186,7 @@ impl Driver {
             {
                 if let Ok(Input::CheckpointStored(epoch)) = input {
                     self.stored = epoch;
+                    self.shell.answers.note_stored(epoch);
                 }
                 self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
             }
@@ -170,7 +195,7 @@ impl Driver {
             {
                 self.review_tables();
             }
-            while let Some(output) = self.replica.poll(self.started.elapsed()) {
+            while let Some(output) = self.next_output() {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
                 if let Output::Done(trace) = &output
@@ -198,7 +223,11 @@ impl Driver {
             let now = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(woke_at, now, true);
             let longest_sleep = self.shell.slow_epochs.longest_sleep(now);
-            wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
+            wake_by = self
+                .replica
+                .deadline()
+                .min(self.shell.answers.deadline())
+                .clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
                 recv(self.questions) -> question => match question {
@@ -206,6 +235,7 @@ impl Driver {
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
+                recv(self.shell.answers.wake) -> _ => {}
                 recv(self.inputs) -> input => first = input.ok(),
                 default(wake_by - now) => {}
             }
@@ -242,6 +272,7 @@ impl Shell {
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
+            Output::Answering(_) => unreachable!("the driver checks it"),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),

@@ -292,6 +292,24 @@ impl Gateway {
         )))
     }
 
+    /// Waits for a checkpoint of the epochs that are done here, so that the next start need not run
+    /// them again, perhaps with another build. A node that lags or is stalled does not wait.
+    pub(crate) async fn checkpoint_what_is_done(&self) {
+        let Status { phase: Phase::Serving, engine: Some(report), problems, .. } =
+            self.status().await
+        else {
+            return;
+        };
+        let mut newest = self.newest_complete.subscribe();
+        while problems.is_empty() && *newest.borrow_and_update() < report.done {
+            let want = |running: &Running| running.inputs.send(Input::WantCheckpoint(report.done));
+            if self.with_replica(want).await.is_err() {
+                return;
+            }
+            let _ = timeout(WANT_CHECKPOINT_INTERVAL, newest.changed()).await;
+        }
+    }
+
     /// Has this node write new bases of its shard's tables, after the next checkpoint.
     pub async fn ask_for_bases(&self) -> Result<(), Failure> {
         self.with_replica(|running| running.checkpoint_store.ask_for_bases()).await

@@ -114,6 +114,9 @@ impl Node {
             shutdown.await;
             tracing::info!("shutting down");
             let _ = timeout(SHUTDOWN_STEP, drain()).await;
+            if !self.only_replays {
+                let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
+            }
             stopping.cancel();
             self.gateway.close(Phase::Stopping);
             std::future::pending().await
@@ -284,8 +287,12 @@ impl Node {
             self.start_replica(&role, &ledger.checkpoint_store).await
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
-        let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
+        let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
+        let driving = async {
+            // A replay for an export may run beside the node whose name it has.
+            if self.only_replays { driver.run().await } else { uploader.beside(driver.run()).await }
+        };
+        let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
                 () = watch.until_configuration_ends() => {}
@@ -301,7 +308,12 @@ impl Node {
         };
         // A replica's last message tells its peers that it has diverged, and the mesh must outlive
         // the replica to send it.
-        let has_diverged = matches!(ending, Ok(Ending::Stop(Stop::Diverged(_), _)));
+        let has_diverged = match &ending {
+            Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
+            // A sibling may lack the record that this node has, and must not go on either.
+            Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
+            _ => false,
+        };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
         match ending? {

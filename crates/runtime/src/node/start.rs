@@ -17,6 +17,7 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
+use crate::answers::{Answers, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -46,7 +47,7 @@ impl Node {
         &self,
         role: &Role<'_>,
         checkpoint_store: &CheckpointStore,
-    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
+    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>, Uploader)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
         let Some(checkpoint) =
@@ -76,6 +77,9 @@ impl Node {
             }
         }
 
+        let (answers, uploader) =
+            Answers::open((identity, node), &self.own.dir, checkpoint_store, checkpoint.epoch)
+                .await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
@@ -87,6 +91,7 @@ impl Node {
             memory: self.memory(),
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
+            answers,
             imager: Imager::start(state_store.clone()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
@@ -147,6 +152,7 @@ impl Node {
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,
             sentry,
+            uploader,
         )))
     }
 

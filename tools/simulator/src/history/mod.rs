@@ -78,6 +78,8 @@ pub struct History {
     pub unanswered: usize,
     pub longest_wait: Duration,
     pub times: Times,
+    /// What each batch came to, by its epoch and its own digest.
+    pub digests: BTreeMap<(Epoch, u64), u64>,
     /// Whether clients cannot tell which lane their posted events go to, as over HTTP.
     pub hides_lanes: bool,
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_engine::{AnswerDigest, Partition, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
-use ledgerline_engine::{Partition, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;
@@ -272,6 +272,12 @@ impl World<'_> {
         match output {
             Output::Log(command) => return self.carry_out_for_log(id, command),
             Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
+            Output::Answering(AnswerDigest { epoch, batch, digest }) => {
+                let first = *self.history.digests.entry((epoch, batch)).or_insert(digest);
+                // A real node would stop here.
+                let may_differ = self.scenario.flaw.is_some();
+                check!(first == digest || may_differ, Durable, "{node} changed epoch {epoch}");
+            }
             Output::Replies(replies) => return self.replied(node, replies),
             Output::Posted(replies) => return self.posts_replied(id, replies),
             Output::Save(part) => {

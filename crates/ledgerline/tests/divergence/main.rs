@@ -2,6 +2,8 @@
 //!
 //! The test starts this same executable as its nodes, so it has no test harness.
 
+mod replay;
+
 use std::process::ExitCode;
 
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
@@ -58,13 +60,18 @@ fn replicas_that_disagree_stop_the_ledger(shards: u16, place: &str) {
 }
 
 fn main() -> ExitCode {
-    if std::env::args().any(|argument| argument == "--config") {
+    if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
         let application = Application::builder("leaky", 1).table(MARKS).stream::<Leak>("leaks", 1);
+        let application = application.stream::<replay::Add>("adds", 1);
         return ledgerline::main(application.build().unwrap());
     }
     for (shards, place) in [(2, "key"), (2, "row"), (2, "result"), (1, "row"), (1, "result")] {
         replicas_that_disagree_stop_the_ledger(shards, place);
         println!("test replicas that disagree on a {place} stop {shards} shard(s) ... ok");
     }
+    replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row();
+    replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay();
+    replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build();
+    println!("test replays change no result ... ok");
     ExitCode::SUCCESS
 }

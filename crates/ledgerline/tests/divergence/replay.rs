@@ -1,0 +1,208 @@
+//! A replay never changes what was answered, whatever has become of the application since.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use ledgerline::{Event, Keys, Rejection, Transaction};
+use ledgerline_local::{Ports, Reaper, Service, TestLedger, shut_down};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{MARKS, Mark};
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+const ADD: &str = "/v1/streams/adds/events";
+const CHANGED: &str = "gives other results or rows";
+
+/// Adds 1 to a row. The file at `edit` stands for an edit of this code, and says what that changes.
+#[derive(Deserialize)]
+pub(crate) struct Add {
+    edit: PathBuf,
+}
+
+impl Event for Add {
+    type Output = Mark;
+
+    fn declare(&self, keys: &mut Keys) {
+        keys.read_write(MARKS, &0);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Mark, Rejection> {
+        let edit = fs::read_to_string(&self.edit).unwrap_or_default();
+        let value = transaction.get(MARKS, &0).map_or(0, |it| it.value) + 1;
+        transaction.put(MARKS, &0, &Mark { value: value + u32::from(edit == "row") });
+        Ok(Mark { value: value + u32::from(edit == "result") })
+    }
+}
+
+fn value_in(result: &str) -> u64 {
+    serde_json::from_str::<Value>(result).unwrap()["value"].as_u64().unwrap()
+}
+
+fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn checkpoint_only_on_request(config: &Path) {
+    let mut table: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
+    let tuning = table.entry("tuning").or_insert_with(|| toml::Table::new().into());
+    tuning.as_table_mut().unwrap().insert("checkpoint_interval_ms".into(), 3_600_000.into());
+    fs::write(config, table.to_string()).unwrap();
+}
+
+struct Embedded {
+    server: Option<Child>,
+    ports: Ports,
+    reaper: Reaper,
+    folder: TempDir,
+}
+
+impl Embedded {
+    fn new() -> Embedded {
+        let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
+        let mut site = Embedded { server: None, ports, reaper, folder: TempDir::new().unwrap() };
+        site.restart().unwrap();
+        checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
+        site.restart().unwrap();
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn url(&self, path: &str) -> String {
+        format!("http://127.0.0.1:{}{path}", self.ports.base())
+    }
+
+    fn kill(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            let _ = (server.kill(), server.wait());
+        }
+    }
+
+    /// Kills it and starts it again. The error is the log of a process that ended unready.
+    fn restart(&mut self) -> Result<(), String> {
+        self.kill();
+        let mut serve = Command::new(std::env::current_exe().unwrap());
+        serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
+        serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
+        self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
+        let (ready, mut has_ended) = (self.url("/readyz"), false);
+        let server = self.server.insert(serve.spawn().unwrap());
+        wait_until("it is ready or ends", || {
+            has_ended = server.try_wait().unwrap().is_some();
+            has_ended || reqwest::blocking::get(&ready).is_ok_and(|it| it.status().is_success())
+        });
+        if has_ended { Err(fs::read_to_string(self.path("log")).unwrap()) } else { Ok(()) }
+    }
+
+    fn edit(&self, what: &str) {
+        fs::write(self.path("edit"), what).unwrap();
+    }
+
+    fn add(&self) -> u64 {
+        let client = reqwest::blocking::Client::builder().timeout(PATIENCE).build().unwrap();
+        let event = json!({"edit": self.path("edit")}).to_string();
+        value_in(&client.post(self.url(ADD)).body(event).send().unwrap().text().unwrap())
+    }
+
+    /// Waits for the digests of so many batches, of 48 bytes each.
+    fn wait_for_digests(&self, folder: &str, batches: u64) {
+        wait_until("the digests are written", || {
+            let files = fs::read_dir(self.path(folder)).into_iter().flatten().flatten();
+            let files = files.filter(|it| it.path().extension().is_some_and(|it| it == "digests"));
+            files.flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>() >= 48 * batches
+        });
+    }
+}
+
+impl Drop for Embedded {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+pub fn an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row() {
+    let mut site = Embedded::new();
+    assert_eq!(site.add(), 1);
+    site.wait_for_digests("ledger/answers", 1);
+    site.wait_for_digests("ledger/checkpoints/answers", 1);
+    // Either copy of the digests is enough.
+    for (edit, lost) in [("result", "ledger/answers"), ("row", "ledger/checkpoints/answers")] {
+        site.kill();
+        fs::rename(site.path(lost), site.path("away")).unwrap();
+        site.edit(edit);
+        let refusal = site.restart().unwrap_err();
+        assert!(refusal.contains(CHANGED), "{refusal}");
+        fs::rename(site.path("away"), site.path(lost)).unwrap();
+    }
+    site.edit("nothing");
+    site.restart().unwrap();
+    assert_eq!(site.add(), 2);
+
+    site.kill();
+    site.edit("row");
+    let mut accept = Command::new(std::env::current_exe().unwrap());
+    accept.args(["results", "accept-changes", "--config"]).arg(site.path("ledger/ledgerline.toml"));
+    assert!(accept.output().unwrap().status.success());
+    site.restart().unwrap();
+    assert_eq!(site.add(), 5);
+}
+
+pub fn a_clean_stop_leaves_a_changed_build_nothing_to_replay() {
+    let mut site = Embedded::new();
+    // A stop waits only seconds for its checkpoint, and a busy machine may need more. Then the
+    // digests must hold, and the next stop has another try.
+    for value in 1..=10 {
+        assert_eq!(site.add(), value);
+        let server = site.server.as_mut().unwrap();
+        Command::new("sh").args(["-c", &format!("kill {}", server.id())]).status().unwrap();
+        assert!(server.wait().unwrap().success());
+        site.edit("row");
+        match site.restart() {
+            Ok(()) => return assert_eq!(site.add(), value + 1),
+            Err(refusal) => assert!(refusal.contains(CHANGED), "{refusal}"),
+        }
+        site.edit("nothing");
+        site.restart().unwrap();
+    }
+    panic!("no clean stop took a checkpoint");
+}
+
+pub fn a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build() {
+    let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
+    let ledger = TestLedger::create(binary, 2, 2, no_tables.path());
+    let path = |name| ledger.kafka.dir().join(name);
+    checkpoint_only_on_request(&path("ledgerline.toml"));
+    ledger.start();
+    let add = || value_in(&ledger.nodes[0].post(ADD, &json!({"edit": path("edit")}).to_string()));
+    assert_eq!(add(), 1);
+    wait_until("the digest is in the store", || {
+        let files = fs::read_dir(path("store/answers")).into_iter().flatten().flatten();
+        files.map(|it| it.path()).any(|it| it.extension().is_some_and(|it| it == "digests"))
+    });
+    ledger.kill_nodes();
+    shut_down(&ledger.nodes, Duration::ZERO);
+    fs::remove_dir_all(ledger.nodes[0].dir()).unwrap();
+
+    fs::write(path("edit"), "result").unwrap();
+    let _ = ledger.try_launch();
+    wait_until("the ledger is halted", || path("store/disputed").exists());
+    let reason = fs::read_to_string(path("store/HALTED")).unwrap();
+    assert!(reason.contains(CHANGED), "{reason}");
+
+    shut_down(&ledger.nodes, Duration::ZERO);
+    fs::remove_file(path("edit")).unwrap();
+    fs::remove_file(path("store/HALTED")).unwrap();
+    ledger.start();
+    assert_eq!(add(), 2);
+}

@@ -4,7 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use ledgerline_runtime::log::embedded::Segments;
+use ledgerline_engine::{Input, LaneId, LogCommand};
+use ledgerline_runtime::log::Log;
+use ledgerline_runtime::log::embedded::{EmbeddedLog, Segments};
+use ledgerline_support::Inputs;
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -91,6 +94,40 @@ fn a_change_to_any_byte_of_an_acknowledged_batch_is_refused() {
         assert!(error.contains("corrupt"), "byte {position}: {error}");
         assert_eq!(fs::read(path).unwrap(), damaged, "a refused log is left as it was found");
     }
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_or_its_newest_segment_is_refused() {
+    let parent = TempDir::new().unwrap();
+    let (folder, (inputs, received)) = (parent.path().join("order-log"), Inputs::new());
+    Segments::create(&folder, LEDGER).unwrap();
+    let (log, lane) = (EmbeddedLog::start(&folder, LEDGER, &inputs).unwrap(), LaneId(0));
+    for (number, bytes) in [(0, 33 << 20), (1, 300)] {
+        log.handle(LogCommand::Append { lane, batch: batch(number, bytes) });
+        loop {
+            log.handle(LogCommand::ReadLog { lane, offset: number.into() });
+            if matches!(received.recv(), Ok(Ok(Input::Log { records, .. })) if !records.is_empty())
+            {
+                break;
+            }
+        }
+    }
+    drop(log);
+    let [_, newest] = &files(&folder)[..] else { panic!("there are two segments") };
+    let start = || EmbeddedLog::start(&folder, LEDGER, &inputs).map(drop);
+    start().unwrap();
+
+    let intact = fs::read(newest).unwrap();
+    let cut = &intact[..intact.len() - SEAL_BYTES - 1];
+    for damaged in [cut, &[&intact[..20], &[0; 500]].concat()] {
+        fs::write(newest, damaged).unwrap();
+        assert!(start().unwrap_err().to_string().contains("has lost its end"));
+        assert_eq!(fs::read(newest).unwrap(), damaged, "a refused log is left as it was found");
+    }
+    fs::remove_file(newest).unwrap();
+    let refusal = start().unwrap_err().to_string();
+    fs::remove_file(refusal.rsplit_once("delete ").unwrap().1).unwrap();
+    start().unwrap();
 }
 
 #[test]

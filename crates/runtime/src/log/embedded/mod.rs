@@ -7,6 +7,7 @@
 mod frame;
 mod order_log;
 mod segments;
+mod synced_end;
 
 use std::path::Path;
 
@@ -15,6 +16,7 @@ use ledgerline_support::Inputs;
 
 use self::order_log::OrderLog;
 pub use self::segments::{AppendError, Segments};
+use self::synced_end::SyncedEnd;
 use super::Log;
 
 /// One lane, and no sources.
@@ -25,7 +27,11 @@ pub struct EmbeddedLog {
 impl EmbeddedLog {
     /// Opens the order log in `folder`. This blocks.
     pub fn start(folder: &Path, ledger: u64, inputs: &Inputs) -> anyhow::Result<Self> {
-        Ok(Self { order_log: OrderLog::start(Segments::open(folder, ledger)?, inputs)? })
+        let mut end = SyncedEnd::new(folder, ledger);
+        let segments = Segments::open_reaching(folder, ledger, end.read())?;
+        // A batch that was never synced before is durable now, and will be answered.
+        end.write(segments.end_offset());
+        Ok(Self { order_log: OrderLog::start(segments, end, inputs)? })
     }
 }
 

@@ -16,6 +16,7 @@ use ledgerline_support::{Inputs, background};
 use parking_lot::{Condvar, Mutex};
 
 use super::segments::{AppendError, Segments};
+use super::synced_end::SyncedEnd;
 use crate::log::order::{Packer, Unpacker};
 
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
@@ -48,10 +49,11 @@ struct Requests {
 }
 
 impl OrderLog {
-    pub fn start(segments: Segments, inputs: &Inputs) -> Result<OrderLog> {
+    pub fn start(segments: Segments, end: SyncedEnd, inputs: &Inputs) -> Result<OrderLog> {
         let shared = Arc::new(Shared::default());
         let worker = Worker {
             segments,
+            end,
             packer: Packer::quick(),
             unpacker: Unpacker::default(),
             shared: shared.clone(),
@@ -104,6 +106,7 @@ impl Drop for OrderLog {
 
 struct Worker {
     segments: Segments,
+    end: SyncedEnd,
     packer: Packer,
     unpacker: Unpacker,
     shared: Arc<Shared>,
@@ -160,6 +163,7 @@ impl Worker {
             }
             Err(error) => return Err(error.into()),
         }
+        self.end.write(self.segments.end_offset());
         if self.shared.problem.lock().take().is_some() {
             tracing::info!("the order log has room again");
         }

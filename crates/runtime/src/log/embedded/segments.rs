@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 
 use super::frame::{self, Contents, HEADER_BYTES, LABEL_BYTES, Salt};
+use super::synced_end;
 
 /// Segments are retired whole and replayed whole, so this bounds both dead space and memory. It
 /// counts batches as they were before they were compressed.
@@ -78,6 +79,11 @@ impl Segments {
 
     /// Opens the log of `ledger`, drops a torn tail, and makes all that remains durable.
     pub fn open(folder: &Path, ledger: u64) -> Result<Self> {
+        Self::open_reaching(folder, ledger, 0)
+    }
+
+    /// The same, for a log that is known to have been synced up to the offset `synced_end`.
+    pub(super) fn open_reaching(folder: &Path, ledger: u64, synced_end: u64) -> Result<Self> {
         let missing = || format!("the order log {} is missing. {DAMAGE_ADVICE}", folder.display());
         let first_offsets = list(folder).with_context(missing)?;
         let first_offset = *first_offsets.back().with_context(missing)?;
@@ -88,6 +94,14 @@ impl Segments {
             "the order log {} is corrupt at byte {}. {DAMAGE_ADVICE}",
             path.display(),
             contents.intact_bytes,
+        );
+        let end_offset = first_offset + contents.batches.len() as u64;
+        ensure!(
+            end_offset >= synced_end,
+            "the order log {} has lost its end: it has {end_offset} batches, and {synced_end} were \
+             synced. {DAMAGE_ADVICE}, or to give those events up, delete {}",
+            folder.display(),
+            synced_end::path(folder).display(),
         );
         let recover = || {
             let newest = File::options().write(true).open(&path)?;
@@ -106,7 +120,7 @@ impl Segments {
             first_offsets,
             synced_bytes: contents.intact_bytes,
             saved_bytes: 0,
-            end_offset: first_offset + contents.batches.len() as u64,
+            end_offset,
         };
         segments.seal();
         Ok(segments)

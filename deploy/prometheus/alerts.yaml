@@ -213,6 +213,13 @@ groups:
           summary: "The application hangs or crashes on event {{ $labels.subject }}."
           runbook: docs/operations.md#ledgerlinepoisonevent
 
+      - alert: LedgerlineCheckpointStoreDamaged
+        expr: max by (job) (ledgerline_alert{kind="checkpoint_store_damaged"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The checkpoint store has lost rows, which only the running nodes hold."
+          runbook: docs/operations.md#ledgerlinecheckpointstoredamaged
+
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
         expr: |

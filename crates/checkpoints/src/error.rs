@@ -63,6 +63,11 @@ impl CheckpointStoreError {
         matches!(self, Self::Unavailable { .. })
     }
 
+    /// Whether an object is not as it should be, though it may only have been collected.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing { .. } | Self::Corrupt { .. })
+    }
+
     /// Whether to start again from the newest checkpoint.
     pub fn is_missing(&self) -> bool {
         matches!(self, Self::Missing { .. })

@@ -5,7 +5,8 @@
 //! - An index goes before its files, so a listed layer is whole. But a part that stays only for its
 //!   results loses its rows, which no plan will choose again.
 //! - Files with no index go only once their writer cannot make them count: a better layer exists,
-//!   or the collector has itself created their index, empty.
+//!   or the collector has itself created their index, empty. And as a lost or emptied index looks
+//!   just like that, they go only if their table can be restored without them.
 //!
 //! Time decides only when to stop waiting for a reader or a writer. It is the checkpoint store's
 //! own, as of the newest manifest.
@@ -167,14 +168,17 @@ impl CheckpointStore {
         if catalog.layers.contains(name) {
             return Ok(false);
         }
-        if catalog.abandoned.contains(name) || survey.is_superseded(name, catalog) {
+        if survey.is_superseded(name, catalog) {
             return Ok(true);
         }
         // A part's files are never abandoned, because its checkpoint must still complete and every
         // replica writes these same files.
-        if name.table.is_none() || files.iter().any(|file| file.written >= survey.stale_before) {
+        let Some(table) = name.table.map(TableId) else { return Ok(false) };
+        let is_abandoned = catalog.abandoned.contains(name);
+        if !is_abandoned && files.iter().any(|file| file.written >= survey.stale_before) {
             return Ok(false);
         }
+        self.check_table(table, &name.slots, &self.newest_manifest().await?, "").await?;
         Ok(self.objects.create(&name.index_path(), Bytes::new()).await?.is_empty())
     }
 }

@@ -5,6 +5,7 @@
 //! ledger.json    the identity; once it exists, there is a ledger
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
 //! disputed/      only after replicas disagreed: which checkpoints must be computed again
+//! damaged/       only while some rows are lost or corrupt; nothing is collected meanwhile
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
 //! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
@@ -35,6 +36,7 @@ mod answers;
 mod cases;
 mod columns;
 mod configurations;
+mod damage;
 mod delta;
 mod disputes;
 mod document;
@@ -76,6 +78,8 @@ use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
+use self::damage::Damage;
+pub use self::damage::Salvage;
 pub use self::delta::Delta;
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};
@@ -131,6 +135,7 @@ pub struct CheckpointStore {
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
+    damage: Arc<Mutex<Damage>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -139,8 +144,8 @@ impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, marks, bases_asked, late_shard) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, threads: 1 })
+        let (released, awaited, marks, bases_asked, late_shard, damage) = Default::default();
+        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, damage, threads: 1 })
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.

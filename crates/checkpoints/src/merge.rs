@@ -199,7 +199,7 @@ impl CheckpointStore {
         Ok((rows.passed - rows.kept) * ROWS_PER_DROPPED < rows.passed)
     }
 
-    fn merge(
+    pub(super) fn merge(
         &self,
         chain: &Chain,
         table: &str,

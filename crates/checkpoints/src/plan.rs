@@ -221,7 +221,12 @@ fn cheapest(mut layers: Vec<Layer>, from: Option<Epoch>, to: Epoch) -> Option<Ve
 }
 
 impl Layer {
-    fn new(name: &LayerName, files: &[(u8, RowFile)], table: TableId, slots: &Range<u16>) -> Self {
+    pub fn new(
+        name: &LayerName,
+        files: &[(u8, RowFile)],
+        table: TableId,
+        slots: &Range<u16>,
+    ) -> Self {
         let files = files.iter().filter(|(of, file)| *of == table.0 && overlap(&file.slots, slots));
         let files: Vec<_> = files.map(|(_, file)| file.clone()).collect();
         let bytes = files.iter().map(|file| bytes_within(file, slots)).sum();
@@ -254,7 +259,7 @@ impl Chain {
         Piece::new(self.table, self.time, slots, self.replaces(), layers)
     }
 
-    fn replaces(&self) -> bool {
+    pub fn replaces(&self) -> bool {
         self.layers.first().is_some_and(|layer| layer.name.from.is_none())
     }
 }

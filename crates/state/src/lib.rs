@@ -204,6 +204,30 @@ impl StateStore {
         self.tables.fetch(fetch)
     }
 
+    /// Gives `each` the rows of one slot in key order, if RocksDB holds their table now, and says
+    /// whether it does. Each is at least as new as the stored checkpoint.
+    pub fn scan_slot<E: From<StateStoreError>>(
+        &self,
+        table: TableId,
+        slot: u16,
+        mut each: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let Tables { residents, database, folder, .. } = &*self.tables;
+        // The cursor is a snapshot, which later moves do not affect.
+        let unmoved = residents.of(table).moving.write();
+        if !residents.of(table).is_stored() {
+            return Ok(false);
+        }
+        let mut cursor = database.scan(table, &(slot..slot + 1));
+        drop(unmoved);
+        while let Some((key, row)) = cursor.item() {
+            each(key, row)?;
+            cursor.next();
+        }
+        cursor.status().map_err(|error| folder.tables_error("scan a table", error))?;
+        Ok(true)
+    }
+
     /// Blocks until no table moves and no filter is being built. Fetches need not wait for this.
     pub fn wait_until_warm(&self) {
         while self.mover.is_busy() || self.scanner.is_busy() {

@@ -233,6 +233,29 @@ fn what_a_killed_writer_leaves_is_collected() {
 }
 
 #[test]
+fn a_base_whose_index_is_lost_or_emptied_keeps_its_files_until_that_is_put_back() {
+    let mut ledger = Ledger::in_folder(1, 7);
+    for _ in 0..11 {
+        ledger.run(1);
+        ledger.compact_and_collect(IMPATIENT);
+    }
+    let indexes = files_under(&ledger.folder().join("layers"));
+    let index = indexes.iter().filter(|it| it.to_string_lossy().contains("_base_")).max().unwrap();
+    let (backup, files) = (fs::read(index).unwrap(), data_files(&ledger));
+    backdate(files.clone());
+    for damage in [|it| fs::write(it, ""), fs::remove_file::<PathBuf>] {
+        damage(index.clone()).unwrap();
+        let error = wait(ledger.checkpoint_store.collect_garbage(SHARD, IMPATIENT)).unwrap_err();
+        assert_eq!(data_files(&ledger), files);
+        assert!(wait(ledger.checkpoint_store.note_damage(&(0..SLOTS), &error)).unwrap());
+        assert!(wait(ledger.checkpoint_store.review_damage(&(0..SLOTS))).unwrap());
+        fs::write(index, &backup).unwrap();
+        assert!(!wait(ledger.checkpoint_store.review_damage(&(0..SLOTS))).unwrap());
+        ledger.assert_kept_checkpoints_restore();
+    }
+}
+
+#[test]
 fn racing_mergers_and_impatient_collectors_never_lose_a_row() {
     let mut ledger = Ledger::in_folder(2, 6);
     let (checkpoint_store, layout) = (ledger.checkpoint_store.clone(), ledger.layout.clone());

@@ -105,12 +105,18 @@ impl Checkpointer {
         let turns = Turns::new(last_stored, node, layout.shards);
         let merge = compaction::merge(
             checkpoint_store.clone(),
-            node,
+            (node, state_store.slots()),
             state_store.resources(),
             turns.clone(),
         );
         tasks.spawn(supervise(merge, checkpoint_store.clone(), inputs.clone()));
-        let collect = compaction::collect(checkpoint_store.clone(), node, retention, retire, turns);
+        let collect = compaction::collect(
+            checkpoint_store.clone(),
+            (node, state_store.slots()),
+            retention,
+            retire,
+            turns,
+        );
         tasks.spawn(supervise(collect, checkpoint_store, inputs));
         Checkpointer { parts, complete, _tasks: tasks }
     }

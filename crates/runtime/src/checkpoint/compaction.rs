@@ -4,13 +4,13 @@
 //! The two run apart, as a base can take many checkpoints' time. Neither is ever waited for, so
 //! after an outage they simply try again at their next turn.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
 use ledgerline_engine::{Checkpoint, NodeId};
 use ledgerline_state::Resources;
-use ledgerline_support::background;
+use ledgerline_support::{Alert, background};
 use tokio::sync::watch::{self, error::RecvError};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 
+const WAITS: &str =
+    "compaction or garbage collection of the checkpoint store waits for a later checkpoint";
 /// A merge is spread over this many checkpoints, which is nearly all the time until the next one
 /// of large deltas. So its cost is even.
 const MERGE_CHECKPOINTS: f64 = 110.0;
@@ -33,6 +35,20 @@ const SHARDS_AT_ONCE: u16 = 8;
 /// The most checkpoints between two of a shard's turns, which bounds how far its layer chains and
 /// the order log grow meanwhile.
 const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
+
+/// The kind of [`damage_alert`].
+pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
+
+/// An alert, while the newest checkpoint is known to lack some rows.
+pub fn damage_alert(checkpoint_store: &CheckpointStore) -> Option<Alert> {
+    let damage = checkpoint_store.damage()?;
+    let message = format!(
+        "the checkpoint store is damaged: {}. Restart no node: they are writing the tables back \
+         from their own copies, and delete nothing until that is done",
+        damage.lines().next().unwrap_or_default()
+    );
+    Some(Alert { kind: DAMAGE_ALERT.into(), subject: checkpoint_store.url().into(), message })
+}
 
 /// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
 /// on the runtime, and must not block.
@@ -75,7 +91,7 @@ impl Turns {
 
 pub(super) async fn merge(
     checkpoint_store: CheckpointStore,
-    node: NodeId,
+    (node, slots): (NodeId, Range<u16>),
     Resources { cores, memory_bytes }: Resources,
     mut turns: Turns,
 ) -> Result<(), Failure> {
@@ -89,13 +105,14 @@ pub(super) async fn merge(
         let Some(newest) = unless_passing(checkpoint_store.newest_manifest().await)? else {
             continue;
         };
-        let (checkpoint_store, pace) =
+        let (store, pace) =
             (checkpoint_store.clone(), pace(turns.last_stored.clone(), stopped.clone()));
         let merged = background::run("merge", move || {
             background::lower_priority();
-            checkpoint_store.merge_layers(node, &newest, pace)
+            store.merge_layers(node, &newest, pace)
         });
-        if let Some(merged) = unless_passing(merged.await)?.filter(|merged| merged.layers > 0) {
+        let merged = unless_damaged(merged.await, &checkpoint_store, &slots).await?;
+        if let Some(merged) = merged.filter(|merged| merged.layers > 0) {
             tracing::debug!(merged.layers, merged.bases, merged.bytes, "merged layers");
         }
     }
@@ -120,15 +137,18 @@ fn pace(
 
 pub(super) async fn collect(
     checkpoint_store: CheckpointStore,
-    node: NodeId,
+    (node, slots): (NodeId, Range<u16>),
     retention: Retention,
     retire: Retire,
     mut turns: Turns,
 ) -> Result<(), Failure> {
     let mut retired = None;
     while turns.next(|| false).await.is_ok() {
-        let collected =
-            unless_passing(checkpoint_store.collect_garbage(node.shard, retention).await)?;
+        if unless_passing(checkpoint_store.review_damage(&slots).await)? != Some(false) {
+            continue;
+        }
+        let collected = checkpoint_store.collect_garbage(node.shard, retention).await;
+        let collected = unless_damaged(collected, &checkpoint_store, &slots).await?;
         if let Some(oldest) = collected.map(|collected| collected.oldest)
             && retired < Some(oldest.epoch())
         {
@@ -139,6 +159,24 @@ pub(super) async fn collect(
     Ok(())
 }
 
+/// As [`unless_passing`], but it records rows that are lost or corrupt. The node must then run on,
+/// as its own tables may be their only whole copy.
+async fn unless_damaged<T>(
+    outcome: Result<T, CheckpointStoreError>,
+    checkpoint_store: &CheckpointStore,
+    slots: &Range<u16>,
+) -> Result<Option<T>, CheckpointStoreError> {
+    match outcome {
+        Err(error) if error.is_damage() => {
+            if unless_passing(checkpoint_store.note_damage(slots, &error).await)? != Some(true) {
+                tracing::warn!("{WAITS}: {error}");
+            }
+            Ok(None)
+        }
+        outcome => unless_passing(outcome),
+    }
+}
+
 /// Turns a transient failure into `None`: an outage, or a missing object, which another collector
 /// has most likely deleted.
 fn unless_passing<T>(
@@ -146,9 +184,7 @@ fn unless_passing<T>(
 ) -> Result<Option<T>, CheckpointStoreError> {
     match outcome {
         Err(error) if error.is_retryable() || error.is_missing() => {
-            tracing::warn!(
-                "compaction or garbage collection of the checkpoint store waits for a later checkpoint: {error}"
-            );
+            tracing::warn!("{WAITS}: {error}");
             Ok(None)
         }
         outcome => outcome.map(Some),

@@ -16,5 +16,5 @@ mod failure;
 mod restore;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
-pub use self::compaction::Retire;
+pub use self::compaction::{DAMAGE_ALERT, Retire, damage_alert};
 pub use self::restore::{restore, restore_keys};

@@ -1,18 +1,24 @@
 //! The thread that writes the resident tables' [images](ledgerline_state::Image). It asks the
-//! engine's thread for a few slots at a time, which costs that only a copy.
+//! engine's thread for a few slots at a time, which costs that only a copy. It also
+//! [salvages](super::salvage) tables, which reads them in the same way.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use ledgerline_api::erased::TableId;
-use ledgerline_checkpoints::Stamp;
+use ledgerline_checkpoints::{CheckpointStore, Stamp};
 use ledgerline_engine::packed::PackedRows;
 use ledgerline_engine::{Epoch, Replica};
 use ledgerline_state::StateStore;
 use ledgerline_support::background;
 
+use super::salvage::Salvager;
+
+/// An idle ledger stores no checkpoint, and must still be salvaged.
+const DAMAGE_POLL: Duration = Duration::from_secs(2);
 /// The engine's thread stops copying once it has this much.
 const COPIED_BYTES: usize = 512 << 10;
 
@@ -25,20 +31,28 @@ pub(crate) struct Imager {
     _asker: Sender<Request>,
 }
 
-/// Asks for the first few of these slots, and the last epoch whose writes they may hold.
-pub(super) struct Request {
-    table: TableId,
-    slots: Range<u16>,
-    answer: Sender<(Vec<PackedRows>, Epoch)>,
+/// A question for the engine's thread.
+pub(super) enum Request {
+    /// The first few of these slots, and the last epoch whose writes they may hold.
+    Slots { table: TableId, slots: Range<u16>, answer: Sender<(Vec<PackedRows>, Epoch)> },
+    /// The newest epoch that has begun.
+    Begun(Sender<Epoch>),
 }
 
 impl Imager {
-    pub fn start(state_store: Arc<StateStore>) -> Imager {
+    pub fn start(state_store: Arc<StateStore>, checkpoint_store: CheckpointStore) -> Imager {
         let ((stored, checkpoints), (asker, requests)) = (unbounded(), unbounded());
         let imager = Imager { stored, requests, _asker: asker.clone() };
         background::spawn("image", move || {
             background::lower_priority();
-            while let Ok(mut stored) = checkpoints.recv() {
+            let Ok(mut stored) = checkpoints.recv() else { return };
+            let salvager = Salvager {
+                state_store: &state_store,
+                checkpoint_store: &checkpoint_store,
+                asker: &asker,
+                checkpoints: &checkpoints,
+            };
+            loop {
                 while let Some(table) = state_store.table_due_for_image() {
                     match write(&state_store, table, &asker, &checkpoints, &mut stored) {
                         Ok(true) => continue,
@@ -48,9 +62,19 @@ impl Imager {
                              Until it has, a restart takes longer"
                         ),
                     }
-                    checkpoints.try_iter().for_each(drop);
+                    stored = checkpoints.try_iter().last().unwrap_or(stored);
                     break;
                 }
+                stored = loop {
+                    if let Err(error) = salvager.salvage_all(&mut stored) {
+                        tracing::warn!("cannot mend the checkpoint store yet: {error:#}");
+                    }
+                    match checkpoints.recv_timeout(DAMAGE_POLL) {
+                        Ok(next) => break next,
+                        Err(RecvTimeoutError::Timeout) => {}
+                        Err(RecvTimeoutError::Disconnected) => return,
+                    }
+                };
             }
         });
         imager
@@ -67,16 +91,20 @@ impl Imager {
 impl Request {
     /// It goes unanswered if the table has left.
     pub fn answer(self, replica: &Replica) {
+        let (table, slots, answer) = match self {
+            Request::Slots { table, slots, answer } => (table, slots, answer),
+            Request::Begun(answer) => return answer.send(replica.report().begun).unwrap_or(()),
+        };
         let (mut copies, mut bytes, mut written) = (Vec::new(), 0, Epoch(0));
-        for slot in self.slots {
-            let Some((rows, epoch)) = replica.resident_slot(self.table, slot) else { return };
+        for slot in slots {
+            let Some((rows, epoch)) = replica.resident_slot(table, slot) else { return };
             copies.push(rows.copy());
             (bytes, written) = (bytes + rows.memory_bytes(), epoch);
             if bytes >= COPIED_BYTES {
                 break;
             }
         }
-        let _ = self.answer.send((copies, written));
+        let _ = answer.send((copies, written));
     }
 }
 
@@ -92,7 +120,7 @@ fn write(
     let (mut image, mut written) = (state_store.begin_image(table, stored.0)?, Epoch(0));
     while !image.slots_left().is_empty() {
         let (answer, answered) = bounded(1);
-        let _ = asker.send(Request { table, slots: image.slots_left(), answer });
+        let _ = asker.send(Request::Slots { table, slots: image.slots_left(), answer });
         let Ok((slots, epoch)) = answered.recv() else { return Ok(false) };
         image.push(&slots)?;
         written = epoch;

@@ -5,6 +5,7 @@
 
 mod imager;
 mod pool;
+mod salvage;
 mod slow_epochs;
 mod threads;
 

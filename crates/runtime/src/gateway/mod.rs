@@ -348,6 +348,7 @@ impl Gateway {
                     log,
                     mesh,
                     state_store,
+                    checkpoint_store,
                     ..
                 } = running;
                 (status.shard, status.replica) = (node.shard.0, node.replica);
@@ -356,6 +357,7 @@ impl Gateway {
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
                 status.alerts.extend(log.alerts());
+                status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &**log));
                 status.held_results = log.held_results();
                 status.sources = log.lag();

@@ -92,7 +92,7 @@ impl Node {
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             answers,
-            imager: Imager::start(state_store.clone()),
+            imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),

@@ -169,8 +169,11 @@ impl Overview {
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
         let ready = nodes.iter().filter(|node| node.ready);
         let ready: Vec<_> = ready.map(|node| (node.shard, node.name.clone())).collect();
+        let mut alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
+        let is_store_damaged = alerts.any(|it| it.kind == crate::checkpoint::DAMAGE_ALERT);
         for node in &mut nodes {
             node.safe_to_restart = node.status.is_some()
+                && !is_store_damaged
                 && ready.iter().any(|(shard, name)| *shard == node.shard && *name != node.name);
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
         }

@@ -139,6 +139,44 @@ fn a_corrupt_order_log_is_refused() {
 }
 
 #[test]
+fn rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger() {
+    let flip = |file: &std::path::Path| {
+        let mut bytes = fs::read(file)?;
+        bytes[10] ^= 1;
+        fs::write(file, bytes)
+    };
+    for damage in [flip, |file: &std::path::Path| fs::remove_file(file)] {
+        let site = used_site();
+        let (mut server, store) = (site.serve(), site.dir().join("checkpoints"));
+        let files = |folder: &str| {
+            let entries = fs::read_dir(store.join(folder)).into_iter().flatten().flatten();
+            Vec::from_iter(entries.map(|it| it.path()))
+        };
+        let mut sent = 0;
+        let mut checkpoint = || {
+            sent += 1;
+            server
+                .client
+                .post("/v1/streams/transfers/events", transfer(&format!("t{sent}"), 1, 2, 1));
+            server.client.post("/v1/checkpoints", "");
+        };
+        checkpoint();
+        let mut damaged = files("data/0000-4096");
+        damaged.retain(|file| file.extension().is_some_and(|it| it == "rows"));
+        damaged.iter().for_each(|file| damage(file).unwrap());
+        let bases = files("layers");
+        // A merge meets the damage. The old bases go only once new ones stand in for them.
+        eventually("the store is mended", || {
+            checkpoint();
+            (!bases.iter().any(|index| index.exists()) && files("damaged").is_empty()).then_some(())
+        });
+        assert!(server.terminate().success());
+        fs::remove_dir_all(site.dir().join("store")).unwrap();
+        assert_eq!(site.serve().client.balance(1), 9_980 - sent);
+    }
+}
+
+#[test]
 fn a_halted_ledger_does_not_start() {
     let site = used_site();
     fs::write(site.dir().join("checkpoints/HALTED"), "replicas disagree").unwrap();

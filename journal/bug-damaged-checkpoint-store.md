@@ -1,0 +1,16 @@
+# Small damage to the checkpoint store was hidden, or made fatal
+
+**How it showed.** With a base's index missing for one collection, the collector deleted the table's only base. A lost row file gave only warnings, while `status` called a restart safe, after
+which no node started. One flipped bit in a delta stopped both replicas, though each held the tables whole.
+
+**The cause.** The collector took files without an index for a dead writer's. Merges took every missing file for a collected one, and every corrupt one for a reason to stop.
+
+**The fix.** Files without an index go only if their table can be restored without them. When a merge or a collection meets a missing or corrupt object, the node plans a restore
+afresh, twice, to see whether the newest checkpoint needs it. If so, it records that under `damaged/`. Nodes then raise `checkpoint_store_damaged`, `status` calls no restart safe, and nothing is deleted or trimmed.
+The shard's replicas copy the table from the engine or RocksDB, slot by slot, and lay the deltas since over that copy, which gives a new base. The record goes once a restore would succeed.
+
+**What it costs.** One more listing for each collection. While the record stands, the order log and the store grow. Damage is still found only when a merge reads the file, which for a large base
+can be long after, and a node that restarts before then may lose its copy. Lost results and keys are not rebuilt. A corrupt object that holds no needed rows gives only warnings.
+
+**The test.** `a_base_whose_index_is_lost_or_emptied_keeps_its_files_until_that_is_put_back` in the suite `checkpoint_store`, and
+`rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger` in `embedded`.

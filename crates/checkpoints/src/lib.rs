@@ -22,6 +22,7 @@
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
 //! answers/       digests of the results since the newest checkpoint, which a replay must match
+//! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
@@ -57,6 +58,7 @@ mod order_log;
 mod part;
 mod patience;
 mod pin;
+mod placements;
 mod plan;
 mod results;
 mod row_file;

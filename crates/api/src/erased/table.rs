@@ -104,6 +104,17 @@ impl TableSchema {
         self.generator
     }
 
+    /// Whether the application places its rows, by [`Table::placed_by`].
+    pub fn is_placed(&self) -> bool {
+        self.placement.0
+    }
+
+    /// Whether this build would look for a stored key's row under that same stored key.
+    pub fn finds(&self, key: &[u8]) -> bool {
+        panics::contain(|| self.typed.store_again(self, key))
+            .is_ok_and(|it| it.is_some_and(|it| it == key))
+    }
+
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.
     /// A [`Cell::Text`] is parsed if its column holds numbers or booleans.
     pub fn encode<'c>(
@@ -314,6 +325,7 @@ trait TypedTable: Any + Send + Sync {
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
+    fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
 }
 
 impl<K: Record, R: Record> TypedTable for Table<K, R> {
@@ -358,6 +370,11 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
         let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
         columns::write(&row, schema.row_columns(), visit)
+    }
+
+    fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
+        let (key, mut out) = (stored::read::<K>(key.get(KEY_PREFIX_BYTES..)?)?, Vec::new());
+        schema.append_key::<K, R>(&key, &mut out).ok().map(|()| out)
     }
 
     fn lacks_defaults(&self, stored_fields: usize) -> bool {

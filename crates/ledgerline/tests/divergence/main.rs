@@ -11,7 +11,7 @@ use ledgerline_local::{Service, TestLedger};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-const MARKS: Table<u32, Mark> = Table::new("marks", &["id"]);
+const MARKS: Table<u32, Mark> = Table::new("marks", &["id"]).placed_by(replay::place);
 
 #[derive(Serialize, Deserialize)]
 struct Mark {
@@ -70,6 +70,7 @@ fn main() -> ExitCode {
         println!("test replicas that disagree on a {place} stop {shards} shard(s) ... ok");
     }
     replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row();
+    replay::a_build_that_places_one_stored_key_elsewhere_is_refused();
     replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay();
     replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build();
     println!("test replays change no result ... ok");

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use ledgerline::{Event, Keys, Rejection, Transaction};
+use ledgerline::{Event, Keys, Placement, Rejection, Transaction};
 use ledgerline_local::{Ports, Reaper, Service, TestLedger, shut_down};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,6 +18,16 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const ADD: &str = "/v1/streams/adds/events";
 const CHANGED: &str = "gives other results or rows";
 
+/// No made-up key is this one.
+const KEY: u32 = 4_711_000;
+/// The name of a copy of this executable that stands for an edit of [`place`].
+const MOVING_BUILD: &str = "moving-build";
+
+pub(crate) fn place(key: &u32) -> Placement {
+    let is_moved = *key == KEY && std::env::current_exe().unwrap().ends_with(MOVING_BUILD);
+    Placement::of(&(*key ^ u32::from(is_moved)))
+}
+
 /// Adds 1 to a row. The file at `edit` stands for an edit of this code, and says what that changes.
 #[derive(Deserialize)]
 pub(crate) struct Add {
@@ -28,13 +38,13 @@ impl Event for Add {
     type Output = Mark;
 
     fn declare(&self, keys: &mut Keys) {
-        keys.read_write(MARKS, &0);
+        keys.read_write(MARKS, &KEY);
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Mark, Rejection> {
         let edit = fs::read_to_string(&self.edit).unwrap_or_default();
-        let value = transaction.get(MARKS, &0).map_or(0, |it| it.value) + 1;
-        transaction.put(MARKS, &0, &Mark { value: value + u32::from(edit == "row") });
+        let value = transaction.get(MARKS, &KEY).map_or(0, |it| it.value) + 1;
+        transaction.put(MARKS, &KEY, &Mark { value: value + u32::from(edit == "row") });
         Ok(Mark { value: value + u32::from(edit == "result") })
     }
 }
@@ -59,6 +69,7 @@ fn checkpoint_only_on_request(config: &Path) {
 }
 
 struct Embedded {
+    binary: PathBuf,
     server: Option<Child>,
     ports: Ports,
     reaper: Reaper,
@@ -68,7 +79,9 @@ struct Embedded {
 impl Embedded {
     fn new() -> Embedded {
         let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
-        let mut site = Embedded { server: None, ports, reaper, folder: TempDir::new().unwrap() };
+        let binary = std::env::current_exe().unwrap();
+        let mut site =
+            Embedded { binary, server: None, ports, reaper, folder: TempDir::new().unwrap() };
         site.restart().unwrap();
         checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
         site.restart().unwrap();
@@ -92,7 +105,7 @@ impl Embedded {
     /// Kills it and starts it again. The error is the log of a process that ended unready.
     fn restart(&mut self) -> Result<(), String> {
         self.kill();
-        let mut serve = Command::new(std::env::current_exe().unwrap());
+        let mut serve = Command::new(&self.binary);
         serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
         serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
@@ -156,6 +169,26 @@ pub fn an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row() {
     assert!(accept.output().unwrap().status.success());
     site.restart().unwrap();
     assert_eq!(site.add(), 5);
+}
+
+pub fn a_build_that_places_one_stored_key_elsewhere_is_refused() {
+    let mut site = Embedded::new();
+    assert_eq!(site.add(), 1);
+    let client = reqwest::blocking::Client::builder().timeout(PATIENCE).build().unwrap();
+    client.post(site.url("/v1/checkpoints")).send().unwrap().error_for_status().unwrap();
+    let mut restart_as = |name: &str| {
+        site.binary = site.path(name);
+        // Another process copies it, as a file that this one has open for writing could not be run.
+        let copy = format!("cp \"$0\" \"$1\" && echo {name} >> \"$1\"");
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &copy]).arg(std::env::current_exe().unwrap()).arg(&site.binary);
+        assert!(shell.status().unwrap().success());
+        site.restart()
+    };
+    let refusal = restart_as(MOVING_BUILD).unwrap_err();
+    assert!(refusal.contains("would not find some stored rows of table marks"), "{refusal}");
+    restart_as("harmless-build").unwrap();
+    assert_eq!(site.add(), 2);
 }
 
 pub fn a_clean_stop_leaves_a_changed_build_nothing_to_replay() {

@@ -9,6 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
+mod placements;
 mod start;
 mod warm_up;
 
@@ -279,6 +280,9 @@ impl Node {
         let start = async {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
+            let (versions, slots) =
+                ((&self.application, application.version()), identity.layout.slots_of(id.shard));
+            placements::check(versions, &slots, &ledger.checkpoint_store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }

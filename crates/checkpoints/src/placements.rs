@@ -1,0 +1,39 @@
+//! Which build was last found to place the stored keys of which slots as they are stored.
+//!
+//! Each is an empty object `placements/BUILD_SLOTS`. Losing one costs only another check.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::layer::{overlap, parse_slots};
+use super::{CheckpointStore, Result};
+
+const PLACEMENTS: &str = "placements";
+
+impl CheckpointStore {
+    /// Whether `build` is the last to have been [noted](Self::note_placements) for all these slots.
+    pub async fn has_placements_of(&self, build: u64, slots: &Range<u16>) -> Result<bool> {
+        let noted = self.placements().await?;
+        let has = |slot| noted.iter().any(|(_, of, slots)| *of == build && slots.contains(&slot));
+        Ok(slots.clone().all(has))
+    }
+
+    /// Notes that `build` finds every row of these slots. Other builds may not find those that it adds.
+    pub async fn note_placements(&self, build: u64, slots: &Range<u16>) -> Result<()> {
+        let mut others = self.placements().await?;
+        others.retain(|(_, of, noted)| *of != build && overlap(noted, slots));
+        self.objects.delete(others.into_iter().map(|(path, ..)| path).collect()).await?;
+        let path = format!("{PLACEMENTS}/{build:016x}_{:04}-{:04}", slots.start, slots.end);
+        self.objects.put(&path, Bytes::new()).await
+    }
+
+    async fn placements(&self) -> Result<Vec<(String, u64, Range<u16>)>> {
+        let listed = self.objects.list(PLACEMENTS).await?;
+        let noted = listed.iter().filter_map(|object| {
+            let (build, slots) = object.stem().split_once('_')?;
+            Some((object.path.clone(), u64::from_str_radix(build, 16).ok()?, parse_slots(slots)?))
+        });
+        Ok(noted.collect())
+    }
+}

@@ -6,7 +6,7 @@ warning, embedded and on a cluster, after a kill and after a clean stop. Code th
 **The cause.** The order log holds events and no results, so nothing compared a replay with the first run.
 
 **The fix.** The engine makes a digest of each batch's outcomes, changed rows and reads. The node holds the batch's answers until that is written to its folder, and copies the digests to the
-checkpoint store once a second. A replay that differs stops before it answers that batch, and halts a cluster, since a sibling may lack the last digest. A clean stop takes a checkpoint. A verdict on a poison event, an accepted
+checkpoint store at once, or once a second if it is busy. A replay that differs stops before it answers that batch, and halts a cluster, since a sibling may lack the last digest. A clean stop takes a checkpoint. A verdict on a poison event, an accepted
 loss of the order log, and `results accept-changes` void the digests that they concern.
 
 Digests in the order log would also outlast a power cut or the loss of every disk at any moment. They were not tried: each result would wait for a second quorum write.

@@ -28,7 +28,7 @@ use ledgerline_support::background;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::files::Files;
@@ -40,7 +40,9 @@ pub const ANSWERS_FOLDER: &str = "answers";
 const DISK_PATIENCE: Duration = Duration::from_millis(250);
 /// Beyond this many, records for a stalled disk are dropped.
 const MOST_UNWRITTEN: usize = 4096;
+/// A busy replica uploads this often. A quiet one saves up turns, and uploads each record at once.
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
+const MOST_SAVED_TURNS: u32 = 10;
 /// A replica that has ended does not wait out an outage for its last upload.
 const LAST_UPLOAD_WITHIN: Duration = Duration::from_secs(1);
 
@@ -218,10 +220,13 @@ impl Uploader {
     pub async fn beside<T>(mut self, replica: impl Future<Output = T>) -> T {
         let mut is_saved = true;
         let keep_up = async {
+            let mut paid_until = Instant::now();
             while !is_saved || self.changes.changed().await.is_ok() {
                 is_saved = false;
                 is_saved = self.upload().await;
-                sleep(UPLOAD_INTERVAL).await;
+                let now = Instant::now();
+                paid_until = paid_until.max(now) + UPLOAD_INTERVAL;
+                sleep((paid_until - now).saturating_sub(UPLOAD_INTERVAL * MOST_SAVED_TURNS)).await;
             }
             std::future::pending().await
         };

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::support::{Site, TRANSFER, fails, ledgerline, transfer};
+use crate::support::{Site, TRANSFER, eventually, fails, ledgerline, transfer};
 
 /// A stopped ledger whose order log holds two acknowledged events.
 fn used_site() -> Site {
@@ -155,9 +155,7 @@ fn rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger
         let mut sent = 0;
         let mut checkpoint = || {
             sent += 1;
-            server
-                .client
-                .post("/v1/streams/transfers/events", transfer(&format!("t{sent}"), 1, 2, 1));
+            server.client.post(TRANSFER, transfer(&format!("t{sent}"), 1, 2, 1));
             server.client.post("/v1/checkpoints", "");
         };
         checkpoint();
@@ -170,7 +168,7 @@ fn rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger
             checkpoint();
             (!bases.iter().any(|index| index.exists()) && files("damaged").is_empty()).then_some(())
         });
-        assert!(server.terminate().success());
+        assert!(server.process.terminate().success());
         fs::remove_dir_all(site.dir().join("store")).unwrap();
         assert_eq!(site.serve().client.balance(1), 9_980 - sent);
     }

@@ -7,9 +7,9 @@
 
 **The fix.** Every node that halts writes the newest checkpoint that it has stored under `disputed/`. While that is there, nothing restores from the store. After `HALTED` is deleted,
 the first node to start claims the job, and discards the manifests, parts and layers after the oldest of those checkpoints. The replicas then compute and compare them again.
-If that checkpoint is no longer kept, or is of an earlier configuration, the nodes refuse to start and name the object to delete. A replica whose part differs now also tells its peers at once.
+If that checkpoint is not among the newest three, whose order log is kept, or is of an earlier configuration, the nodes refuse to start and name the object to delete. A replica whose part differs now also tells its peers at once.
 
 **What it costs.** One more listing for each checkpoint, and a longer replay after such a halt. A node that was cut off during the halt must be stopped before `HALTED` is deleted, as the message says.
 
 **The test.** `deleting_the_halt_does_not_adopt_the_checkpoint_of_a_faulty_replica_that_uploaded_first` and
-`a_dispute_that_reaches_back_past_the_kept_checkpoints_is_left_to_an_operator`, in the suite `checkpointing`.
+`a_dispute_that_reaches_back_past_the_newest_three_checkpoints_is_left_to_an_operator`, in the suite `checkpointing`.

@@ -15,7 +15,9 @@ use ledgerline_engine::Epoch;
 
 use super::layer::LayerName;
 use super::manifest::manifest_path;
-use super::{CheckpointStore, CheckpointStoreError, HALTED, LAYERS, MANIFESTS, PARTS, Result};
+use super::{
+    CheckpointStore, CheckpointStoreError, HALTED, LAYERS, MANIFESTS, PARTS, Result, Retention,
+};
 
 const DISPUTED: &str = "disputed";
 const CLAIM: &str = "disputed/claim";
@@ -80,13 +82,15 @@ impl CheckpointStore {
 
     async fn discard_after(&self, trusted: Epoch) -> Result<()> {
         let (kept, newest) = (self.checkpoints().await?, self.newest_manifest().await?);
-        if !kept.contains(&trusted)
+        // A reader's pin keeps an older checkpoint, but perhaps not the order log after it.
+        let mut replayable = kept.iter().rev().take(Retention::default().checkpoints);
+        if !replayable.any(|&epoch| epoch == trusted)
             || self.manifest(trusted).await?.configuration != newest.configuration
         {
             self.objects.delete(vec![CLAIM.into()]).await?;
             return Err(CheckpointStoreError::Refused(format!(
                 "when the ledger was halted, a node could vouch for no checkpoint after epoch \
-                 {trusted}. The ledger cannot go back to that one, as it is no longer kept or is of \
+                 {trusted}. The ledger cannot go back to that one, as it is too old or is of \
                  an earlier configuration. The newer ones may hold a faulty replica's rows. Restore \
                  the checkpoint store from a backup, or to go on from them anyway, delete {}",
                 self.objects.locate(&dispute_path(trusted))

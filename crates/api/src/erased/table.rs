@@ -109,10 +109,11 @@ impl TableSchema {
         self.placement.0
     }
 
-    /// Whether this build would look for a stored key's row under that same stored key.
-    pub fn finds(&self, key: &[u8]) -> bool {
-        panics::contain(|| self.typed.store_again(self, key))
-            .is_ok_and(|it| it.is_some_and(|it| it == key))
+    /// Whether this build would put a stored key into another slot. A key that does not read back
+    /// as it was written proves nothing.
+    pub fn moves(&self, key: &[u8]) -> bool {
+        let again = panics::contain(|| self.typed.store_again(self, key)).ok().flatten();
+        again.is_some_and(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
     }
 
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.

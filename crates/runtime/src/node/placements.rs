@@ -71,7 +71,7 @@ async fn find_hidden(
             while let Some((key, _)) = rows.next_row()? {
                 for version in &versions {
                     let table = version.tables().get(usize::from(piece.table.0));
-                    if let Some(table) = table.filter(|table| !table.finds(key)) {
+                    if let Some(table) = table.filter(|table| table.moves(key)) {
                         return Ok(Some((version.version(), table.name())));
                     }
                 }

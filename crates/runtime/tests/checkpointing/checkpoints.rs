@@ -156,18 +156,17 @@ async fn deleting_the_halt_does_not_adopt_the_checkpoint_of_a_faulty_replica_tha
 }
 
 #[tokio::test]
-async fn a_dispute_that_reaches_back_past_the_kept_checkpoints_is_left_to_an_operator() {
+async fn a_dispute_that_reaches_back_past_the_newest_three_checkpoints_is_left_to_an_operator() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 1).await;
-    ledger.upload(1..=3).await;
-    ledger.compact_and_collect().await;
+    ledger.upload(1..=4).await;
     let store = &ledger.checkpoint_store;
     store.halt_and_dispute("replicas disagree", Epoch(1)).await.unwrap();
     std::fs::remove_file(folder.path().join("checkpoints/HALTED")).unwrap();
     let refusal = store.settle_disputes("node").await.unwrap_err().to_string();
     std::fs::remove_file(refusal.rsplit_once("delete ").unwrap().1).unwrap();
     store.settle_disputes("another node").await.unwrap();
-    assert_eq!(ledger.restore(&ledger.store("fresh")).await, 3);
+    assert_eq!(ledger.restore(&ledger.store("fresh")).await, 4);
 }
 
 #[tokio::test]

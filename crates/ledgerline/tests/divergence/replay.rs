@@ -102,18 +102,24 @@ impl Embedded {
         }
     }
 
-    /// Kills it and starts it again. The error is the log of a process that ended unready.
+    /// Kills it and starts it again. The error is the log of a process that ended in its replay.
     fn restart(&mut self) -> Result<(), String> {
         self.kill();
         let mut serve = Command::new(&self.binary);
         serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
         serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
-        let (ready, mut has_ended) = (self.url("/readyz"), false);
+        let (url, mut has_ended) = (self.url("/v1/status"), false);
+        // A node is ready already with a few epochs left to replay.
+        let has_replayed = || {
+            let status = reqwest::blocking::get(&url).and_then(|it| it.text()).unwrap_or_default();
+            let engine = &serde_json::from_str::<Value>(&status).unwrap_or_default()["engine"];
+            engine["caught_up"] == true && engine["done"] == engine["begun"]
+        };
         let server = self.server.insert(serve.spawn().unwrap());
-        wait_until("it is ready or ends", || {
+        wait_until("it has replayed or ends", || {
             has_ended = server.try_wait().unwrap().is_some();
-            has_ended || reqwest::blocking::get(&ready).is_ok_and(|it| it.status().is_success())
+            has_ended || has_replayed()
         });
         if has_ended { Err(fs::read_to_string(self.path("log")).unwrap()) } else { Ok(()) }
     }

@@ -143,6 +143,19 @@ fn no_decision_stops_the_ledger_or_releases_a_partition_that_is_not_held() {
     client.post("/v1/checkpoints", "");
 }
 
+#[test]
+fn the_body_of_a_decision_is_admitted_like_any_other() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let status_without_body = |length: usize| {
+        let head = "POST /v1/decisions HTTP/1.1\r\ncontent-type: application/json";
+        let head = format!("{head}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n");
+        status_of(send(&server.client.address, head.as_bytes()))
+    };
+    assert_eq!(status_without_body(2_000_000), Some(413));
+    assert_eq!(status_without_body(100), Some(400), "a body must come in time");
+}
+
 /// A connection keeps its buffers for as long as it is open, and a large body grows them.
 #[test]
 fn idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory() {
@@ -172,6 +185,39 @@ fn idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory() {
     last.read_exact(&mut [0; 12]).unwrap();
 }
 
+/// Nothing bounds that wait, so the copy's key may have come and gone.
+#[test]
+fn a_request_that_has_lain_long_in_the_listen_backlog_does_not_run() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let address = &server.client.address;
+    let mut busy = Vec::from_iter((0..2 * site.memory_mib).map(|_| send(address, b"")));
+    busy.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let mut keep_busy = || {
+        for socket in &mut busy {
+            let _ = socket.write(b"GET /healthz HTTP/1.1\r\n\r\n");
+            let _ = socket.read(&mut [0; 4096]);
+        }
+    };
+    keep_busy();
+    let (key, event) = ("Idempotency-Key: k\r\n", transfer("a", 1, 2, 1));
+    let copy = send(address, &request("POST", TRANSFER.as_bytes(), key, event.as_bytes()));
+    copy.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    for _ in 0..80 {
+        keep_busy();
+        // On a slow machine some connection looks idle, and gives up its place in time.
+        if copy.peek(&mut [0]).is_ok() {
+            return;
+        }
+    }
+    drop(busy);
+    copy.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(status_of(copy), Some(503));
+    assert_eq!(server.client.balance(1), 10_000);
+}
+
 #[test]
 fn idle_connections_make_room_for_a_new_one_and_a_request_under_way_is_still_answered() {
     let most_files = getrlimit(Resource::Nofile).maximum;
@@ -196,4 +242,30 @@ fn idle_connections_make_room_for_a_new_one_and_a_request_under_way_is_still_ans
     answered(probe);
     under_way.write_all(rest).unwrap();
     assert_eq!(status_of(under_way), Some(200));
+}
+
+#[test]
+fn strangers_give_up_their_places_whether_they_dawdle_or_keep_asking() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    drop(site.serve());
+    std::fs::write(site.dir().join("admin.token"), "admin".repeat(8)).unwrap();
+    let config = std::fs::read_to_string(site.config()).unwrap();
+    let tokens = "\n[security.tokens]\nadmin = { file = \"admin.token\" }\n";
+    std::fs::write(site.config(), config + tokens).unwrap();
+    let probe = b"GET /healthz HTTP/1.1\r\n\r\n";
+    for (first, again) in [(&b"G"[..], &b""[..]), (probe, probe)] {
+        let server = site.serve();
+        let address = &server.client.address;
+        let mut held = Vec::from_iter((0..2 * site.memory_mib).map(|_| send(address, first)));
+        let waiting = send(address, probe);
+        waiting.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        // An unfinished request would time out by itself after twice as long.
+        let is_answered = (0..300).any(|_| {
+            held.iter_mut().for_each(|socket| drop(socket.write(again)));
+            waiting.peek(&mut [0]).is_ok()
+        });
+        assert!(is_answered, "after {}", first.escape_ascii());
+    }
 }

@@ -10,7 +10,8 @@ afresh, twice, to see whether the newest checkpoint needs it. If so, it records 
 The shard's replicas copy the table from the engine or RocksDB, slot by slot, and lay the deltas since over that copy, which gives a new base. The record goes once a restore would succeed.
 
 **What it costs.** One more listing for each collection. While the record stands, the order log and the store grow. Damage is still found only when a merge reads the file, which for a large base
-can be long after, and a node that restarts before then may lose its copy. Lost results and keys are not rebuilt. A corrupt object that holds no needed rows gives only warnings.
+can be long after, and a node that restarts before then may lose its copy. For three checkpoints after the repair, a restore from an old disk may still choose the damaged delta, and then needs an empty
+folder; that was reasoned, not seen. Lost results and keys are not rebuilt. A corrupt object that holds no needed rows gives only warnings.
 
 **The test.** `a_base_whose_index_is_lost_or_emptied_keeps_its_files_until_that_is_put_back` in the suite `checkpoint_store`, and
 `rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger` in `embedded`.

@@ -12,7 +12,7 @@ loss of the order log, and `results accept-changes` void the digests that they c
 Digests in the order log would also outlast a power cut or the loss of every disk at any moment. They were not tried: each result would wait for a second quorum write.
 
 **What it costs.** A hash of each outcome and changed row, a hop to a writing thread before each answer, and one small upload a second from each busy node. None of it was measured.
-A stalled disk delays answers once, by 250 ms, and is then left out. A stop takes up to 3 s longer. Payloads of outcomes have 8 more bytes, so the mesh's version is 8, and all nodes must be upgraded together.
+A stalled disk delays answers once, by 250 ms, and is then left out. A stop takes up to 3 s longer. Payloads of outcomes have 8 more bytes, so the mesh's version rises, and all nodes must be upgraded together.
 The last second goes unchecked if all replicas of a shard lose their disks or power at once, and so do results from before this change.
 
 **The test.** The three tests of `tests/divergence/replay.rs`. The simulation now checks that a batch has one digest on every replica and in every replay.

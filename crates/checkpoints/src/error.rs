@@ -47,6 +47,8 @@ pub enum CheckpointStoreError {
         shard: ShardId,
         /// The checkpoint.
         epoch: Epoch,
+        /// The checkpoint before it.
+        previous: Epoch,
         /// What differs.
         what: &'static str,
     },
@@ -59,6 +61,11 @@ impl CheckpointStoreError {
     /// Whether the same call may succeed after a wait.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable { .. })
+    }
+
+    /// Whether an object is not as it should be, though it may only have been collected.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing { .. } | Self::Corrupt { .. })
     }
 
     /// Whether to start again from the newest checkpoint.

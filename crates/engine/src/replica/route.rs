@@ -97,6 +97,7 @@ impl Replica {
             }
             Input::Backlog(backlog) => self.backlog = backlog,
             Input::LogIsFull(is_full) => self.log_is_full = is_full,
+            Input::Stop(stop) => return Err(stop),
         }
         Ok(())
     }

@@ -105,14 +105,22 @@ impl Checkpointer {
         let turns = Turns::new(last_stored, node, layout.shards);
         let merge = compaction::merge(
             checkpoint_store.clone(),
-            node,
+            (node, state_store.slots()),
             state_store.resources(),
             turns.clone(),
         );
         tasks.spawn(supervise(merge, checkpoint_store.clone(), inputs.clone()));
-        let trim = compaction::trim(checkpoint_store.clone(), retention, retire, turns.clone());
+        let slots = state_store.slots();
+        let trim = compaction::trim(
+            checkpoint_store.clone(),
+            slots.clone(),
+            retention,
+            retire,
+            turns.clone(),
+        );
         tasks.spawn(supervise(trim, checkpoint_store.clone(), inputs.clone()));
-        let collect = compaction::collect(checkpoint_store.clone(), node, retention, turns);
+        let collect =
+            compaction::collect(checkpoint_store.clone(), (node, slots), retention, turns);
         tasks.spawn(supervise(collect, checkpoint_store, inputs));
         Checkpointer { parts, complete, _tasks: tasks }
     }
@@ -135,10 +143,14 @@ impl Checkpointer {
 }
 
 /// Writes the marker that stops every node at its next checkpoint, and keeps them from starting.
-pub async fn halt(checkpoint_store: &CheckpointStore, reason: &str) {
+/// The checkpoints after `trusted` will be computed again.
+pub async fn halt(checkpoint_store: &CheckpointStore, reason: &str, trusted: Epoch) {
     tracing::error!("halting the ledger: {reason}");
-    let written =
-        timeout(HALT_WITHIN, persist("halting the ledger", || checkpoint_store.halt(reason))).await;
+    let written = timeout(
+        HALT_WITHIN,
+        persist("halting the ledger", || checkpoint_store.halt_and_dispute(reason, trusted)),
+    )
+    .await;
     if !matches!(written, Ok(Ok(()))) {
         tracing::error!(
             "cannot write the halt marker to {}; stop all nodes",
@@ -154,10 +166,11 @@ async fn supervise(
     inputs: Inputs,
 ) {
     let outcome = AssertUnwindSafe(task).catch_unwind().await;
-    if let Ok(Err(Failure::CheckpointStore(diverged @ CheckpointStoreError::Diverged { .. }))) =
-        &outcome
+    if let Ok(Err(Failure::CheckpointStore(
+        diverged @ CheckpointStoreError::Diverged { previous, .. },
+    ))) = &outcome
     {
-        halt(&checkpoint_store, &diverged.to_string()).await;
+        halt(&checkpoint_store, &diverged.to_string(), *previous).await;
     }
     match outcome.ok().context("the checkpointer panicked; this is a bug") {
         Ok(Ok(()) | Err(Failure::StateStore(StateStoreError::Superseded))) => {}

@@ -4,13 +4,13 @@
 //! The two run apart, as a base can take many checkpoints' time. Neither is ever waited for, so
 //! after an outage they simply try again at their next turn.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
 use ledgerline_engine::{Checkpoint, NodeId};
 use ledgerline_state::Resources;
-use ledgerline_support::background;
+use ledgerline_support::{Alert, background};
 use tokio::sync::watch::{self, error::RecvError};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 
+const WAITS: &str =
+    "compaction or garbage collection of the checkpoint store waits for a later checkpoint";
 /// A merge is spread over this many checkpoints, which is nearly all the time until the next one
 /// of large deltas. So its cost is even.
 const MERGE_CHECKPOINTS: f64 = 110.0;
@@ -34,6 +36,20 @@ const SHARDS_AT_ONCE: u16 = 8;
 /// the order log grow meanwhile.
 const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
 const TRIM_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+
+/// The kind of [`damage_alert`].
+pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
+
+/// An alert, while the newest checkpoint is known to lack some rows.
+pub fn damage_alert(checkpoint_store: &CheckpointStore) -> Option<Alert> {
+    let damage = checkpoint_store.damage()?;
+    let message = format!(
+        "the checkpoint store is damaged: {}. Restart no node: they are writing the tables back \
+         from their own copies, and delete nothing until that is done",
+        damage.lines().next().unwrap_or_default()
+    );
+    Some(Alert { kind: DAMAGE_ALERT.into(), subject: checkpoint_store.url().into(), message })
+}
 
 /// Called with the checkpoint before which nothing needs the order log. It runs on the runtime, and
 /// must not block.
@@ -76,7 +92,7 @@ impl Turns {
 
 pub(super) async fn merge(
     checkpoint_store: CheckpointStore,
-    node: NodeId,
+    (node, slots): (NodeId, Range<u16>),
     Resources { cores, memory_bytes }: Resources,
     mut turns: Turns,
 ) -> Result<(), Failure> {
@@ -90,13 +106,14 @@ pub(super) async fn merge(
         let Some(newest) = unless_passing(checkpoint_store.newest_manifest().await)? else {
             continue;
         };
-        let (checkpoint_store, pace) =
+        let (store, pace) =
             (checkpoint_store.clone(), pace(turns.last_stored.clone(), stopped.clone()));
         let merged = background::run("merge", move || {
             background::lower_priority();
-            checkpoint_store.merge_layers(node, &newest, pace)
+            store.merge_layers(node, &newest, pace)
         });
-        if let Some(merged) = unless_passing(merged.await)?.filter(|merged| merged.layers > 0) {
+        let merged = unless_damaged(merged.await, &checkpoint_store, &slots).await?;
+        if let Some(merged) = merged.filter(|merged| merged.layers > 0) {
             tracing::debug!(merged.layers, merged.bases, merged.bytes, "merged layers");
         }
     }
@@ -121,19 +138,24 @@ fn pace(
 
 pub(super) async fn collect(
     checkpoint_store: CheckpointStore,
-    node: NodeId,
+    (node, slots): (NodeId, Range<u16>),
     retention: Retention,
     mut turns: Turns,
 ) -> Result<(), Failure> {
     while turns.next(|| false).await.is_ok() {
-        unless_passing(checkpoint_store.collect_garbage(node.shard, retention).await)?;
+        if unless_passing(checkpoint_store.review_damage(&slots).await)? == Some(false) {
+            let collected = checkpoint_store.collect_garbage(node.shard, retention).await;
+            unless_damaged(collected, &checkpoint_store, &slots).await?;
+        }
     }
     Ok(())
 }
 
-/// Lets go of the order log. It does not wait for a new checkpoint, which needs room in that log.
+/// Lets go of the order log, unless the checkpoint store is damaged. It does not wait for a new
+/// checkpoint, which needs room in that log.
 pub(super) async fn trim(
     checkpoint_store: CheckpointStore,
+    slots: Range<u16>,
     retention: Retention,
     retire: Retire,
     mut turns: Turns,
@@ -141,13 +163,33 @@ pub(super) async fn trim(
     let mut retired = None;
     loop {
         let start = checkpoint_store.start_of_order_log(retention, retired).await;
-        if let Some(start) = unless_passing(start)?.flatten() {
+        if let Some(start) = unless_passing(start)?.flatten()
+            && unless_passing(checkpoint_store.review_damage(&slots).await)? == Some(false)
+        {
             retired = Some(start.epoch());
             retire(&start.checkpoint);
         }
         if let Ok(Err(_stopped)) = timeout(TRIM_AT_LEAST_EVERY, turns.next(|| false)).await {
             return Ok(());
         }
+    }
+}
+
+/// As [`unless_passing`], but it records rows that are lost or corrupt. The node must then run on,
+/// as its own tables may be their only whole copy.
+async fn unless_damaged<T>(
+    outcome: Result<T, CheckpointStoreError>,
+    checkpoint_store: &CheckpointStore,
+    slots: &Range<u16>,
+) -> Result<Option<T>, CheckpointStoreError> {
+    match outcome {
+        Err(error) if error.is_damage() => {
+            if unless_passing(checkpoint_store.note_damage(slots, &error).await)? != Some(true) {
+                tracing::warn!("{WAITS}: {error}");
+            }
+            Ok(None)
+        }
+        outcome => unless_passing(outcome),
     }
 }
 
@@ -158,9 +200,7 @@ fn unless_passing<T>(
 ) -> Result<Option<T>, CheckpointStoreError> {
     match outcome {
         Err(error) if error.is_retryable() || error.is_missing() => {
-            tracing::warn!(
-                "compaction or garbage collection of the checkpoint store waits for a later checkpoint: {error}"
-            );
+            tracing::warn!("{WAITS}: {error}");
             Ok(None)
         }
         outcome => outcome.map(Some),

@@ -22,7 +22,7 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{
-    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket,
+    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket, spilled,
 };
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
@@ -238,6 +238,8 @@ impl Gateway {
             }
             reply = self.ask(waits_ms, request).await?;
         }
+        // The rows are slices of the reply, and a slow client would read a spilled one much later.
+        let reply = spilled::in_memory(reply);
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }
@@ -291,6 +293,24 @@ impl Gateway {
         )))
     }
 
+    /// Waits for a checkpoint of the epochs that are done here, so that the next start need not run
+    /// them again, perhaps with another build. A node that lags or is stalled does not wait.
+    pub(crate) async fn checkpoint_what_is_done(&self) {
+        let Status { phase: Phase::Serving, engine: Some(report), problems, .. } =
+            self.status().await
+        else {
+            return;
+        };
+        let mut newest = self.newest_complete.subscribe();
+        while problems.is_empty() && *newest.borrow_and_update() < report.done {
+            let want = |running: &Running| running.inputs.send(Input::WantCheckpoint(report.done));
+            if self.with_replica(want).await.is_err() {
+                return;
+            }
+            let _ = timeout(WANT_CHECKPOINT_INTERVAL, newest.changed()).await;
+        }
+    }
+
     /// Has this node write new bases of its shard's tables, after the next checkpoint.
     pub async fn ask_for_bases(&self) -> Result<(), Failure> {
         self.with_replica(|running| running.checkpoint_store.ask_for_bases()).await
@@ -329,6 +349,7 @@ impl Gateway {
                     log,
                     mesh,
                     state_store,
+                    checkpoint_store,
                     ..
                 } = running;
                 (status.shard, status.replica) = (node.shard.0, node.replica);
@@ -337,6 +358,7 @@ impl Gateway {
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
                 status.alerts.extend(log.alerts());
+                status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &**log));
                 status.held_results = log.held_results();
                 status.sources = log.lag();

@@ -111,6 +111,7 @@ fn describe_input(input: &Input) -> String {
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
         Input::Backlog(backlog) => format!("Backlog {backlog}"),
         Input::LogIsFull(is_full) => format!("LogIsFull {is_full}"),
+        Input::Stop(stop) => format!("Stop: {stop}"),
     }
 }
 
@@ -131,6 +132,7 @@ fn describe_output(output: &Output) -> String {
         Output::Evicted(evicted) => {
             format!("Evicted table {}, as of {}", evicted.table.0, evicted.epoch)
         }
+        Output::Answering(digest) => format!("{digest:?}"),
         Output::Replies(replies) => format!("{replies:?}"),
         Output::Posted(replies) => format!("{replies:?}"),
         Output::Save(part) => format!("Save {} after {}", part.epoch, part.previous),

@@ -127,7 +127,16 @@ impl OrderLog {
         tasks.spawn(trim_retired(witnesses.clone(), retired.subscribe(), elsewhere.clone()));
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
-        Ok(OrderLog { client, witnesses, lanes, caught_up, provenance, retired, elsewhere, store_url })
+        Ok(OrderLog {
+            client,
+            witnesses,
+            lanes,
+            caught_up,
+            provenance,
+            retired,
+            elsewhere,
+            store_url,
+        })
     }
 
     pub(super) fn append(&self, lane: LaneId, batch: Bytes) {

@@ -136,6 +136,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="wrong_clock",subject="log-1",job="ledgerline",instance="b"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="split_store",subject="b",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="client_clock",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -143,6 +145,7 @@ tests:
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
+          - { labels: '{alertname="LedgerlineSplitStore"}', value: 1 }
           - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
           - { labels: '{alertname="LedgerlineClientClock"}', value: 1 }
 
@@ -182,6 +185,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: ledgerline_alert{kind="checkpoint_store_damaged",subject="s3://ledger",job="ledgerline",instance="a"}
+        values: _x19 1x16
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineCheckpointStoreDamaged"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
       - series: ledgerline_rejections_total{reason="panicked",job="ledgerline",instance="a"}
         values: _x19 1x16
       - series: ledgerline_rejections_total{reason="encoding_failed",job="ledgerline",instance="a"}
@@ -204,6 +217,10 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_unreadable",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="source_transaction_unsafe",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="source_restored",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="source_gap",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_lost_tail",subject="transfers-0",job="ledgerline",instance="a"}
@@ -215,7 +232,7 @@ tests:
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
-          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 5 }
+          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 7 }
           - { labels: '{alertname="LedgerlineSourceLostTail"}', value: 1 }
           - { labels: '{alertname="LedgerlineOpenTransaction"}', value: 1 }
 

@@ -61,7 +61,7 @@ groups:
 
       - alert: LedgerlineSourceHeld
         expr: |
-          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|gap|damaged|unsupported|unreadable)"}) == 1
+          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|gap|damaged|unsupported|unreadable|restored|transaction_unsafe)"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait."
@@ -165,6 +165,13 @@ groups:
           description: "To take it out of the in-sync replicas, run `ledgerline kafka sideline BROKER --config FILE`."
           runbook: docs/operations.md#ledgerlineslowbroker
 
+      - alert: LedgerlineSplitStore
+        expr: max by (job) (ledgerline_alert{kind="split_store"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The nodes use different copies of the checkpoint store, so the order log is not trimmed."
+          runbook: docs/operations.md#ledgerlinesplitstore
+
       - alert: LedgerlineWrongClock
         expr: max by (job, subject) (ledgerline_alert{kind="wrong_clock"}) == 1
         for: 1m
@@ -212,6 +219,13 @@ groups:
         annotations:
           summary: "The application hangs or crashes on event {{ $labels.subject }}."
           runbook: docs/operations.md#ledgerlinepoisonevent
+
+      - alert: LedgerlineCheckpointStoreDamaged
+        expr: max by (job) (ledgerline_alert{kind="checkpoint_store_damaged"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The checkpoint store has lost rows, which only the running nodes hold."
+          runbook: docs/operations.md#ledgerlinecheckpointstoredamaged
 
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.

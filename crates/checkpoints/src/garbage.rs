@@ -5,7 +5,8 @@
 //! - An index goes before its files, so a listed layer is whole. But a part that stays only for its
 //!   results loses its rows, which no plan will choose again.
 //! - Files with no index go only once their writer cannot make them count: a better layer exists,
-//!   or the collector has itself created their index, empty.
+//!   or the collector has itself created their index, empty. And as a lost or emptied index looks
+//!   just like that, they go only if their table can be restored without them.
 //!
 //! Time decides only when to stop waiting for a reader or a writer. It is the checkpoint store's
 //! own, as of the newest manifest.
@@ -43,7 +44,7 @@ impl Default for Retention {
 /// What a call to [`CheckpointStore::collect_garbage`] did.
 #[derive(Clone, Debug)]
 pub struct Collected {
-    /// The oldest checkpoint that is kept. Nothing needs the order log before it.
+    /// The oldest checkpoint that is kept.
     pub oldest: Manifest,
     /// How many row and results files were deleted.
     pub files: usize,
@@ -102,6 +103,22 @@ impl CheckpointStore {
         Ok(Collected { oldest: survey.oldest, files, bytes })
     }
 
+    /// The checkpoint before which nothing needs the order log, unless that is `known` or older.
+    ///
+    /// Pins do not count. A reader of an old checkpoint needs only its files, and a node that has
+    /// restored one goes on from the newest.
+    pub async fn start_of_order_log(
+        &self,
+        retention: Retention,
+        known: Option<Epoch>,
+    ) -> Result<Option<Manifest>> {
+        let epochs = self.checkpoints().await?;
+        match epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1))) {
+            Some(&epoch) if known < Some(epoch) => self.manifest(epoch).await.map(Some),
+            _ => Ok(None),
+        }
+    }
+
     /// The folders of files whose slots start within `slots`: each is one shard's to look after.
     pub(super) async fn data_folders(&self, slots: &Range<u16>) -> Result<Vec<String>> {
         let mut folders = self.objects.list_folders(DATA).await?;
@@ -120,6 +137,7 @@ impl CheckpointStore {
         let epochs: Vec<_> =
             listed.iter().filter_map(|it| it.stem().parse().ok()).map(Epoch).collect();
         let pins = self.objects.list(PINS).await?.into_iter();
+        let pins = pins.filter(|pin| Pin::epoch_of(pin).is_some());
         let (lapsed, pins): (Vec<_>, Vec<_>) = pins.partition(|pin| pin.written < stale_before);
         let by_count = epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1)));
         let by_count = *by_count.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
@@ -167,14 +185,17 @@ impl CheckpointStore {
         if catalog.layers.contains(name) {
             return Ok(false);
         }
-        if catalog.abandoned.contains(name) || survey.is_superseded(name, catalog) {
+        if survey.is_superseded(name, catalog) {
             return Ok(true);
         }
         // A part's files are never abandoned, because its checkpoint must still complete and every
         // replica writes these same files.
-        if name.table.is_none() || files.iter().any(|file| file.written >= survey.stale_before) {
+        let Some(table) = name.table.map(TableId) else { return Ok(false) };
+        let is_abandoned = catalog.abandoned.contains(name);
+        if !is_abandoned && files.iter().any(|file| file.written >= survey.stale_before) {
             return Ok(false);
         }
+        self.check_table(table, &name.slots, &self.newest_manifest().await?, "").await?;
         Ok(self.objects.create(&name.index_path(), Bytes::new()).await?.is_empty())
     }
 }

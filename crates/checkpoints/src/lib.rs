@@ -3,8 +3,13 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
+//! creating.json  only until then: the claim on a location that was empty
+//! locations/     only if there are several: in each, its place among them
 //! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
+//! disputed/      only after replicas disagreed: which checkpoints must be computed again
+//! damaged/       only while some rows are lost or corrupt; nothing is collected meanwhile
 //! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
+//! final.json     only once the ledger has ended, and its results are published
 //! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
@@ -13,13 +18,19 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
-//! configurations/ each proposed reconfiguration, and its verdict
+//! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
+//! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
+//! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
+//! answers/       digests of the results since the newest checkpoint, which a replay must match
+//! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
+//! tokens/        one per node, by which its peers know that it uses this copy of the store
+//! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
@@ -29,10 +40,14 @@
 //! [`CheckpointStore::collect_garbage`]. The way back is [`CheckpointStore::newest_manifest`],
 //! [`CheckpointStore::plan`] and [`CheckpointStore::read`].
 
+mod answers;
 mod cases;
 mod columns;
 mod configurations;
+mod coordinators;
+mod damage;
 mod delta;
+mod disputes;
 mod document;
 mod error;
 mod folder;
@@ -51,15 +66,18 @@ mod order_log;
 mod part;
 mod patience;
 mod pin;
+mod placements;
 mod plan;
 mod results;
 mod row_file;
 mod rows;
 mod scratch;
+mod sharing;
 mod sorter;
 mod sources;
 mod staging;
 mod uploads;
+mod vacancy;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -72,6 +90,9 @@ use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
+pub use self::coordinators::SeenCoordinators;
+use self::damage::Damage;
+pub use self::damage::Salvage;
 pub use self::delta::Delta;
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};
@@ -127,6 +148,7 @@ pub struct CheckpointStore {
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
+    damage: Arc<Mutex<Damage>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -135,8 +157,8 @@ impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, marks, bases_asked, late_shard) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, threads: 1 })
+        let (released, awaited, marks, bases_asked, late_shard, damage) = Default::default();
+        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, damage, threads: 1 })
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.
@@ -156,7 +178,9 @@ impl CheckpointStore {
 
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
-        let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
+        let Some(reason) = self.objects.get(HALTED).await? else {
+            return self.check_not_disputed().await;
+        };
         let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(
@@ -164,8 +188,8 @@ impl CheckpointStore {
                  a majority\" in docs/order-log.md"
             ),
             reason => format!(
-                "the ledger is halted: {reason}\nOnce the cause is fixed, delete {object} and start \
-                 the nodes"
+                "the ledger is halted: {reason}\nOnce the cause is fixed and every node is stopped, \
+                 delete {object} and start the nodes"
             ),
         }))
     }

@@ -47,7 +47,7 @@ mod transaction;
 use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
 
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
-pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
+pub use io::{AnswerDigest, Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::schedule::MOST_TRACKS;
 pub use jobs::{Finished, Job};
 pub use ledgerline_protocol::chain::{Chain, LogPosition};
@@ -71,6 +71,7 @@ pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
+pub use ledgerline_protocol::spilled;
 pub use part::Part;
 pub use replica::Replica;
 pub use report::{Awaited, Report, Trace, Wait};

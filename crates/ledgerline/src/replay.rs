@@ -5,48 +5,58 @@
 //! as any node does, and publish the results that Kafka lacks, if it can be reached.
 
 use std::fs::{self, File, Permissions};
+use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use futures::future::{join_all, try_join_all};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, LEAST_MEMORY_MIB, machine_memory_bytes};
+use ledgerline_config::{Config, LEAST_MEMORY_MIB, NodeConfig, machine_memory_bytes};
 use ledgerline_engine::Epoch;
 use ledgerline_runtime::Node;
+use ledgerline_runtime::checkpoint::overdue_step;
 use ledgerline_runtime::gateway::Gateway;
-use ledgerline_runtime::log::order::LAST_READ_FILE;
+use ledgerline_runtime::log::order::{LAST_READ_FILE, connect};
 use ledgerline_runtime::status::{Phase, Status};
 use ledgerline_support::folders::lock_patiently;
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Application;
+use crate::ending::{Goal, Results, approve_end};
 
 const FOLDER_PREFIX: &str = "ledgerline-replay-";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the replicas may wait without finishing an epoch.
 const STALL_PATIENCE: Duration = Duration::from_secs(60);
-/// How long Kafka may take no result. It may be gone for good.
-const KAFKA_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Returns once the newest checkpoint holds all of the order log.
+/// Returns once the newest checkpoint holds all of the order log, and `goal` is met.
 pub(crate) async fn replay(
     application: &Arc<Application>,
     config: &Config,
     checkpoint_store: &CheckpointStore,
+    goal: Goal,
 ) -> Result<()> {
     // The order log may end in a later configuration, which has other nodes.
     loop {
         let identity = checkpoint_store.current_identity().await?;
+        let has_ended = identity.configuration.has_ended;
+        let results = || Results::newest(application, config, checkpoint_store);
+        if has_ended && (goal == Goal::Copy || results().await?.count_unpublished().await? == 0) {
+            return Ok(());
+        }
         let (mut config, folder) = (identity.configure(config), temporary_folder()?);
         let _lock = lock(if config.is_cluster() { folder.path() } else { &config.nodes[0].dir })?;
         if config.is_cluster() {
+            if !has_ended {
+                check_witnesses_are_here(&config, &identity, checkpoint_store).await?;
+            }
             move_here(&mut config, &identity, folder.path())?;
         }
         let first_replicas = identity.configuration.members.iter().filter(|it| it.id.replica == 0);
@@ -60,21 +70,72 @@ pub(crate) async fn replay(
             let _stop_all = stop.clone().drop_guard();
             node.run(stop.cancelled(), async || ()).await
         });
+        let reach_goal = async {
+            match has_ended {
+                true => until_restored(&gateways).await,
+                false => save_all(&gateways).await,
+            }
+            // Publishing comes before the end too, while nodes can still cure what is in its way.
+            results().await?.await_publishing(goal).await?;
+            if goal == Goal::Copy || has_ended {
+                return Ok(true);
+            }
+            approve_end(application, checkpoint_store, &identity).await?;
+            gateways.iter().for_each(|gateway| gateway.prompt());
+            std::future::pending().await
+        };
         let work = async {
             let _stop_all = stop.clone().drop_guard();
             tokio::select! {
-                saved = save_all(&gateways, checkpoint_store, &config) => saved.map(|()| true),
-                stall = until_stalled(&gateways) => bail!(stall),
+                reached = reach_goal => reached,
+                stall = until_stalled(&gateways), if !has_ended => bail!(stall),
+                step = until_overdue() => bail!(step),
                 ended = until_ended(checkpoint_store, &identity) => ended.map(|()| false),
                 () = stop.cancelled() => Ok(false),
             }
         };
         let (ran, is_done) = tokio::join!(join_all(running), work);
-        ran.into_iter().collect::<Result<()>>()?;
-        if is_done? {
-            return Ok(());
+        match ran.into_iter().collect::<Result<()>>() {
+            // Another process has taken a port between our choosing it and listening on it.
+            Err(error) if is_port_taken(&error) => tracing::info!("replaying again: {error:#}"),
+            Err(error) => return Err(error),
+            Ok(()) if is_done? => return Ok(()),
+            Ok(()) => {}
         }
     }
+}
+
+fn is_port_taken(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::AddrInUse)
+}
+
+/// A lane that has resumed may have done so on old disks, which perhaps only the nodes' folders can
+/// show. A checkpoint of such a history would make the loss permanent. So the first to append to
+/// that lane must have those folders at hand.
+async fn check_witnesses_are_here(
+    config: &Config,
+    identity: &Identity,
+    checkpoint_store: &CheckpointStore,
+) -> Result<()> {
+    let layout = &identity.layout;
+    let is_here = |node: &NodeConfig| node.dir.join(LAST_READ_FILE).exists();
+    let mut shards = Vec::from_iter(layout.all_shards());
+    shards.retain(|shard| !config.nodes.iter().any(|node| node.shard == shard.0 && is_here(node)));
+    if shards.is_empty() || checkpoint_store.log_servers().await?.is_none() {
+        return Ok(());
+    }
+    let client = connect(config, identity.ledger, checkpoint_store).await?;
+    for lane in shards.into_iter().flat_map(|shard| layout.lanes_of(shard)) {
+        let history = timeout(STALL_PATIENCE, client.history(lane.0)).await;
+        let history = history.with_context(|| format!("lane {lane} has no leader"))?;
+        ensure!(
+            history.resumed_at() < Some(history.end()),
+            "the log servers of lane {lane} have restarted since the nodes stopped, and only the \
+             nodes' folders can show whether they came back on old disks. Run this command where \
+             those folders are, or start the nodes and run it while they run"
+        );
+    }
+    Ok(())
 }
 
 /// A folder that only this user can read. It first deletes the tables that killed replays have left.
@@ -105,10 +166,26 @@ fn move_here(config: &mut Config, identity: &Identity, folder: &Path) -> Result<
     let (notes, mut reserved) = (notes.collect::<Vec<_>>().concat(), Vec::new());
     for node in &mut config.nodes {
         let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        copy_answers(&node.dir, &folder.join(&node.name))?;
         (node.dir, node.mesh) = (folder.join(&node.name), Some(port.local_addr()?.to_string()));
         reserved.push(port);
         fs::create_dir_all(&node.dir)?;
         fs::write(node.dir.join(LAST_READ_FILE), &notes)?;
+    }
+    Ok(())
+}
+
+/// A node's newest digests of results may be only in its own folder, and the replay must match them too.
+fn copy_answers(node_dir: &Path, to: &Path) -> Result<()> {
+    let to = to.join(ledgerline_runtime::ANSWERS_FOLDER);
+    fs::create_dir_all(&to)?;
+    for file in fs::read_dir(node_dir.join(ledgerline_runtime::ANSWERS_FOLDER))
+        .into_iter()
+        .flatten()
+        .flatten()
+    {
+        // A node that runs may have deleted it since.
+        let _ = fs::copy(file.path(), to.join(file.file_name()));
     }
     Ok(())
 }
@@ -119,11 +196,8 @@ fn lock(folder: &Path) -> Result<File> {
     lock().with_context(|| format!("cannot lock {}; is `serve` starting?", folder.display()))
 }
 
-async fn save_all(
-    gateways: &[Arc<Gateway>],
-    checkpoint_store: &CheckpointStore,
-    config: &Config,
-) -> Result<()> {
+/// Returns once a checkpoint holds all of the order log.
+async fn save_all(gateways: &[Arc<Gateway>]) {
     let end = loop {
         let reports = statuses(gateways).await.into_iter().map(|status| status.engine);
         let ends = reports.map(|report| report.filter(|it| it.caught_up).map(|it| it.begun));
@@ -132,38 +206,16 @@ async fn save_all(
             None => sleep(POLL_INTERVAL).await,
         }
     };
-    let (mut unpublished, mut changed_at) = (u64::MAX, Instant::now());
-    while unpublished > 0 && changed_at.elapsed() < KAFKA_PATIENCE {
-        // A checkpoint also saves how far the results are published.
-        while !gateways[0].checkpoint().await.is_ok_and(|epoch| epoch >= end) {
-            sleep(POLL_INTERVAL).await;
-        }
-        if config.kafka.is_none() {
-            return Ok(());
-        }
-        let left = count_unpublished(checkpoint_store).await?;
-        if std::mem::replace(&mut unpublished, left) != left {
-            changed_at = Instant::now();
-        }
-        sleep(POLL_INTERVAL * u32::from(left > 0)).await;
+    while !gateways[0].checkpoint().await.is_ok_and(|epoch| epoch >= end) {
+        sleep(POLL_INTERVAL).await;
     }
-    if unpublished > 0 {
-        tracing::warn!(
-            "the tables hold every event, but Kafka may lack up to {unpublished} of their results, \
-             and a new ledger will not publish those. To publish them, start the nodes and cure \
-             what `status` reports, and then run this command again"
-        );
-    }
-    Ok(())
 }
 
-async fn count_unpublished(checkpoint_store: &CheckpointStore) -> Result<u64> {
-    let lanes = checkpoint_store.newest_manifest().await?.checkpoint.lanes;
-    let marks = try_join_all(lanes.iter().map(|lane| checkpoint_store.load_marks(lane))).await?;
-    let marks: std::collections::BTreeMap<_, _> = marks.into_iter().flatten().collect();
-    let published = |partition| marks.get(&partition).map_or(0, |it| it.newest.count);
-    let counts = lanes.iter().flat_map(|lane| lane.result_counts());
-    Ok(counts.map(|(partition, count)| count.saturating_sub(published(partition))).sum())
+/// A replica publishes nothing until its tables are restored, which may take any time.
+async fn until_restored(gateways: &[Arc<Gateway>]) {
+    while statuses(gateways).await.iter().any(|status| status.engine.is_none()) {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Says what the replicas wait for, once they have waited too long. Restoring may take any time.
@@ -187,7 +239,20 @@ async fn until_stalled(gateways: &[Arc<Gateway>]) -> String {
     }
 }
 
-async fn until_ended(checkpoint_store: &CheckpointStore, identity: &Identity) -> Result<()> {
+async fn until_overdue() -> String {
+    loop {
+        match overdue_step() {
+            Some(step) => return step,
+            None => sleep(POLL_INTERVAL).await,
+        }
+    }
+}
+
+/// Returns once a later configuration has begun.
+pub(crate) async fn until_ended(
+    checkpoint_store: &CheckpointStore,
+    identity: &Identity,
+) -> Result<()> {
     while checkpoint_store.newest_manifest().await?.configuration == identity.configuration.number {
         sleep(POLL_INTERVAL).await;
     }

@@ -82,6 +82,11 @@ impl History {
         self.timelines.last().filter(|last| last.id != self.creation).map(|last| last.start)
     }
 
+    /// The id of the timeline that it is in now.
+    pub fn timeline(&self) -> u64 {
+        self.timelines.last().map_or(self.creation, |last| last.id)
+    }
+
     /// The ids of all its timelines.
     pub fn timelines(&self) -> impl Iterator<Item = u64> {
         self.timelines.iter().map(|timeline| timeline.id)
@@ -92,6 +97,11 @@ impl History {
         let timeline = self.timelines.iter().rfind(|it| (it.start..self.end).contains(&offset))?;
         let leader = timeline.leaders.iter().rfind(|(first, _)| *first <= offset);
         Some(Origin { timeline: timeline.id, leader: leader.map_or(0, |(_, leader)| *leader) })
+    }
+
+    /// The offset and the origin of the last record.
+    pub(crate) fn last(&self) -> Option<(i64, Origin)> {
+        Some((self.end - 1, self.origin_of(self.end - 1)?))
     }
 
     /// Whether the lane holds the record that was once read at this offset.

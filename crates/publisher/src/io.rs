@@ -47,6 +47,9 @@ pub struct End {
     /// What the broker expects next under the ledger's producer id, if it remembers that id. It is
     /// asked only if that was wanted, or after [`Found::OutOfRange`].
     pub producer: Option<Sequence>,
+    /// Whether the last batch under that id is so young that the broker is far from forgetting it.
+    /// It is asked only along with `producer`, and if records are above the high watermark.
+    pub is_producer_young: bool,
 }
 
 /// What a fetch from a results partition found.
@@ -128,6 +131,8 @@ pub enum Input {
     Checkpointed(Epoch),
     /// The leaders of those of this shard's partitions that have one. It may be stale.
     Leaders(Vec<(Partition, Leader)>),
+    /// Kafka's leader epochs for this partition have gone back, so its next leader may have any.
+    Rewound(Partition),
     /// The topics that are missing, or are no longer the ledger's. Their results wait in checkpoints.
     Lost(Vec<StreamTopic>),
     /// The answer to [`Request::ReadEnds`]. Partitions that failed are left out.
@@ -197,6 +202,8 @@ pub struct Batch {
     pub count: usize,
     /// Its sequence under the ledger's producer id.
     pub sequence: Sequence,
+    /// Whether the broker has it already, above its high watermark, and so will append nothing.
+    pub is_repeat: bool,
     /// They may begin before the batch does, and end after it.
     pub(crate) parts: Vec<Results>,
 }
@@ -259,8 +266,15 @@ impl Hold {
     /// A broker that has forgotten the producer takes any sequence. Its followers may remember it,
     /// though, and so may the ledger's other replica. So the release names the sequence that those
     /// results have left, and does not use an earlier one again.
+    ///
+    /// After another writer, the broker may take the ledger's next batch for a repeat of an older one.
+    /// So the release begins a new producer epoch, in which it remembers none. No replica still
+    /// writes under the old one, as each is held by that writer's batch until it has the release.
     pub fn release(&self, count: u64) -> Mark {
         let Mark { count: proven, next, .. } = self.resume;
+        if let (Doubt::Impersonated, Some(epoch)) = (self.doubt, next.epoch.checked_add(1)) {
+            return Mark { count, next: Sequence { epoch, number: 0 }, ..self.resume };
+        }
         let unread = if self.is_sequence_unknown { count.wrapping_sub(proven) } else { 0 };
         Mark { count, next: next.after(unread), ..self.resume }
     }
@@ -290,6 +304,9 @@ pub struct Settings {
     /// How long Kafka's machines may keep a record in memory only. Linux usually takes 35 s,
     /// but some machines are set to wait ten minutes.
     pub flushed_after: Duration,
+    /// How long a partition may take no result before its results wait in the checkpoints, where
+    /// they hold back no other partition's events.
+    pub spill_after: Duration,
     /// The most bytes in a batch, unless it is one result. Kafka refuses more than 1 MiB.
     pub batch_bytes: usize,
     /// About the most bytes in a request.
@@ -310,6 +327,7 @@ impl Default for Settings {
             retry_after: Duration::from_millis(10),
             find_leaders_interval: Duration::from_millis(100),
             flushed_after: Duration::from_secs(12 * 60),
+            spill_after: Duration::from_secs(5),
             batch_bytes: 900 << 10,
             request_bytes: 8 << 20,
             backlog_bytes: 128 << 20,

@@ -17,7 +17,7 @@
 //! - has been counted up to, so that no sibling's batch that was under way is overlooked.
 //!
 //! The one exception is a batch that is stuck above the high watermark. It is sent again as it is,
-//! for as long as the broker is sure to remember it.
+//! for as long as the broker is sure to remember it, also by a replica that has started since.
 //!
 //! Ends are also read while idle. A result stays in memory until it is both published and in a
 //! complete checkpoint; after that a lost tail is recalled from the checkpoints.
@@ -142,6 +142,7 @@ impl Publisher {
                     self.outlet(partition).follow(leader);
                 }
             }
+            Input::Rewound(partition) => self.outlet(partition).forget_leader(),
             Input::Lost(topics) => self.lost = topics,
             Input::Ends(broker, ends) => self.handle_ends(broker, &ends, now),
             Input::Produced(broker, outcomes) => self.handle_produced(broker, &outcomes, now),
@@ -167,7 +168,7 @@ impl Publisher {
             self.leave_lost_topics();
             self.send_requests(now);
             self.recall(now);
-            self.report();
+            self.report(now);
             if self.find_leaders_at() <= now {
                 self.leaders_in_doubt = false;
                 self.find_leaders_not_before = now + self.settings.find_leaders_interval;
@@ -311,10 +312,12 @@ impl Publisher {
     }
 
     /// Frees what is safe elsewhere, and says what has changed.
-    fn report(&mut self) {
+    fn report(&mut self, now: Duration) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
         for (&partition, outlet) in &mut self.outlets {
-            outlet.free(self.checkpointed, partition.is_posted());
+            // The clients of posted events do not wait for Kafka, so neither does their memory.
+            let must_spill = partition.is_posted() || outlet.is_stalled(now, &self.settings);
+            outlet.free(self.checkpointed, must_spill);
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
             published.extend(outlet.newly_published(partition));

@@ -48,6 +48,7 @@ impl TestClusterBuilder {
     }
 
     /// Runs this version of Kafka, whatever `LEDGERLINE_KAFKA` says: `3.9`, `4.2` or `4.4`.
+    /// With `-unmended` after it, the jars are as Apache publishes them.
     pub fn version(self, version: &'static str) -> Self {
         Self { version: Some(version), ..self }
     }
@@ -176,6 +177,12 @@ impl TestCluster {
     /// Ends a broker as a crash would.
     pub fn kill_broker(&self, id: usize) {
         running(self.broker(id)).kill();
+    }
+
+    /// Ends every broker and controller as a crash would, and returns their folders.
+    pub fn kill_kafka(&self) -> Vec<&Path> {
+        let kafka = self.servers.controllers.iter().chain(&self.servers.brokers);
+        kafka.inspect(|server| running(server).kill()).map(|server| server.dir.as_path()).collect()
     }
 
     /// Freezes a broker.

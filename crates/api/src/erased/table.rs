@@ -104,6 +104,18 @@ impl TableSchema {
         self.generator
     }
 
+    /// Whether the application places its rows, by [`Table::placed_by`].
+    pub fn is_placed(&self) -> bool {
+        self.placement.0
+    }
+
+    /// Whether this build would put a stored key into another slot. A key that does not read back
+    /// as it was written proves nothing.
+    pub fn moves(&self, key: &[u8]) -> bool {
+        let again = panics::contain(|| self.typed.store_again(self, key)).ok().flatten();
+        again.is_some_and(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
+    }
+
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.
     /// A [`Cell::Text`] is parsed if its column holds numbers or booleans.
     pub fn encode<'c>(
@@ -314,6 +326,7 @@ trait TypedTable: Any + Send + Sync {
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
+    fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
 }
 
 impl<K: Record, R: Record> TypedTable for Table<K, R> {
@@ -358,6 +371,11 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
         let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
         columns::write(&row, schema.row_columns(), visit)
+    }
+
+    fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
+        let (key, mut out) = (stored::read::<K>(key.get(KEY_PREFIX_BYTES..)?)?, Vec::new());
+        schema.append_key::<K, R>(&key, &mut out).ok().map(|()| out)
     }
 
     fn lacks_defaults(&self, stored_fields: usize) -> bool {

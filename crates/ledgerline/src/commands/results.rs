@@ -1,17 +1,23 @@
-//! `results release`.
+//! `results release` and `results accept-changes`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::Decision;
-use ledgerline_publisher::Hold;
+use ledgerline_publisher::{Doubt, Hold};
 use ledgerline_runtime::status::{Status, Surveyor};
 use ledgerline_support::HeldResults;
+use tokio::time::sleep;
 
 use crate::decisions;
 
-/// What to do about a results partition.
+/// Long enough for Kafka to refuse the next result a few times, which brings a hold back.
+const RETURN_TIME: Duration = Duration::from_secs(2);
+
+/// What to do about results.
 #[derive(Debug, clap::Subcommand)]
 pub enum Results {
     /// Lets a held results partition go on, from a count of results that the ledger cannot prove.
@@ -27,12 +33,42 @@ pub enum Results {
         #[arg(long, value_name = "N")]
         count: u64,
     },
+    /// Lets the next replay change results that clients have had, if no build gives them any more.
+    AcceptChanges {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 impl Results {
     pub(super) async fn run(self) -> Result<()> {
-        let Self::Release { config, partition: name, count } = self;
-        let config = Config::load(&config)?;
+        match self {
+            Self::Release { config, partition, count } => {
+                Self::release(&config, partition, count).await
+            }
+            Self::AcceptChanges { config } => Self::accept_changes(&config).await,
+        }
+    }
+
+    async fn accept_changes(config: &Path) -> Result<()> {
+        let checkpoint_store = CheckpointStore::open(&Config::load(config)?.checkpoints)?;
+        ensure!(
+            checkpoint_store.identity().await?.is_some(),
+            "{} holds no ledger",
+            checkpoint_store.url()
+        );
+        checkpoint_store.accept_changed_results().await?;
+        println!(
+            "The next start keeps whatever the events after epoch {} do then. Clients may have had \
+             other results for them.",
+            checkpoint_store.newest_manifest().await?.epoch()
+        );
+        Ok(())
+    }
+
+    async fn release(config: &Path, name: String, count: u64) -> Result<()> {
+        let config = Config::load(config)?;
         let overview = Surveyor::survey_ledger(&config).await?;
         let statuses: Vec<&Status> = overview.nodes.iter().flat_map(|it| &it.status).collect();
         ensure!(!statuses.is_empty(), "no node answers; start the ledger, and try again");
@@ -52,6 +88,17 @@ impl Results {
         }
         let mark = hold.release(count);
         decisions::record(&config, &Decision::ReleaseResults { partition, mark }).await?;
+        sleep(RETURN_TIME).await;
+        let overview = Surveyor::survey_ledger(&config).await?;
+        let statuses = overview.nodes.iter().flat_map(|it| &it.status);
+        ensure!(
+            !statuses.flat_map(|status| &status.held_results).any(|held| {
+                held.name == name && held.hold.doubt == Doubt::Refused && held.hold.least == count
+            }),
+            "{name} is held again, because {}. Move its leadership to another replica, or restart \
+             its leader, and the nodes try again by themselves. No result is lost meanwhile",
+            Doubt::Refused
+        );
         println!("Released {name}: result number {count} is the next, after offset {offset}");
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,16 +15,21 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::directory::Route;
 use super::{CALL_TIMEOUT, Shared, no_leader};
-use crate::wire::{Channel, Failure, Link, Request};
+use crate::wire::{Channel, Errand, Failure, Link, Terms};
 use crate::{Lane, MAX_RECORD_BYTES};
 
 const QUEUE_BYTES: usize = 64 << 20;
 const QUEUE_RECORDS: usize = 16_384;
 const WINDOW_BYTES: usize = 8 << 20;
+const LEAST_WINDOW_BYTES: usize = 128 << 10;
 const WINDOW_RECORDS: usize = 512;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// The wait for a commit doubles up to this each time it runs out, so that a link which is too slow
+/// for one record does not carry that record for ever.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(40);
 /// A wait is a problem to report once it has lasted this long.
 const PROBLEM_AFTER: Duration = Duration::from_secs(2);
 
@@ -40,14 +46,23 @@ struct State {
     /// Since when the first record has been the first.
     waiting_since: Option<Instant>,
     obstacle: Option<String>,
+    timeline: Option<u64>,
 }
 
 impl Queue {
+    pub fn confine(&self, timeline: u64) {
+        self.state.lock().timeline = Some(timeline);
+    }
+
     pub fn push(&self, record: Bytes) {
         if record.len() > MAX_RECORD_BYTES {
             return tracing::error!("the order log takes no record of {} bytes", record.len());
         }
         let mut state = self.state.lock();
+        // A copy of a record that still waits would only delay the records after it.
+        if state.records.contains(&record) {
+            return;
+        }
         if state.bytes + record.len() <= QUEUE_BYTES && state.records.len() < QUEUE_RECORDS {
             state.bytes += record.len();
             state.records.push_back(record);
@@ -84,20 +99,32 @@ fn held_up(lane: Lane, why: impl std::fmt::Display) -> String {
     )
 }
 
+/// How hard a lane's records are offered.
+struct Pace {
+    /// Between a failure and the next offer.
+    pause: Duration,
+    /// For a commit.
+    patience: Duration,
+    /// What is in flight when an offer ends is sent again. On a choked link that causes the next
+    /// election, so this halves each time, and grows back slowly.
+    window_bytes: usize,
+}
+
 pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) {
     let mut directory = shared.directory.subscribe();
     let link_to = |name: &str| shared.peers.link(name, Channel::Records(lane));
-    let mut pause = SHORTEST_PAUSE;
+    let mut pace =
+        Pace { pause: SHORTEST_PAUSE, patience: CALL_TIMEOUT, window_bytes: WINDOW_BYTES };
     loop {
-        let leader = directory.borrow().leader(lane);
-        let link = leader.as_ref().map(|(name, _)| link_to(name));
+        let route = directory.borrow().route(lane);
+        let link = route.as_ref().map(|route| link_to(&route.server));
         let replaced = async {
             loop {
                 let (now, holders) = {
                     let directory = directory.borrow_and_update();
-                    (directory.leader(lane), directory.holders(lane))
+                    (directory.route(lane), directory.holders(lane))
                 };
-                if now != leader {
+                if now != route {
                     return now;
                 }
                 // Connect to all of the lane's servers now, so that a failover does not wait for a
@@ -107,35 +134,53 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
             }
         };
         let offered = async {
-            let Some(link) = &link else {
+            let (Some(link), Some(route)) = (&link, &route) else {
                 queue.state.lock().obstacle = Some(no_leader(lane));
                 return std::future::pending().await;
             };
-            let failure = offer(link, lane, &queue, &mut pause).await;
+            let failure = offer(&shared, (link, route), lane, &queue, &mut pace).await;
+            if link.has_timed_out() {
+                pace.patience = (2 * pace.patience).min(LONGEST_PATIENCE);
+            }
             queue.state.lock().obstacle = Some(held_up(lane, failure));
-            sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
+            sleep(pace.pause).await;
+            pace.pause = (2 * pace.pause).min(LONGEST_PAUSE);
         };
         tokio::select! {
             () = offered => {}
             _ = replaced => {
-                pause = SHORTEST_PAUSE;
+                (pace.pause, pace.patience) = (SHORTEST_PAUSE, CALL_TIMEOUT);
                 link.iter().for_each(Link::close);
             }
+        }
+        if link.is_some() && queue.get(0).is_some() {
+            pace.window_bytes = (pace.window_bytes / 2).max(LEAST_WINDOW_BYTES);
         }
     }
 }
 
 /// Sends the queue from its start, and all that joins it, until something fails.
-async fn offer(link: &Link, lane: Lane, queue: &Queue, pause: &mut Duration) -> Failure {
+async fn offer(
+    shared: &Shared,
+    (link, route): (&Link, &Route),
+    lane: Lane,
+    queue: &Queue,
+    pace: &mut Pace,
+) -> Failure {
     let (mut sent, mut bytes) = (FuturesOrdered::new(), 0);
     loop {
-        while bytes < WINDOW_BYTES
+        while bytes < pace.window_bytes
             && sent.len() < WINDOW_RECORDS
             && let Some(record) = queue.get(sent.len())
         {
             bytes += record.len();
-            sent.push_back(link.call(Request::Append { lane, record }, CALL_TIMEOUT));
+            let terms = Terms {
+                may_use_reserve: shared.may_use_reserve.load(Relaxed),
+                timeline: queue.state.lock().timeline,
+            };
+            sent.push_back(
+                link.call(route.request(lane, Errand::Append(record, terms)), pace.patience),
+            );
         }
         tokio::select! {
             () = queue.pushed.notified() => {}
@@ -146,8 +191,10 @@ async fn offer(link: &Link, lane: Lane, queue: &Queue, pause: &mut Duration) -> 
                     while sent.next().await.is_some() {}
                     return failure;
                 }
-                bytes -= queue.pop();
-                *pause = SHORTEST_PAUSE;
+                let committed_bytes = queue.pop();
+                bytes -= committed_bytes;
+                pace.pause = SHORTEST_PAUSE;
+                pace.window_bytes = (pace.window_bytes + committed_bytes / 8).min(WINDOW_BYTES);
             }
         }
     }

@@ -9,9 +9,11 @@ mod status;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use ledgerline_security::Connector;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -23,14 +25,18 @@ pub use self::admin::{Plan, Recovered};
 use self::append::Queue;
 use self::directory::Directory;
 pub use self::read::{Reader, Records};
-use crate::wire::{Failure, Peers, Request, Response};
+use crate::wire::{Errand, Failure, Peers, Request, Response};
 use crate::{Error, History, Lane, Member};
 
 /// For a request that may wait for a commit.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// A later answer may have waited out a pause of this process.
+const FENCE_HOLDS_FOR: Duration = Duration::from_secs(2);
 const TRIM_PATIENCE: Duration = Duration::from_secs(10);
+const FULL: &str = "the order log is full, so new events wait; look at the log servers' status for \
+                    a full disk, and see \"A full disk\" in docs/order-log.md";
 
 /// How a client finds the log.
 #[derive(Clone)]
@@ -47,13 +53,18 @@ pub struct ClientConfig {
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
+    fence: Option<Arc<Fence>>,
     _stop: Arc<DropGuard>,
 }
+
+/// Says why the caller may not give lanes to servers just now, if it may not.
+type Fence = dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync;
 
 struct Shared {
     peers: Peers,
     directory: watch::Sender<Directory>,
     queues: Mutex<HashMap<Lane, Arc<Queue>>>,
+    may_use_reserve: AtomicBool,
     runtime: Handle,
     stopped: CancellationToken,
 }
@@ -65,11 +76,31 @@ impl Client {
             peers: Peers::new(config.ledger, config.connector, &config.servers),
             directory: watch::Sender::default(),
             queues: Mutex::default(),
+            may_use_reserve: AtomicBool::new(false),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
         });
         config.servers.iter().for_each(|server| shared.discover(server));
-        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared }
+        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared, fence: None }
+    }
+
+    /// A client that asks `fence` just before it creates or reassigns a lane, and waits while that
+    /// objects. A command that was paused then does not act on a list of servers that is out of date.
+    pub fn fenced<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &self,
+        fence: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Client {
+        Client { fence: Some(Arc::new(move || Box::pin(fence()))), ..self.clone() }
+    }
+
+    async fn pass_fence(&self) -> Result<(), String> {
+        let Some(fence) = &self.fence else { return Ok(()) };
+        let asked_at = Instant::now();
+        fence().await?;
+        match asked_at.elapsed() < FENCE_HOLDS_FOR {
+            true => Ok(()),
+            false => Err("the check of the list of servers took too long to count".to_owned()),
+        }
     }
 
     /// Replaces [`ClientConfig::servers`].
@@ -78,7 +109,8 @@ impl Client {
         servers.iter().for_each(|server| self.shared.discover(server));
     }
 
-    /// Whether this client has lately heard from a leader of the lane that has its majority.
+    /// Whether this client has lately heard from a leader of the lane that has its majority, or
+    /// from a follower that relays to one.
     pub fn reaches_leader(&self, lane: Lane) -> bool {
         self.shared.directory.borrow().was_led_lately(lane)
     }
@@ -91,16 +123,38 @@ impl Client {
     /// Offers a record to the lane's leader, after those offered before, until it is committed.
     ///
     /// It never blocks. After a change of leader the record may be committed twice, or after a
-    /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], or if 64 MiB
-    /// are waiting for the lane already.
+    /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], if an equal one
+    /// still waits, or if 64 MiB are waiting for the lane already.
     pub fn append(&self, lane: Lane, record: Bytes) {
+        self.queue(lane).push(record);
+    }
+
+    /// Has the lane's records, also those that wait, committed in this timeline and in no other.
+    /// Once the lane has resumed, they wait for the next call.
+    pub fn confine(&self, lane: Lane, timeline: u64) {
+        self.queue(lane).confine(timeline);
+    }
+
+    fn queue(&self, lane: Lane) -> Arc<Queue> {
         let mut queues = self.shared.queues.lock();
         let queue = queues.entry(lane).or_insert_with(|| {
             let queue = Arc::<Queue>::default();
             self.shared.spawn(append::deliver(self.shared.clone(), lane, queue.clone()));
             queue
         });
-        queue.push(record);
+        queue.clone()
+    }
+
+    /// Waits until one of the first `lanes` lacks a majority of disks with room, or until none does.
+    pub async fn await_fullness(&self, lanes: u16, is_full: bool) {
+        let holds = |now: &Directory| now.full.range(..lanes).next().is_some() == is_full;
+        _ = self.shared.directory.subscribe().wait_for(holds).await;
+    }
+
+    /// Says whether records, also those that wait, may use the reserve of a disk that is full. The
+    /// caller must then append no more than it takes to have the log trimmed.
+    pub fn use_reserve(&self, may_use_reserve: bool) {
+        self.shared.may_use_reserve.store(may_use_reserve, Relaxed);
     }
 
     /// Reads the lane's committed records, from the first at or after this offset.
@@ -113,18 +167,30 @@ impl Client {
     pub async fn history(&self, lane: Lane) -> History {
         let mut directory = self.shared.directory.subscribe();
         loop {
-            match self.shared.ask_leader(lane, Request::History { lane }).await {
+            match self.shared.run_errand(lane, Errand::History).await {
                 Ok(Response::History(history)) => return history,
                 _ => _ = timeout(RETRY_PAUSE, directory.changed()).await,
             }
         }
     }
 
+    /// Waits until the lane is in a timeline that is not among these.
+    pub async fn await_new_timeline(&self, lane: Lane, known: &BTreeSet<u64>) {
+        let mut directory = self.shared.directory.subscribe();
+        loop {
+            let route = directory.borrow().route(lane);
+            if !known.contains(&self.history(lane).await.timeline()) {
+                return;
+            }
+            _ = directory.wait_for(|now| now.route(lane) != route).await;
+        }
+    }
+
     /// Lets the servers drop the lane's records below this offset, which must be committed.
     pub async fn trim(&self, lane: Lane, before: i64) -> Result<(), Error> {
-        let request = Request::Trim { lane, before: before.max(0) as u64 };
+        let trim = Errand::Trim(before.max(0) as u64);
         let what = format!("trim lane {lane} of the order log");
-        persist(&what, TRIM_PATIENCE, || self.shared.ask_leader(lane, request.clone())).await?;
+        persist(&what, TRIM_PATIENCE, || self.shared.run_errand(lane, trim.clone())).await?;
         Ok(())
     }
 
@@ -137,6 +203,9 @@ impl Client {
     /// What keeps this client from working just now, each with its remedy.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.shared.directory.borrow().problems();
+        if self.shared.may_use_reserve.load(Relaxed) {
+            problems.push(FULL.to_owned());
+        }
         let queues = self.shared.queues.lock();
         problems.extend(queues.iter().filter_map(|(&lane, queue)| queue.problem(lane)));
         problems.sort();
@@ -151,6 +220,18 @@ impl Shared {
 
     async fn ask(&self, name: &str, request: Request) -> Result<Response, String> {
         self.peers.call(name, request, CALL_TIMEOUT).await.map_err(|failure| failure.to_string())
+    }
+
+    /// Asks the leader, through a follower if need be. Gives up as soon as the route changes.
+    async fn run_errand(&self, lane: Lane, errand: Errand) -> Result<Response, String> {
+        let mut directory = self.directory.subscribe();
+        let route = directory.borrow().route(lane).ok_or_else(|| no_leader(lane))?;
+        tokio::select! {
+            answer = self.ask(&route.server, route.request(lane, errand)) => answer,
+            _ = directory.wait_for(|now| now.route(lane).as_ref() != Some(&route)) => {
+                Err(format!("the leader of lane {lane} changed"))
+            }
+        }
     }
 
     /// Gives up as soon as another server leads.

@@ -6,8 +6,8 @@
 //! id promised can be broken by a disk that comes back old.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use openraft::rt::WatchReceiver;
@@ -45,6 +45,7 @@ pub(super) struct LaneCopy {
     pub poke: Notify,
     is_awake: AtomicBool,
     raft: OnceCell<Raft>,
+    timeline: OnceLock<u64>,
 }
 
 /// What becomes of a retired copy's files.
@@ -64,12 +65,16 @@ pub(super) struct Standing {
     pub leads: Option<LeaderId>,
     /// The other server that leads, while it answers.
     pub leader: Option<String>,
+    /// The leadership that the other server claims.
+    pub follows: Option<LeaderId>,
     /// The copy holds all that a leader with a majority had committed at this time.
     pub current_at: Option<Instant>,
     /// What heartbeats say of the copy. Their thread must not wait for the store's lock.
     pub first: u64,
     pub committed: u64,
     pub delay_ms: u32,
+    /// Whether full disks leave the lane without a majority that has room.
+    pub is_full: bool,
     /// The election timeout, with its back-off.
     pub patience: Duration,
     /// The servers in the membership, and those assigned.
@@ -89,10 +94,12 @@ impl LaneCopy {
                 checked_at: Instant::now(),
                 leads: None,
                 leader: None,
+                follows: None,
                 current_at: None,
                 first: 0,
                 committed: 0,
                 delay_ms: 0,
+                is_full: false,
                 patience: shared.config.tuning.election_timeout,
                 servers: Vec::new(),
                 stuck: None,
@@ -102,6 +109,7 @@ impl LaneCopy {
             poke: Notify::new(),
             is_awake: AtomicBool::new(false),
             raft: OnceCell::new(),
+            timeline: OnceLock::new(),
         }
     }
 
@@ -180,6 +188,13 @@ impl LaneCopy {
     pub fn leads(&self) -> Option<LeaderId> {
         let standing = self.standing.lock();
         standing.leads.filter(|_| standing.checked_at.elapsed() < WEDGED_AFTER)
+    }
+
+    /// The lane's timeline, if this copy leads. A founding retires every id, so an id only ever leads
+    /// in one.
+    pub fn leads_in(&self) -> Option<u64> {
+        let timeline = || *self.timeline.get_or_init(|| self.latest().history.timeline());
+        self.raft()?.is_leader().then(timeline)
     }
 
     /// Whether a committed membership gives this id a vote, and no longer its predecessor.

@@ -22,7 +22,7 @@ use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
 use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
-use crate::wire::{RaftMessage, Request, Response, View, frame};
+use crate::wire::{Channel, Errand, RaftMessage, Request, Response, View, frame};
 use crate::{Error, History, Lane};
 
 const MAX_CONNECTIONS: usize = 16_384;
@@ -34,7 +34,10 @@ const BACKLOG_ENTRIES: u64 = 8192;
 /// A connection whose records have waited this long is closed, in case its other end has gone.
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
 const LONGEST_WATCH: Duration = Duration::from_secs(1);
+/// No shorter than any client waits. A leader that falls silent is hung up on much sooner.
+const LONGEST_RELAY: Duration = Duration::from_secs(40);
 const POLL: Duration = Duration::from_millis(1);
+const NOT_LEADING: &str = "the server does not lead that lane";
 
 type Answer = Result<Response, String>;
 type Answers = mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>;
@@ -153,15 +156,17 @@ fn is_routine(request: &Request) -> bool {
 
 /// Waits until there is room for the request's records, in memory and on disk.
 async fn hold_back(shared: &Shared, request: &Request) {
-    let (lane, is_new) = match request {
-        Request::Append { lane, .. } => (*lane, true),
+    let (lane, needed) = match request {
+        Request::Append { lane, terms, .. } if terms.may_use_reserve => (*lane, Room::Reserve),
+        Request::Append { lane, .. } => (*lane, Room::Plenty),
         Request::Raft { lane, message: RaftMessage::Append(append), .. }
             if record_bytes(&append.entries) > 0 =>
         {
-            (*lane, false)
+            (*lane, Room::ForFollowers)
         }
         _ => return,
     };
+    let is_new = matches!(request, Request::Append { .. });
     while let Some(copy) = shared.copy(lane) {
         let (store, committed) = (&copy.store, copy.committed());
         let is_backlogged = || {
@@ -169,7 +174,7 @@ async fn hold_back(shared: &Shared, request: &Request) {
                 || store.id_at(committed + BACKLOG_ENTRIES).is_some()
         };
         let has_room = store.unsynced_bytes() < BACKLOG_BYTES
-            && shared.folder.room() >= if is_new { Room::Plenty } else { Room::ForFollowers }
+            && shared.folder.room() >= needed
             && !(is_new && (is_backlogged() || is_unconfirmed(&copy)));
         if has_room || (is_new && !copy.raft().is_some_and(Raft::is_leader)) {
             return;
@@ -236,7 +241,22 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             }
             Ok(Response::Done)
         }
-        Request::Append { lane, record } => commit(&*held(lane)?, Command::Record(record)).await,
+        Request::Append { lane, record, terms } => {
+            let copy = held(lane)?;
+            let timeline = copy.leads_in().ok_or(NOT_LEADING)?;
+            if terms.timeline.is_some_and(|checked| checked != timeline) {
+                return Err("the lane has resumed, and has yet to be checked".to_owned());
+            }
+            commit(&copy, Command::Record(record)).await
+        }
+        Request::Relay { lane, errand } => {
+            let leader = held(lane)?.standing.lock().leader.clone();
+            let leader = leader.ok_or_else(|| not_held(shared, lane))?;
+            let is_append = matches!(errand, Errand::Append(..));
+            let channel = if is_append { Channel::Records(lane) } else { Channel::Control };
+            let link = shared.peers.link(&leader, channel);
+            link.call(errand.request(lane), LONGEST_RELAY).await.map_err(text)
+        }
         Request::Assign { lane, members } => {
             check_servers(&members).map_err(text)?;
             commit(&*held(lane)?, Command::Assign(members)).await
@@ -293,7 +313,7 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
 }
 
 async fn commit(copy: &LaneCopy, command: Command) -> Answer {
-    let raft = copy.raft().ok_or("the server does not lead that lane")?;
+    let raft = copy.raft().ok_or(NOT_LEADING)?;
     raft.client_write(command).await.map(|_| Response::Done).map_err(text)
 }
 

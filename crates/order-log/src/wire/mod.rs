@@ -6,7 +6,7 @@ mod link;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use link::{Channel, Failure, Link, Peers};
 
 use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, record};
-use crate::{History, Lane, Member, ReadError, ServerStatus};
+use crate::{History, Lane, Member, Origin, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -47,6 +47,7 @@ pub(crate) enum Request {
         lane: Lane,
         #[serde(with = "record")]
         record: Bytes,
+        terms: Terms,
     },
     /// Turns the connection into a stream of [`Batch`]es. `seen` is the reader's last record.
     Read {
@@ -92,6 +93,39 @@ pub(crate) enum Request {
         names: Vec<String>,
         is_trial: bool,
     },
+    /// For a follower to pass on to its leader, which the client cannot reach.
+    Relay {
+        lane: Lane,
+        errand: Errand,
+    },
+}
+
+/// The requests that a node needs a lane's leader for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    Append(#[serde(with = "record")] Bytes, Terms),
+    Trim(u64),
+    History,
+}
+
+impl Errand {
+    /// The request as the leader gets it.
+    pub fn request(self, lane: Lane) -> Request {
+        match self {
+            Errand::Append(record, terms) => Request::Append { lane, record, terms },
+            Errand::Trim(before) => Request::Trim { lane, before },
+            Errand::History => Request::History { lane },
+        }
+    }
+}
+
+/// On what conditions a record is appended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// It does not wait for a disk that is full, while that has some of its reserve left.
+    pub may_use_reserve: bool,
+    /// It is refused if the lane is in another timeline than this.
+    pub timeline: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,6 +202,7 @@ pub(crate) struct Beat {
     pub committed: u64,
     /// How long its disk and its network take just now.
     pub delay_ms: u32,
+    pub is_full: bool,
 }
 
 /// What it takes to decide whether a copy may join a group, or found it again.
@@ -183,6 +218,9 @@ pub(crate) struct Report {
     pub term: u64,
     pub last: Option<LogId>,
     pub committed: Option<LogId>,
+    /// The last record in its log, and the last that it knows to be committed.
+    pub last_record: Option<(i64, Origin)>,
+    pub committed_record: Option<(i64, Origin)>,
     /// The voters of the last membership in its log, in two sets during a change.
     pub voters: Vec<Vec<RaftId>>,
     pub assigned: Vec<Member>,
@@ -195,7 +233,7 @@ pub(crate) struct Report {
 pub(crate) struct Batch {
     pub records: Vec<Record>,
     /// Where the last record came from.
-    pub origin: crate::Origin,
+    pub origin: Origin,
     pub end: u64,
     pub at_end: bool,
 }
@@ -213,6 +251,10 @@ pub(crate) struct View {
     pub version: u64,
     /// The lanes that can be read there, with its leadership of those that it leads.
     pub lanes: BTreeMap<Lane, Option<LeaderId>>,
+    /// The leaders that it follows and hears from.
+    pub follows: BTreeMap<Lane, (String, LeaderId)>,
+    /// The lanes that lack a majority with room.
+    pub full: BTreeSet<Lane>,
     /// The servers in its groups. One that is in no group gives all that it has heard of.
     pub servers: Vec<Member>,
     /// What its wall clock showed as it answered, since 1970.

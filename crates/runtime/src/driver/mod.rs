@@ -5,6 +5,7 @@
 
 mod imager;
 mod pool;
+mod salvage;
 mod slow_epochs;
 mod threads;
 
@@ -14,6 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvError, select_biased};
+use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::{Epoch, Fetch, Input, Job, Output, Replica, Report, Stop};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
@@ -25,6 +27,7 @@ use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
+use crate::answers::Answers;
 use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
@@ -49,6 +52,7 @@ pub(crate) struct Shell {
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
+    pub answers: Answers,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -93,8 +97,8 @@ pub(crate) enum Ending {
     Dismissed,
     /// It is too far behind, and must start again from the newest checkpoint.
     StateSync,
-    /// It can't go on.
-    Stop(Stop),
+    /// It can't go on. The checkpoint that it stored last is the newest that it can vouch for.
+    Stop(Stop, Epoch),
 }
 
 /// One replica, and all that it is connected to.
@@ -149,6 +153,28 @@ impl Driver {
         imager.note_stored(self.stored, state_store.newest());
     }
 
+    /// The replica's next output. Answers come only once their digests are checked and recorded.
+    fn next_output(&mut self) -> Option<Output> {
+        let answers = &mut self.shell.answers;
+        loop {
+            let now = self.started.elapsed();
+            if let Some(released) = answers.next_released(now) {
+                return Some(released);
+            }
+            let output = match self.replica.poll(now)? {
+                Output::Answering(digest) => {
+                    let stop = answers.check(digest, now).err();
+                    stop.into_iter().for_each(|it| self.replica.handle(Input::Stop(it), now));
+                    continue;
+                }
+                output => answers.hold(output),
+            };
+            if output.is_some() {
+                return output;
+            }
+        }
+    }
+
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
@@ -161,15 +187,16 @@ impl Driver {
             {
                 if let Ok(Input::CheckpointStored(epoch)) = input {
                     self.stored = epoch;
+                    self.shell.answers.note_stored(epoch);
                 }
-                self.replica.handle(input?, self.started.elapsed());
+                self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
             }
             if reviewed.replace(self.stored) != Some(self.stored)
                 || self.shell.state_store.has_news_of_tables()
             {
                 self.review_tables();
             }
-            while let Some(output) = self.replica.poll(self.started.elapsed()) {
+            while let Some(output) = self.next_output() {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
                 if let Output::Done(trace) = &output
@@ -181,7 +208,8 @@ impl Driver {
                         tracing::warn!("{line}");
                     }
                 }
-                if let ControlFlow::Break(ending) = self.shell.carry_out(output, &mut self.replica)
+                if let ControlFlow::Break(ending) =
+                    self.shell.carry_out(output, &mut self.replica, self.stored)
                 {
                     return Ok(ending);
                 }
@@ -196,7 +224,11 @@ impl Driver {
             let now = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(woke_at, now, true);
             let longest_sleep = self.shell.slow_epochs.longest_sleep(now);
-            wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
+            wake_by = self
+                .replica
+                .deadline()
+                .min(self.shell.answers.deadline())
+                .clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
                 recv(self.questions) -> question => match question {
@@ -204,6 +236,7 @@ impl Driver {
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
+                recv(self.shell.answers.wake) -> _ => {}
                 recv(self.inputs) -> input => first = input.ok(),
                 default(wake_by - now) => {}
             }
@@ -211,8 +244,23 @@ impl Driver {
     }
 }
 
+/// The sibling whose checkpoint differs may be the faulty one, so it must hear at once and stop too.
+fn stop_for_divergence(error: anyhow::Error) -> Result<Input> {
+    let Some(CheckpointStoreError::Diverged { shard, epoch, what, .. }) = error.downcast_ref()
+    else {
+        return Err(error);
+    };
+    let reason = format!("those of shard {} differ on {what} at epoch {epoch}", shard.0);
+    Ok(Input::Stop(Stop::Diverged(reason)))
+}
+
 impl Shell {
-    fn carry_out(&self, output: Output, replica: &mut Replica) -> ControlFlow<Ending> {
+    fn carry_out(
+        &self,
+        output: Output,
+        replica: &mut Replica,
+        stored: Epoch,
+    ) -> ControlFlow<Ending> {
         match output {
             Output::Log(command) => self.log.handle(command),
             Output::Mesh(command) => {
@@ -225,6 +273,7 @@ impl Shell {
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
+            Output::Answering(_) => unreachable!("the driver checks it"),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),
@@ -245,7 +294,7 @@ impl Shell {
                 self.gateway.metrics.record_epoch(&trace);
             }
             Output::StateSync => return ControlFlow::Break(Ending::StateSync),
-            Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop)),
+            Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop, stored)),
         }
         ControlFlow::Continue(())
     }

@@ -1,8 +1,9 @@
 //! The log of a cluster: the order log on the log servers, and sources and results in Kafka.
 //!
 //! Only the order log must be there for a replica to run. Its use of Kafka begins in the
-//! background, once the brokers have answered and the topics are found safe. So an outage of Kafka
-//! delays neither a node's start nor its answers to HTTP clients.
+//! background, once the brokers have answered and the topics are checked. So an outage of Kafka
+//! delays neither a node's start nor its answers to HTTP clients, unless a lane has just resumed and
+//! must be checked against the results there.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -25,8 +26,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Log;
 use super::order::OrderLog;
 
-const WAITING_FOR_KAFKA: &str =
-    "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]";
+const WAITING_FOR_KAFKA: &str = "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]. If Kafka \
+     denies it a topic, the node's log says so";
 
 /// The replica that a cluster's log works for.
 pub(crate) struct Setup {
@@ -50,6 +51,9 @@ pub(crate) struct Setup {
 pub struct ClusterLog {
     order: OrderLog,
     kafka: Option<Arc<Kafka>>,
+    /// A replica of a ledger that has ended only publishes the results that Kafka lacks. Batches
+    /// that were logged beyond the end never run.
+    has_ended: bool,
     _tasks: AbortOnDropHandle<()>,
 }
 
@@ -104,7 +108,8 @@ impl ClusterLog {
             });
             kafka
         });
-        Ok(ClusterLog { order, kafka, _tasks: supervise(tasks, &setup.inputs) })
+        let has_ended = setup.identity.configuration.has_ended;
+        Ok(ClusterLog { order, kafka, has_ended, _tasks: supervise(tasks, &setup.inputs) })
     }
 
     fn started_kafka(&self) -> Option<&KafkaLog> {
@@ -184,6 +189,7 @@ impl Early {
 impl Log for ClusterLog {
     fn handle(&self, command: LogCommand) {
         match command {
+            LogCommand::ReadLog { .. } | LogCommand::Append { .. } if self.has_ended => {}
             LogCommand::ReadLog { lane, offset } => self.order.read(lane, offset),
             LogCommand::Append { lane, batch } => {
                 self.order.append(lane, batch);

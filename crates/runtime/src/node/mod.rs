@@ -9,6 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
+mod placements;
 mod start;
 mod warm_up;
 
@@ -114,6 +115,9 @@ impl Node {
             shutdown.await;
             tracing::info!("shutting down");
             let _ = timeout(SHUTDOWN_STEP, drain()).await;
+            if !self.only_replays {
+                let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
+            }
             stopping.cancel();
             self.gateway.close(Phase::Stopping);
             std::future::pending().await
@@ -159,10 +163,9 @@ impl Node {
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         let first_slots = first.slots_of(&self.own.name);
-        // Once a reconfiguration has been proposed, a file with another layout may be merely out of
-        // date or ahead of the ledger, and is no error.
-        if first_slots.is_some() && !patiently(|| checkpoint_store.has_proposals()).await? {
-            first.check_layout(&self.application, &self.config)?;
+        // A replay for an export borrows a node's name, and so cannot claim anything under it.
+        if !self.only_replays {
+            patiently(|| checkpoint_store.settle_disputes(&self.own.name)).await?;
         }
         let resources = Resources {
             memory_bytes: self.config.state_store_memory_bytes(),
@@ -183,9 +186,16 @@ impl Node {
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
+            if !self.only_replays {
+                identity.check_not_ended()?;
+            }
             let (configuration, id) =
                 (identity.configuration.number, identity.configuration.id_of(&self.own.name));
             let before = before.replace((configuration, id));
+            // A replay starts new nodes for each configuration.
+            if self.only_replays && before.is_some_and(|(number, _)| number != configuration) {
+                return Ok(());
+            }
             self.note_configuration(&identity, before);
             match id {
                 Some(id) => {
@@ -211,6 +221,8 @@ impl Node {
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
+            // Nobody is going to make room in a command's temporary folder.
+            _ if self.only_replays => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
@@ -272,6 +284,9 @@ impl Node {
         let start = async {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
+            let (versions, slots) =
+                ((&self.application, application.version()), identity.layout.slots_of(id.shard));
+            placements::check(versions, &slots, &ledger.checkpoint_store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
@@ -280,8 +295,12 @@ impl Node {
             self.start_replica(&role, &ledger.checkpoint_store).await
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
-        let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
+        let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
+        let driving = async {
+            // A replay for an export may run beside the node whose name it has.
+            if self.only_replays { driver.run().await } else { uploader.beside(driver.run()).await }
+        };
+        let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
                 () = watch.until_configuration_ends() => {}
@@ -297,16 +316,21 @@ impl Node {
         };
         // A replica's last message tells its peers that it has diverged, and the mesh must outlive
         // the replica to send it.
-        let has_diverged = matches!(ending, Ok(Ending::Stop(Stop::Diverged(_))));
+        let has_diverged = match &ending {
+            Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
+            // A sibling may lack the record that this node has, and must not go on either.
+            Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
+            _ => false,
+        };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
         match ending? {
             Ending::Dismissed => {}
             Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
-            Ending::Stop(stop) => {
+            Ending::Stop(stop, trusted) => {
                 if has_diverged {
                     let reason = stop.to_string();
-                    let halt = checkpoint::halt(&ledger.checkpoint_store, &reason);
+                    let halt = checkpoint::halt(&ledger.checkpoint_store, &reason, trusted);
                     tokio::join!(halt, sleep(LAST_MESSAGE_WITHIN));
                 }
                 return Err(stop.into());

@@ -17,6 +17,7 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
+use crate::answers::{Answers, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -46,7 +47,7 @@ impl Node {
         &self,
         role: &Role<'_>,
         checkpoint_store: &CheckpointStore,
-    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
+    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>, Uploader)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
         let place = (&identity.layout, node.shard);
@@ -72,6 +73,9 @@ impl Node {
             }
         }
 
+        let (answers, uploader) =
+            Answers::open((identity, node), &self.own.dir, checkpoint_store, checkpoint.epoch)
+                .await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
@@ -83,7 +87,8 @@ impl Node {
             memory: self.memory(),
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
-            imager: Imager::start(state_store.clone()),
+            answers,
+            imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),
@@ -105,6 +110,7 @@ impl Node {
                 self.own.dir.join(KEPT_PAYLOADS_FOLDER),
                 self.budget(role).spill_bytes(),
                 self.memory(),
+                inputs.clone(),
             ),
             threads: start_threads(
                 self.config.cores(),
@@ -142,6 +148,7 @@ impl Node {
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,
             sentry,
+            uploader,
         )))
     }
 

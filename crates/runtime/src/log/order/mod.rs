@@ -10,10 +10,12 @@ mod packing;
 mod reader;
 mod recover;
 mod servers;
+mod store_copies;
 mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -22,7 +24,7 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServers};
-use ledgerline_engine::{Checkpoint, LaneId};
+use ledgerline_engine::{Checkpoint, Input, LaneId};
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, Plan};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
@@ -34,6 +36,7 @@ pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
 pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
+use self::store_copies::Elsewhere;
 use self::witnesses::{Witnesses, watch_for_halt};
 use super::cluster::Setup;
 
@@ -43,15 +46,23 @@ const MAX_QUEUED_BATCHES: usize = 32;
 /// How long to wait for every log server of a new ledger before saying which are missing.
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
+const TRIM_RETRY: Duration = Duration::from_secs(5);
+const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
+                         until it has been checked against Kafka and the checkpoint store; bring \
+                         back every results partition and the store, as \"When old disks come back\" \
+                         in docs/order-log.md describes";
 
 /// The lanes of one shard.
 pub struct OrderLog {
     client: Client,
+    witnesses: Arc<Witnesses>,
     lanes: BTreeMap<LaneId, Lane>,
     caught_up: CaughtUp,
     provenance: watch::Receiver<Provenance>,
     /// For each of those lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
+    elsewhere: watch::Receiver<Elsewhere>,
+    store_url: String,
 }
 
 struct Lane {
@@ -88,6 +99,7 @@ impl OrderLog {
             provenance: noted,
             checked: watch::Sender::default(),
             wanted,
+            is_waiting: Default::default(),
         });
         tasks.spawn(last_read.keep(provenance.clone()));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
@@ -106,8 +118,25 @@ impl OrderLog {
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
-        tasks.spawn(trim_retired(client.clone(), retired.subscribe()));
-        Ok(OrderLog { client, lanes, caught_up, provenance, retired })
+        let (compared, elsewhere) = watch::channel(None);
+        // A replay borrows the nodes' names, and must leave their tokens alone.
+        if !setup.only_replays {
+            tasks.spawn(store_copies::announce(setup.clone()));
+        }
+        tasks.spawn(store_copies::compare(setup.clone(), compared));
+        tasks.spawn(trim_retired(witnesses.clone(), retired.subscribe(), elsewhere.clone()));
+        let store_url = checkpoint_store.url().into();
+        tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
+        Ok(OrderLog {
+            client,
+            witnesses,
+            lanes,
+            caught_up,
+            provenance,
+            retired,
+            elsewhere,
+            store_url,
+        })
     }
 
     pub(super) fn append(&self, lane: LaneId, batch: Bytes) {
@@ -153,11 +182,14 @@ impl OrderLog {
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
-        self.client.problems().into_iter().map(|message| Alert {
+        let unchecked = self.witnesses.is_waiting.load(Relaxed).then(|| UNCHECKED.to_owned());
+        let problems = self.client.problems().into_iter().chain(unchecked).map(|message| Alert {
             kind: "order_log".into(),
             subject: "log servers".into(),
             message,
-        })
+        });
+        let elsewhere = self.elsewhere.borrow().clone().into_iter().flatten();
+        problems.chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
     }
 }
 
@@ -170,6 +202,7 @@ async fn find_or_create(
     let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes };
     let mut servers = LogServers::default();
     servers.replace(config.log_servers.clone());
+    servers.replication = Some(plan.group_size);
     while patiently(|| checkpoint_store.log_servers()).await?.is_none() {
         match client.create(&plan, CREATE_PATIENCE).await {
             Ok(()) => return patiently(|| checkpoint_store.mark_order_log(&servers)).await,
@@ -193,19 +226,39 @@ async fn append_packed(
     Ok(())
 }
 
-/// A trim that fails is made good by the next one.
+/// Only a checkpoint makes room in a full log, and its batch must follow those that are under way. So
+/// the replica takes no new events, and what it still appends may use the log servers' reserve.
+///
+/// Any full lane holds all others too, since each of their epochs needs a batch of it.
+async fn hold_events_while_full(client: Client, setup: Arc<Setup>) -> Result<()> {
+    let mut is_full = true;
+    loop {
+        client.await_fullness(setup.identity.layout.lanes, is_full).await;
+        setup.inputs.send(Input::LogIsFull(is_full));
+        client.use_reserve(is_full);
+        is_full = !is_full;
+    }
+}
+
 async fn trim_retired(
-    client: Client,
+    witnesses: Arc<Witnesses>,
     mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
+    mut elsewhere: watch::Receiver<Elsewhere>,
 ) -> Result<()> {
     while retired.changed().await.is_ok() {
+        // A trim would hide what a restored log holds in place of the checkpoint's batches.
+        witnesses.admit(None).await;
+        let _ = elsewhere.wait_for(|nodes| nodes.as_ref().is_some_and(Vec::is_empty)).await;
         let lanes = retired.borrow_and_update().clone();
         let trims = lanes.into_iter().map(async |(lane, offset)| {
-            if let Err(error) = client.trim(lane.0, offset).await {
+            witnesses.client.trim(lane.0, offset).await.inspect_err(|error| {
                 tracing::warn!("the retired records of lane {lane} stay for now: {error}");
-            }
+            })
         });
-        join_all(trims).await;
+        if join_all(trims).await.iter().any(Result::is_err) {
+            tokio::time::sleep(TRIM_RETRY).await;
+            retired.mark_changed();
+        }
     }
     Ok(())
 }

@@ -114,7 +114,8 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     })?;
     let waited = arrived.elapsed();
     let (body, mut room) = receive(api, body, &mut place).await?;
-    let Some(received_at) = head.extensions.get().and_then(Connection::receipt) else {
+    let receipt = |it: &Connection| Some((it.receipt()?, it.unread_for));
+    let Some((received_at, unread_for)) = head.extensions.get().and_then(receipt) else {
         let refusal = "the node was paused, and this request may be an old one; send it again";
         return Ok(([(CONNECTION, "close")], Kind::Unavailable.because(refusal)).into_response());
     };
@@ -131,7 +132,9 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
     // A request without a key gets a random one, which no other body can share.
     let fingerprint = key.map_or(0, |_| fingerprint(stream, route as u8, &body));
-    let received_at = received_at.minus(waited);
+    // `unread_for` may be far too long, so it counts only where nothing else stops a late copy.
+    let needs_age = key.is_some() && sent_ms.is_none();
+    let received_at = received_at.minus(if needs_age { waited + unread_for } else { waited });
     let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
     place.resize(room.bytes());
     // The events run even if their client hangs up, so they keep their place until they have.

@@ -47,6 +47,6 @@ impl Connection {
     /// The moment at which a request counts as received, unless it may have waited out a pause.
     pub fn receipt(&self) -> Option<Moment> {
         let now = Moment::now();
-        (self.pauses.count() == self.made_after).then(|| now.minus(self.unread_for))
+        (self.pauses.count() == self.made_after).then_some(now)
     }
 }

@@ -123,19 +123,26 @@ mod full_disk {
     }
 
     /// A pipelined request waits for as long as those before it, so its key may have come and gone.
+    /// That is no danger to one with a time, or without a key.
     #[test]
     fn holds_up_a_connection_and_a_request_that_has_long_waited_on_it_does_not_run() {
         let site = Site::with_vectors();
         let server = site.serve();
         limit_files(&server, Some(100));
-        let request = |id, amount, header| {
+        let request = |id, amount, headers: &str| {
             let event = transfer(id, 1, 2, amount);
-            let head = format!("Idempotency-Key: {id}\r\n{header}Content-Length: {}", event.len());
+            let head = format!("{headers}Content-Length: {}", event.len());
             format!("POST {TRANSFER} HTTP/1.1\r\n{head}\r\n\r\n{event}")
         };
         let mut socket = TcpStream::connect(&server.client.address).unwrap();
-        let both = request("held", 10, "") + &request("behind", 500, "Connection: close\r\n");
-        socket.write_all(both.as_bytes()).unwrap();
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+        let requests = [
+            request("held", 10, "Idempotency-Key: held\r\n"),
+            request("behind", 500, "Idempotency-Key: behind\r\n"),
+            request("timed", 1, &format!("Idempotency-Key: t\r\nIdempotency-Time: {now_ms}\r\n")),
+            request("plain", 2, "Connection: close\r\n"),
+        ];
+        socket.write_all(requests.concat().as_bytes()).unwrap();
         wait_for_complaint(&server);
         std::thread::sleep(std::time::Duration::from_secs(11));
         limit_files(&server, None);
@@ -144,7 +151,7 @@ mod full_disk {
             answers.contains("HTTP/1.1 503") && answers.contains("waited so long"),
             "{answers}"
         );
-        assert_eq!(server.client.balance(1), 9_990);
+        assert_eq!(server.client.balance(1), 9_987, "{answers}");
     }
 
     /// Reads an answer's head and body.

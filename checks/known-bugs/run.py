@@ -5,6 +5,7 @@ means that its set-up failed. That shows nothing, and so fails this check.
 """
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -16,9 +17,11 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 PATIENCE_S = 600
 SHOWN, NOT_SHOWN, NO_VERDICT = "failed as expected", "DID NOT FAIL", "NO VERDICT"
+# Python ends with 1 after an exception or a syntax error, and so does `unshare` if it fails.
+OWN_FAILURE = re.compile(r'Traceback \(most recent|^ *File ".*", line |^unshare: ', re.MULTILINE)
 # Its own namespaces give a script all ports, and take its processes and mounts with them.
 APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
-         "bash", "-c", 'ip link set lo up && "$@"; exit', "bash"]
+         "bash", "-c", 'ip link set lo up || exit 2; "$@"; exit', "bash"]
 
 
 def run(ledgerline, line):
@@ -42,7 +45,7 @@ def run(ledgerline, line):
     if status == 0:
         verdict = NOT_SHOWN
     else:
-        verdict = SHOWN if status == 1 and "Traceback (most recent" not in said else NO_VERDICT
+        verdict = SHOWN if status == 1 and not OWN_FAILURE.search(said) else NO_VERDICT
     if verdict != NO_VERDICT:
         said = said.rpartition("\n")[2][:200]
     name = " ".join([script, *arguments])

@@ -7,7 +7,7 @@ ledgerline=$(realpath "$1")
 cd "$(dirname "$0")"
 export PYTHONDONTWRITEBYTECODE=1
 
-if [ "$(id -u)" != 0 ] || ! unshare --net --mount --pid --fork true || [ ! -e /dev/loop-control ]; then
+if [ "$(id -u)" != 0 ] || ! unshare --net --mount --pid --fork --mount-proc true || [ ! -e /dev/loop-control ]; then
   echo "skipped: the expected failures, which need root, namespaces and loop devices"
   exit
 fi

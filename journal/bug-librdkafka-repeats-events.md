@@ -13,3 +13,6 @@ librdkafka skipped a sequence twice, failed those two transactions, and repeated
 **What it costs.** The sidelining tests no longer have a stock producer as their load. The independent check still has one.
 
 **The test.** `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail`, and `Rig::finish` in every sidelining test. None forces librdkafka's race, since nothing of ours could pass or fail by it.
+
+**The attack.** The load retries one event in a thousand on purpose, byte for byte. The new test took such a retry for librdkafka's repeat if a new epoch began between the two, and would then have failed.
+It now also requires the two batches' timestamps to overlap, and pairs each repeat with one original. That was found by reading, as no run began a new epoch on demand.

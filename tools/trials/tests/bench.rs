@@ -117,22 +117,26 @@ async fn send_each_event_once_while_brokers_fail(client: KafkaClient) {
 }
 
 /// How many records repeat one that their producer wrote in an earlier epoch of its own. No broker
-/// can notice those.
+/// can notice those. The load also retries events on purpose, but those records have later timestamps.
 async fn repeats_in_new_producer_epochs(kafka: &TestCluster) -> u64 {
     let (client, mut repeats) = (Client::new([kafka.bootstrap()]), 0);
     for partition in partitions_of(Stream::name) {
         let (consumer, mut deliveries) = Consumer::start(&client, ConsumerOptions::default());
         consumer.assign(&partition, Position::at(0));
         let ends = client.offsets(&partition.topic, OffsetOf::End).await.unwrap();
-        let (mut writers, mut next) = (HashMap::new(), 0);
+        let (mut written, mut next) = (HashMap::<_, Vec<_>>::new(), 0);
         while next < ends[partition.index as usize] {
             let delivery = tokio::time::timeout(PATIENCE, deliveries.next()).await.unwrap();
             let Content::Records(fetched) = delivery.content else { continue };
             for batch in fetched.committed().map(Result::unwrap) {
                 let writer = (batch.producer_id(), batch.producer_epoch());
                 let note = |record: Record| {
-                    let earlier = writers.insert(record.value.unwrap().to_vec(), writer);
-                    repeats += u64::from(earlier.is_some_and(|earlier| earlier != writer));
+                    let equals = written.entry(record.value.unwrap().to_vec()).or_default();
+                    let original = equals.iter().position(|&(earlier, until_ms)| {
+                        earlier != writer && until_ms >= batch.first_timestamp_ms()
+                    });
+                    repeats += u64::from(original.map(|at| equals.remove(at)).is_some());
+                    equals.push((writer, batch.timestamp_ms()));
                     ControlFlow::Continue(())
                 };
                 _ = batch.read(&mut Scratch::default(), next, note).unwrap();

@@ -9,3 +9,5 @@
 **What it costs.** Nothing.
 
 **The test.** `a_sideline_that_is_refused_for_want_of_a_copy_is_given_again`, in which the first such command is refused.
+
+**The attack.** The test passed at a load average of about 200. A refusal that lasts still fails the trial.

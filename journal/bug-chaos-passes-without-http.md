@@ -9,3 +9,5 @@
 **What it costs.** Whoever breaks the cluster must mend it within the patience after the load's end, as before.
 
 **The test.** `a_ledger_that_answers_nothing_over_http_does_not_pass`.
+
+**The attack.** The first case was run again, and the test passed at a load average of about 200.

@@ -9,3 +9,5 @@
 **What it costs.** A client that escapes every comma, and whose last column holds one, now gets 400. It must leave the separators plain, or use `POST /v1/reads`.
 
 **The test.** `an_escaped_comma_in_a_url_belongs_to_its_column`.
+
+**The attack.** The first case was run again. Reading found no spelling of a whole key that reaches another row.

@@ -9,3 +9,5 @@
 **What it costs.** Nothing. A decision has a few hundred bytes.
 
 **The test.** `the_body_of_a_decision_is_admitted_like_any_other`.
+
+**The attack.** The first case now stays at 118 MiB.

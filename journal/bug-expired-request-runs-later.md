@@ -19,3 +19,6 @@ and version, so all nodes must be upgraded together. Older logs and checkpoints 
 
 **The test.** `a_request_that_was_said_to_have_expired_never_runs_even_if_a_copy_gets_past_a_gateway` and `no_request_is_said_to_have_expired_while_the_order_log_is_stalled` run real processes.
 `no_line_of_a_request_runs_once_its_client_may_know_that_it_has_expired` races seals with copies in the simulation, under faults and changes of lanes.
+
+**The attack.** The stall was repeated with the log servers resumed by a timer, since nobody is now told `expired` during it. That still showed the bug at 61cd04c, in 19 of 40 requests, and in none after the fix.
+For 90 s, with a window of 5 s and one restart, 80,000 requests with times from 1970 to the far future left no correct request refused. A time that lies ahead gets no seal. The independent check passed, with 62 expired copies.

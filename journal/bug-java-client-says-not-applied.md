@@ -10,3 +10,5 @@ It would have believed a 429, 503 or 403 to the second try too.
 **What it costs.** Nothing.
 
 **The test.** `test_a_node_that_dies_with_the_request_leaves_a_doubt_though_the_jdk_resends_it` and `test_a_refusal_of_what_the_jdk_resends_by_itself_leaves_the_doubt`, in `checks/operations/clients`.
+
+**The attack.** The first case was run again, and reading found no path that sends the body without counting it.

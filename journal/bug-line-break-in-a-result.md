@@ -11,3 +11,5 @@ and `{"status" : 1}` or an escaped name overrode the result's own `status`.
 **What it costs.** One more pass over each output, which was not timed. Such outputs get other bytes than under the build before, so take a checkpoint before upgrading an application that passes JSON on.
 
 **The test.** `json_that_an_application_passes_on_can_neither_split_nor_forge_a_result`.
+
+**The attack.** The first case was run again. Reading found no other way for a line break into a result, and neither client library splits an answer at any other character.

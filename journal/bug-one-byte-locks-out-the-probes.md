@@ -11,3 +11,5 @@ And any request counted as use, so a stranger could also keep a place by asking 
 still delays a probe, by about 2 s for each 1,024 connections ahead of it on the smallest node. That was reasoned and not measured.
 
 **The test.** `strangers_give_up_their_places_whether_they_dawdle_or_keep_asking`.
+
+**The attack.** A stranger kept 2,200 connections open, and replaced each that was closed. Probes were answered in 2 to 4 s. But [the new measure of a request's age](bug-copy-in-the-backlog-runs-again.md) refused every post, which is mended.

@@ -10,3 +10,5 @@
 Readers can still crowd out each other. They also still share the pool for unusually large answers, without which no ordinary result fails.
 
 **The test.** `readers_that_take_all_their_room_leave_the_writers_theirs`.
+
+**The attack.** Posts were served beside 1,100 connections with the `read` token that each left a request unfinished. Two things are still shared, which was read and not tried: the places for connections, which busy readers can hold, and the room for unusually large answers.

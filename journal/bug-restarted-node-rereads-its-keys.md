@@ -13,3 +13,5 @@ The counts in the manifest still decide whether the keys are complete. In the sa
 **What it costs.** A start that has many keys makes a few more requests to the checkpoint store. Every state sync still reads the window's keys once, and so does a round in which the store fails.
 
 **The test.** `a_replica_starts_from_the_checkpoint_that_is_newest_once_it_has_read_the_keys` and `keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again`.
+
+**The attack.** The node was ready after 4 s in the first trial's set-up, and a node that was killed amid 30,000 seals came back. Errors of the store and collected files were only reasoned through: they cost a round, and the counts still expose any gap.

@@ -9,3 +9,5 @@
 **What it costs.** Nothing.
 
 **The test.** `an_event_over_a_mebibyte_is_too_large_and_no_other_is`.
+
+**The attack.** On a real ledger it passed posted events of exactly 1 MiB, valid or not, one of a byte more, and 900,000 bytes that are no UTF-8.

@@ -10,3 +10,5 @@
 We have not repeated the largest benchmarks' checks.
 
 **The test.** `a_recording_of_many_clients_needs_few_files_and_each_clients_order_is_still_checked`.
+
+**The attack.** The recording of 6,144 files passes. Reading found no order or missing result that the merge hides.

@@ -216,3 +216,11 @@ These remain, and none is a wrong answer:
 - `status` judges retired lanes like any other. If only such a lane lacks a majority, it says that the order log cannot take batches.
 - An operator's decision takes effect when it is logged, and is forgotten if a deal drops that batch. It is then not acknowledged, and must be given again. No test has that race.
 - If a lane's founder dies at once and no other lane has a leader, the new lane still looks lost until one has. If another server is gone for good by then, `order-log recover --without` may be refused for it. That was reasoned, not tried.
+
+## Repeats of librdkafka, and keys that outlive their window
+
+| test | change | verdict |
+| --- | --- | --- |
+| the sidelining tests' load, and the stand-in for a ledger in `bench`'s tests | They write with `QueuedProducer`. | The old ones were wrong, since they blamed us for librdkafka's repeats. As strict: no assertion changed, and the producer still retries through every fault. |
+| `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail` | It excuses a repeat in a new producer epoch. | The old one was wrong. A loss, or a repeat within an epoch, still fails it. As first written it miscounted the load's own retries, which [is mended](bug-librdkafka-repeats-events.md). |
+| `lanes_change_under_load_and_every_key_keeps_its_first_answer` | It demands the first answer only for 120 s. | The old one demanded more than is promised. As strict within the window: the age is taken from before the first sending until after the last answer, and 40 keys must be checked at every change. |

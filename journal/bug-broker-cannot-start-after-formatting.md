@@ -3,7 +3,7 @@
 **How it showed.** Once, in a trial with real power cuts, a broker never started again after a cut that came just after its folder was formatted.
 
 **The cause.** We took a folder with `meta.properties` for formatted, and never synced what Kafka's tool had written. If `bootstrap.checkpoint` or that file is then empty, Kafka stops at every start.
-That this is what the cut left was reasoned. Emptying either file has the same effect.
+That this is what the cut left was reasoned. Emptying either file by hand does keep a broker from starting.
 
 **The fix.** The launcher syncs the folder's files before it starts the server. A folder that holds no log at all has nothing to lose, so it is formatted anew, whatever else is in it.
 

@@ -1,6 +1,6 @@
 # Journal
 
-Each entry is one decision: the problem, the options with their numbers and commits, the choice, and the wrong
+Apart from the [bugs](#bugs) at its end, each entry is one decision: the problem, the options with their numbers and commits, the choice, and the wrong
 guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
 
 Older entries use the project's first words, which gave way to the field's:
@@ -128,3 +128,96 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.
 - [one-shared-disk](one-shared-disk.md): what made the order log's fsyncs wait, and pacing the disk.
 - [quorum-log-on-one-machine](quorum-log-on-one-machine.md): where a posted event's time goes, and what fsynced sources cost on one disk.
+
+## Bugs
+
+Each file says how one bug showed, its cause, the fix, what that costs, and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
+
+### In Kafka, and in our use of it
+
+- [Aborted events ran, and committed ones vanished, on brokers that users bring](bug-aborted-events-ran-on-users-brokers.md)
+- [A power cut just after formatting left a broker unable to start](bug-broker-cannot-start-after-formatting.md)
+- [One flipped bit, or one old disk, erased a source on all three brokers](bug-damaged-broker-erases-a-source.md)
+- [One empty broker disk erased a whole source](bug-empty-broker-erases-a-source.md)
+- [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](bug-fix-topics-left-transactions-unsynced.md)
+- [One flipped bit in a batch's leader epoch dropped events](bug-flipped-leader-epoch-dropped-events.md)
+- [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
+- [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
+- [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
+- [After Kafka was restored from a backup, new events were skipped](bug-restored-kafka-skipped-new-events.md)
+- [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
+- [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
+- [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
+- [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
+- [One results partition that could not be written stopped every source of its shard](bug-unwritable-results-stopped-all-sources.md)
+
+### In the order log, and in changes of the layout
+
+- [`layout apply` gave up on one error from S3](bug-apply-gives-up-on-s3-error.md)
+- [`layout apply` waited for ever for a node that was removed](bug-apply-waits-for-removed-node.md)
+- [A timer with an old file undid a resize](bug-balance-undoes-resize.md)
+- [The order log drowned in copies of its own batches](bug-copies-choke-the-order-log.md)
+- [A file that was edited for a resize kept the nodes down](bug-edited-file-keeps-nodes-down.md)
+- [A full order log stopped the ledger for good](bug-full-order-log-stays-full.md)
+- [A log server that was given up got new lanes](bug-given-up-server-gets-lanes.md)
+- [A balance that raced a cancel ruined the ledger](bug-impossible-layout-approved.md)
+- [A lane of five copies committed on two disks](bug-lane-commits-on-two-of-five.md)
+- [A lane that was founded twice never resumed](bug-lane-created-twice.md)
+- [Lanes were added on log servers that were being removed](bug-lanes-on-leaving-servers.md)
+- [An old file gave new lanes too few copies](bug-lanes-with-few-copies.md)
+- [A Kafka that answered late missed another lane's loss](bug-late-kafka-misses-a-lost-batch.md)
+- [A log server that the nodes could not reach stalled the ledger](bug-leader-out-of-reach.md)
+- [A local cluster that was stopped while it shrank never came back](bug-local-shrink-never-returns.md)
+- [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
+- [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
+- [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
+
+### In commands
+
+- [`doctor` blamed the network of a host that stalls](bug-doctor-blames-the-network.md)
+- [An export beside restored log disks made a recoverable loss permanent](bug-export-forks-a-restored-log.md)
+- [Starting over lost results that a power cut had taken from Kafka](bug-export-trusts-stale-marks.md)
+- [An export that could not write never ended](bug-export-waits-for-ever.md)
+- [`--from` a folder without tables made an empty ledger](bug-from-folder-without-tables.md)
+- [A failed `init` with several locations could not be repeated](bug-init-with-locations-not-repeatable.md)
+- [A ledger was made in a location that held other data](bug-ledger-made-in-a-used-location.md)
+- [A node on an abandoned copy of the checkpoint store ruined the real one](bug-node-on-old-copy-of-store.md)
+- [`--out` overwrote tables that were not its own](bug-out-folder-overwritten.md)
+- [Starting over lost the events that were acknowledged after its export](bug-starting-over-loses-late-events.md)
+- [A keyed retry ran again on a ledger that had started over](bug-starting-over-runs-a-retry-again.md)
+
+### In storage, and with another build
+
+- [Small damage to the checkpoint store was hidden, or made fatal](bug-damaged-checkpoint-store.md)
+- [One bad block in a spill file dropped rows from a checkpoint](bug-damaged-spill.md)
+- [An edited `placed_by` hid the rows of rare keys](bug-edited-placement-hides-rows.md)
+- [An embedded order log that had lost its end started in silence](bug-embedded-log-loses-its-end.md)
+- [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
+- [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
+- [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
+
+### In the HTTP API and its clients
+
+- [A key with an escaped comma read another row, or none](bug-comma-in-a-key.md)
+- [A keyed request ran twice, as one copy had waited in the listen backlog](bug-copy-in-the-backlog-runs-again.md)
+- [Unfinished bodies on `/v1/decisions` took a node to four times its memory](bug-decision-bodies-escape-the-memory-bound.md)
+- [A request was said to have expired, a read found no trace of it, and then it ran](bug-expired-request-runs-later.md)
+- [The Java client said `NotApplied` of an event that was applied](bug-java-client-says-not-applied.md)
+- [A line break in one result shifted the answers of its batch](bug-line-break-in-a-result.md)
+- [Strangers who sent one byte kept `/healthz` unanswered](bug-one-byte-locks-out-the-probes.md)
+- [Four connections with the `read` token had every post refused](bug-readers-starve-the-writers.md)
+
+### In the tests and checkers
+
+- [A change of leader made the independent check blame the ledger for a producer's repeat](bug-a-change-of-leader-fails-the-independent-check.md)
+- [The independent check passed with a producer that delivered nothing](bug-a-check-passes-with-idle-clients.md)
+- [After `full-disk`, the checks excused an exit however much later it came](bug-a-full-disk-excuses-any-later-exit.md)
+- [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
+- [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
+- [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
+- [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
+- [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
+- [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
+- [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)
+- [`verify --recording` ran out of files and memory](bug-verify-runs-out-of-files.md)
+- [`wake-after-the-trim` always failed after `retire-lanes`](bug-wake-after-the-trim-fails-after-retired-lanes.md)

@@ -12,3 +12,8 @@ so the reader also holds a partition where the epoch falls from one batch to the
 If the broker has rebuilt its record, the hold can begin at a healthy batch before the damaged one, and the way out is another replica or a new topic.
 
 **The test.** `a_wrong_leader_epoch_that_some_leader_has_had_neither_drops_nor_repeats_a_record`.
+
+**The attack.** It broke the way out. If a broker that had crashed rebuilt its record around a batch whose epoch was too high, the node ran that batch and was held at the next.
+On a healthy copy it then passed over the rest of the true epoch: 2 of 5 events never ran. Now a lone batch of a new epoch is held too if a lower epoch follows it, which can take one more fetch.
+`a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believes_it` failed before that. By reasoning, one case remains: if the rebuilt record believes a damaged batch that is the last of its partition,
+that batch can run a second time. Eight minutes of elections, pauses, restarts and trimming held nothing, but that was before this change.

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Room for two batches of the largest size that a new source takes.
-const SOME_BATCHES: FetchLimits =
+pub(crate) const SOME_BATCHES: FetchLimits =
     FetchLimits { wait: Duration::ZERO, partition_bytes: 4 << 20, total_bytes: 4 << 20 };
 /// How far back to look, in turn. A misplaced batch can hide those before it from a broker's search.
 const STEPS: [i64; 5] = [1, 16, 256, 4096, 65_536];

@@ -210,6 +210,35 @@ async fn a_wrong_leader_epoch_that_some_leader_has_had_neither_drops_nor_repeats
     assert_eq!(node.values_until(&mut at, "e"), all[2..]);
 }
 
+/// A broker that has crashed takes such a batch for the start of an epoch. A reader that did so too
+/// would pass over the batches after it, also in a healthy copy of the log.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believes_it() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let file = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    send("a");
+    let (place, mut right) = (path.metadata().unwrap().len() + FORMAT_AT as u64 - 1, [0]);
+    for value in ["b", "c", "d"] {
+        send(value);
+    }
+    file.read_exact_at(&mut right, place).unwrap();
+    let restart_with = |epoch| {
+        ledger.kafka.kill_broker(0);
+        file.write_all_at(&[epoch], place).unwrap();
+        std::fs::remove_file(path.with_file_name("leader-epoch-checkpoint")).unwrap();
+        ledger.kafka.restart();
+    };
+
+    restart_with(right[0] + 1);
+    let (node, mut at) = (ledger.following().await, START);
+    assert_says(node.wait_for_alert("source_damaged"), &["leader epoch", "--offsets 1..2`"]);
+    restart_with(right[0]);
+    send("e");
+    assert_eq!(node.values_until(&mut at, "e"), ["a", "b", "c", "d", "e"]);
+}
+
 /// With the first two offsets, the batch seems to hold its records at other offsets. With the
 /// others, the broker passes over it.
 #[tokio::test(flavor = "multi_thread")]

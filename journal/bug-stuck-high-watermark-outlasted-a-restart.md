@@ -11,4 +11,9 @@ recalled from the checkpoints if need be. A repeat appends nothing, so it does n
 
 **What it costs.** That age goes by the node's clock. By reasoning, a result is doubled only if that clock is behind by over half the expiry, which is 12 hours by default, and the broker also forgets the producer between its answer and the repeat.
 
-**The test.** `a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_far_from_forgetting`. The alert, and the way past the check, were seen only on real brokers by hand.
+**The test.** `a_replica_that_starts_behind_a_stuck_batch_sends_it_again_if_the_broker_is_far_from_forgetting`. The way past the check was seen only on real brokers by hand.
+
+**The attack.** With the log server restarted too, the whole ledger stalled for good. A lane that has resumed waited for the partition as a witness, the witness for the high watermark, and the repeat for results that the lane held back.
+Now the witness waits for a second, and then reads up to the end of the leader's log. Kafka serves that, with a consumer's rights, to the replica id -3, which it uses for copies between a broker's own disks. That was seen on 3.9 and 4.2 without ACLs; from a broker
+that does not, the witness waits as before. The ledger was back in 4 s, and `a_result_above_a_stuck_high_watermark_is_a_witness_but_does_not_count_as_published` failed before. The alert's minute also began again with each
+new connection. It no longer does, and `only_a_high_watermark_that_stands_below_the_end_for_a_minute_raises_an_alert` tests its rule.

@@ -12,11 +12,15 @@ use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{FetchRequest, fetch_request};
 
 use crate::error::check;
+use crate::offsets::CONSUMER;
 use crate::{
     Batch, Batches, Connection, Error, ErrorCode, Record, Result, Scratch, TopicId, TopicPartition,
 };
 
 const READ_UNCOMMITTED: i8 = 0;
+/// The replica id with which a broker copies a log between its own disks. It needs only a consumer's
+/// rights and counts as no follower, but is not held to the high watermark.
+const LOCAL_COPIER: i32 = -3;
 pub(crate) const READ_COMMITTED: i8 = 1;
 
 /// A place in a partition.
@@ -238,9 +242,28 @@ impl Connection {
         partitions: &[FetchPartition],
         limits: FetchLimits,
     ) -> Result<Vec<Result<FetchOutcome<Bytes>>>> {
+        self.fetch_bytes_as(CONSUMER, partitions, limits).await
+    }
+
+    /// Like [`fetch_uncommitted`](Self::fetch_uncommitted), but it reads up to the end of the
+    /// leader's log. What lies above the high watermark may yet be lost.
+    pub async fn fetch_unreplicated(
+        &self,
+        partitions: &[FetchPartition],
+        limits: FetchLimits,
+    ) -> Result<Vec<Result<FetchOutcome<Bytes>>>> {
+        self.fetch_bytes_as(LOCAL_COPIER, partitions, limits).await
+    }
+
+    async fn fetch_bytes_as(
+        &self,
+        replica_id: i32,
+        partitions: &[FetchPartition],
+        limits: FetchLimits,
+    ) -> Result<Vec<Result<FetchOutcome<Bytes>>>> {
         let request = request(partitions, limits).with_isolation_level(READ_UNCOMMITTED);
-        self.fetch_with(request, partitions, |_, data| Ok(data.records.clone().unwrap_or_default()))
-            .await
+        let bytes = |_: &_, data: &PartitionData| Ok(data.records.clone().unwrap_or_default());
+        self.fetch_with(request.with_replica_id(replica_id.into()), partitions, bytes).await
     }
 
     async fn fetch_with<T>(

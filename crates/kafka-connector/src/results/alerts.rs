@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ledgerline_engine::Partition;
@@ -13,12 +14,16 @@ const FOREIGN_ALERT_TIME: Duration = Duration::from_secs(3600);
 const FOREIGN_LOG_INTERVAL: Duration = Duration::from_secs(60);
 /// A refused request is repeated every second, so its alert ends soon after the refusals do.
 const REFUSAL_ALERT_TIME: Duration = Duration::from_secs(10);
+/// A high watermark that stands below the log's end for this long raises an alert.
+const STUCK_ALERT_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Troubles {
     foreign: BTreeMap<Partition, Foreign>,
     held: BTreeMap<Partition, HeldResults>,
     refusals: BTreeMap<Partition, (Instant, Alert)>,
+    /// The high watermarks that were below their log's end when last read, and since when.
+    standing: BTreeMap<Partition, (u64, Instant)>,
 }
 
 struct Foreign {
@@ -59,7 +64,26 @@ impl Troubles {
         self.raise_refusal(partition, name, message);
     }
 
-    pub fn note_stuck(&mut self, partition: Partition, name: String, offset: u64) {
+    /// Takes the offsets from a partition's high watermark to the end of its leader's log.
+    pub fn note_ends(
+        &mut self,
+        partition: Partition,
+        name: impl FnOnce() -> String,
+        unreplicated: Range<u64>,
+        now: Instant,
+    ) {
+        let earlier = self.standing.remove(&partition).filter(|it| it.0 == unreplicated.start);
+        if unreplicated.is_empty() {
+            return;
+        }
+        let (offset, since) = earlier.unwrap_or((unreplicated.start, now));
+        self.standing.insert(partition, (offset, since));
+        if now > since + STUCK_ALERT_AFTER {
+            self.note_stuck(partition, name(), offset);
+        }
+    }
+
+    fn note_stuck(&mut self, partition: Partition, name: String, offset: u64) {
         let message = format!(
             "results partition {name} gets no results, because its high watermark has stood at \
              offset {offset}, below the end of its leader's log, for over a minute. They are kept. \
@@ -113,4 +137,28 @@ fn alert_of_hold(HeldResults { name, hold, .. }: &HeldResults) -> Alert {
         resume.place.offset,
     );
     Alert { kind: "results_held".into(), subject: name.clone(), message }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_api::erased::StreamId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_high_watermark_that_stands_below_the_end_for_a_minute_raises_an_alert() {
+        let (mut troubles, began) = (Troubles::default(), Instant::now());
+        let partition = Partition { stream: StreamId(0), index: 0 };
+        let mut is_raised = |unreplicated, seconds| {
+            let now = began + Duration::from_secs(seconds);
+            troubles.note_ends(partition, String::new, unreplicated, now);
+            troubles.refusals.contains_key(&partition)
+        };
+        for (unreplicated, seconds) in
+            [(4..4, 0), (4..4, 100), (4..5, 200), (5..6, 300), (5..7, 350)]
+        {
+            assert!(!is_raised(unreplicated, seconds), "after {seconds} s");
+        }
+        assert!(is_raised(5..7, 361));
+    }
 }

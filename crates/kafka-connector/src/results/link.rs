@@ -36,8 +36,6 @@ pub(super) const READ_LIMITS: FetchLimits =
 const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(10);
 /// The margin for that drift, and for the rounding of timestamps.
 const CLOCK_SLACK_MS: i64 = 2;
-/// A high watermark that stands below the log's end for this long raises an alert.
-const STUCK_ALERT_AFTER: Duration = Duration::from_secs(60);
 /// The ways in which a broker says that another batch under the same producer id came first.
 const OUT_OF_SEQUENCE: [ErrorCode; 6] = [
     ErrorCode::OutOfOrderSequenceNumber,
@@ -61,8 +59,6 @@ pub struct Link {
     clock: Option<(i64, Instant)>,
     /// The broker's `producer.id.expiration.ms`, once it was needed.
     expiry_ms: Option<i64>,
-    /// The high watermarks that were below their log's end when last read, and since when.
-    standing: BTreeMap<Partition, (u64, Instant)>,
 }
 
 impl Link {
@@ -72,19 +68,8 @@ impl Link {
         troubles: Arc<Mutex<Troubles>>,
         provenance: watch::Receiver<Provenance>,
     ) -> Link {
-        let (writer, reads, cleared, clock, expiry_ms, standing) = Default::default();
-        Link {
-            connection,
-            topics,
-            troubles,
-            provenance,
-            writer,
-            reads,
-            cleared,
-            clock,
-            expiry_ms,
-            standing,
-        }
+        let (writer, reads, cleared, clock, expiry_ms) = Default::default();
+        Link { connection, topics, troubles, provenance, writer, reads, cleared, clock, expiry_ms }
     }
 
     pub fn broker(&self) -> Broker {
@@ -183,7 +168,8 @@ impl Link {
                 is_producer_young = appended > committed && self.is_young(last_time_ms).await?;
             }
         }
-        self.note_if_stuck(look.partition, committed, appended);
+        let (name, now) = (|| self.topics.name(look.partition), std::time::Instant::now());
+        self.troubles.lock().note_ends(look.partition, name, committed..appended, now);
         Ok(End { committed, appended, found, producer, is_producer_young })
     }
 
@@ -197,17 +183,6 @@ impl Link {
         };
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
         Ok(now_ms.abs_diff(time_ms) < expiry_ms as u64 / 2)
-    }
-
-    fn note_if_stuck(&mut self, partition: Partition, committed: u64, appended: u64) {
-        let earlier = self.standing.remove(&partition).filter(|(offset, _)| *offset == committed);
-        if committed < appended {
-            let since = earlier.map_or_else(Instant::now, |(_, since)| since);
-            self.standing.insert(partition, (committed, since));
-            if since.elapsed() > STUCK_ALERT_AFTER {
-                self.troubles.lock().note_stuck(partition, self.topics.name(partition), committed);
-            }
-        }
     }
 
     /// A new leader cannot tell whether it lost the records before `from` once its log begins

@@ -20,6 +20,7 @@ use ledgerline_kafka::{
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use super::Destinations;
 use super::link::READ_LIMITS;
@@ -29,6 +30,9 @@ use crate::TopicNames;
 use crate::topics::is_lost;
 
 const RETRY: Duration = Duration::from_millis(100);
+/// A high watermark may be stuck until the publisher repeats a batch, and the results for that are
+/// not made until the witnesses have answered.
+const REPLICATION_PATIENCE: Duration = Duration::from_secs(1);
 /// Each pass of the search for the ledger's last batch covers this many times more offsets.
 const SEARCH_GROWTH: i64 = 4;
 
@@ -87,9 +91,10 @@ impl Published {
         self.topics.partitions(&metadata).into_iter().map(|(partition, _)| partition).collect()
     }
 
-    /// `None` if the partition holds none of the ledger's results.
+    /// `None` if the partition holds none of the ledger's results. One that is not replicated yet
+    /// is as good a witness as any.
     pub async fn last_result(&self, partition: Partition) -> Option<LastResult> {
-        persist(|| self.search(partition)).await
+        persist(|| self.search(partition, REPLICATION_PATIENCE)).await
     }
 
     /// The last result of every partition that holds one.
@@ -112,11 +117,13 @@ impl Published {
             Ok(saved.place.offset <= start as u64)
         });
         let deleted = if is_deleted.await { saved.count } else { 0 };
-        self.last_result(partition).await.map_or(deleted, |last| last.count.max(deleted))
+        let last = persist(|| self.search(partition, Duration::MAX)).await;
+        last.map_or(deleted, |last| last.count.max(deleted))
     }
 
-    /// Reads ever longer stretches before the end, to get past the batches of other writers.
-    async fn search(&self, partition: Partition) -> Result<Option<LastResult>> {
+    /// Reads ever longer stretches before the end, to get past the batches of other writers. It
+    /// goes above the high watermark only after waiting for that for `patience`.
+    async fn search(&self, partition: Partition, patience: Duration) -> Result<Option<LastResult>> {
         let (place, metadata) = (self.topics.partition(partition), self.client.metadata());
         if is_lost(&metadata, &place.topic, self.topics.topic_id(partition)) {
             return Ok(None);
@@ -126,28 +133,35 @@ impl Published {
         let asked = [(place.clone(), leader.epoch)];
         let ends = async || connection.ends(&asked).await?.swap_remove(0);
         let mut known = ends().await?;
-        let appended = known.log_end;
-        // What is not replicated yet cannot be read, and may be the very result that matters.
-        while known.high_watermark < appended.min(known.log_end) {
+        let (appended, began) = (known.log_end, Instant::now());
+        // What is not replicated yet may be the very result that matters.
+        while known.high_watermark < appended.min(known.log_end) && began.elapsed() < patience {
             known = ends().await?;
             tokio::time::sleep(RETRY / 10).await;
         }
         let start = connection.offset(&place, OffsetOf::Start).await?;
-        let (mut end, mut reach, mut last) = (known.high_watermark as i64, 1, None);
+        let replicated = known.high_watermark as i64;
+        let (mut end, mut reach, mut last) =
+            (replicated.max(appended.min(known.log_end) as i64), 1, None);
         while last.is_none() && start < end {
             let from = start.max(end - reach);
             let mut next = from;
             while next < end {
-                let wanted = FetchPartition {
+                let wanted = [FetchPartition {
                     partition: place.clone(),
                     topic_id: self.topics.topic_id(partition),
                     current_leader_epoch: leader.epoch,
                     from: Position::at(next),
+                }];
+                let is_replicated = next < replicated;
+                let mut fetched = match is_replicated {
+                    true => connection.fetch_uncommitted(&wanted, READ_LIMITS).await?,
+                    false => connection.fetch_unreplicated(&wanted, READ_LIMITS).await?,
                 };
                 next += 1;
-                let bytes = match connection.fetch_uncommitted(&[wanted], READ_LIMITS).await?.pop()
-                {
-                    Some(Ok(FetchOutcome::Records(bytes))) => bytes,
+                let bytes = match fetched.pop() {
+                    // A broker that keeps those to itself is asked again, until they are replicated.
+                    Some(Ok(FetchOutcome::Records(it))) if is_replicated || !it.is_empty() => it,
                     Some(Err(ledgerline_kafka::Error::Damaged(_))) => continue,
                     _ => bail!("it cannot be read just now"),
                 };

@@ -51,3 +51,35 @@ async fn the_last_result_is_a_witness_whatever_the_application_puts_in_it() {
         assert_eq!(last.map(|it| (it.epoch, it.read)), Some((Epoch(5), READ)), "{record}");
     }
 }
+
+/// A lane that has resumed waits for this answer, and only its results could move the high watermark.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_above_a_stuck_high_watermark_is_a_witness_but_does_not_count_as_published() {
+    let kafka = TestCluster::builder().brokers(2).session(Duration::from_secs(3600));
+    let kafka = kafka.setting("replica.lag.time.max.ms", "3600000").start();
+    let ledger = Ledger::on(Arc::new(kafka), 2).await;
+    let node = ledger.start().await;
+    let publish = |count| {
+        let record = format!(r#"{{"epoch":{}}}"#, count + 1);
+        let one = Results::new(partition(0), Epoch(count + 1), count, [(None, record.as_bytes())]);
+        node.log.handle(LogCommand::Publish { results: vec![one], leading: true });
+    };
+    publish(0);
+    await_first_result(&node, partition(0));
+    let topic = ledger.client.topic(ledger.names.results(STREAM)).await.unwrap();
+    let identity = &ledger.created.as_ref().unwrap().0;
+    let published = Published::new(&ledger.config, &ledger.application, identity).unwrap();
+    published.partitions().await;
+
+    ledger.kafka.kill_broker(1 - topic.partitions[0].leader.unwrap() as usize);
+    publish(1);
+    let is_seen = async {
+        while published.last_result(partition(0)).await.unwrap().epoch < Epoch(2) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, is_seen).await.expect("the witness answers");
+    let count = published.count(partition(0), Default::default());
+    let count = tokio::time::timeout(Duration::from_secs(2), count).await;
+    assert!(!matches!(count, Ok(2..)), "{count:?}");
+}

@@ -10,10 +10,15 @@ checkpoint store whenever an epoch is new. Before it takes anything from a new c
 empty under a leader whose epoch is no higher, the partition is held with the alert `source_restored`, and is not trimmed. `topics replace` is the way out, and the runbook's steps lose no new event.
 An ordinary lost tail has a higher epoch there, and is read on as before. The client gives up a leader epoch once every broker has contradicted it for 5 s, and the publisher follows.
 
-Two cases remain, by reasoning. A restore goes unnoticed if every node died before it had saved the first landmark of an epoch, and none read again before the restore. And if the reused epoch's records all lie
-before its landmark, and a higher epoch has begun by the time that a node looks, they are skipped with only the alert `source_lost_tail`.
+**What is still open.** A restore goes unnoticed if every node died before it had saved the first landmark of an epoch, and none read again before the restore. The expected failure
+`restore_before_a_landmark_is_saved` shows that with a checkpoint store that takes no landmark. Waiting for the save would let an outage of the store stop every source that changes its leader.
+The cure is to put the landmark into the order log's batch, which changes its format and has not been tried. With unsynced sources, the case that the attack found also remains.
 
 **What it costs.** After each change of leader or connection, a partition waits for one more fetch. An idle one also waits for a small object from the checkpoint store, for 1 s at most, or 10 s when the node starts. Each busy partition's object is rewritten once a minute.
 None of this was timed. The checkpoint store has a new folder, `landmarks/`. An existing ledger is protected from the first record that it reads.
 
 **The test.** `a_restored_source_is_held_before_a_new_record_passes_for_an_old_one_and_results_go_on`, with a running node and a restarted one.
+
+**The attack.** If the reused epoch's records all lay before its landmark, and a higher epoch had begun, they were skipped with only `source_lost_tail`. With fsynced sources, a partition is now also held if
+a later epoch that was read begins at or before a lost landmark. `a_restored_source_is_held_though_its_reused_epoch_has_ended_before_that_epochs_landmark` failed before that. Two runs of four minutes, with fsynced sources (before this change) and with unsynced ones
+whose tails were cut, held nothing through elections, pauses, restarts of all of Kafka, trimming and a broker that stayed down. Neither did `topics replace`. Kafka 3.9 keeps a lone replica's epoch when its controller crashes too, so the tests restart the broker once more there.

@@ -38,8 +38,8 @@ impl Connection {
     /// The newest of these landmarks whose place this leader's log has given, or will give, to another
     /// batch that does not sort after it. They must be in the order of their offsets.
     ///
-    /// If brokers may lose what they acknowledged, an earlier leader's records can come back, and
-    /// that proves nothing. `is_synced` says that they may not.
+    /// If brokers may lose what they acknowledged, an earlier leader's records can come back, and the
+    /// landmarks can be of several logs, so their epochs prove nothing. `is_synced` says that they may not.
     pub async fn overwritten(
         &self,
         (partition, topic_id): (&TopicPartition, TopicId),
@@ -81,7 +81,27 @@ impl Connection {
                 }
                 _ => {}
             }
+            let newest = landmarks[landmarks.len() - 1];
+            if is_synced && self.begins_too_early(&asked[0].partition, landmark, newest).await? {
+                return Ok(Some(newest));
+            }
         }
         Ok(None)
+    }
+
+    /// Whether this log has records at or before the place of `lost` whose epoch is later than its
+    /// own, and no later than that of `newest`. They were not read, and sort before what was.
+    async fn begins_too_early(
+        &self,
+        partition: &TopicPartition,
+        lost: Landmark,
+        newest: Landmark,
+    ) -> Result<bool> {
+        if lost.leader_epoch == newest.leader_epoch {
+            return Ok(false);
+        }
+        let start = self.end_of_epoch(partition, lost.leader_epoch).await?;
+        let end = self.end_of_epoch(partition, newest.leader_epoch).await?;
+        Ok(start.zip(end).is_some_and(|(start, end)| start <= lost.offset && start < end))
     }
 }

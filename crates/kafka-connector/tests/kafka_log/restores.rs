@@ -17,6 +17,11 @@ impl Ledger {
             assert!(Command::new("cp").args(["-a", &from, &to]).status().unwrap().success());
         }
         self.kafka.restart();
+        // Kafka 3.9 lets a lone replica keep its leader epoch if the controller was down too.
+        if std::env::var("LEDGERLINE_KAFKA").is_ok_and(|it| it.starts_with("3.9")) {
+            self.kafka.kill_broker(0);
+            self.kafka.restart();
+        }
     }
 }
 
@@ -61,4 +66,47 @@ async fn a_restored_source_is_held_before_a_new_record_passes_for_an_old_one_and
         node.assert_nothing_read();
     }
     eventually("both results are published", async || results().await == 2).await;
+}
+
+/// No landmark is left to compare: their places are empty, under a leader of a later epoch.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_source_is_held_though_its_reused_epoch_has_ended_before_that_epochs_landmark() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    let restart = || (ledger.kafka.kill_broker(0), ledger.kafka.restart());
+    let (node, mut at) = (ledger.start().await, Position::START);
+    node.follow(0, at);
+    send("saved");
+    ledger.copy_kafka("", ".backup");
+    send("lost");
+    send("lost too");
+    // The restored Kafka may take a few more elections to start than this one did.
+    for _ in 0..2 {
+        restart();
+    }
+    send("last");
+    node.values_until(&mut at, "last");
+    let store = ledger.checkpoint_store();
+    let id = ledger.client.topic(ledger.source()).await.unwrap().id.to_string();
+    let is_noted = async || store.landmarks(&id, 0).await.unwrap().iter().any(|it| it.1 == 3);
+    eventually("the last leader epoch is noted", is_noted).await;
+    drop(node);
+
+    ledger.copy_kafka(".backup", "");
+    let epoch = async || {
+        let topic = Client::new(&ledger.config.brokers).topic(ledger.source()).await.unwrap();
+        topic.partitions[0].leader_epoch
+    };
+    let lost_epoch = store.landmarks(&id, 0).await.unwrap().iter().find(|it| it.1 == 1).unwrap().0;
+    while epoch().await <= lost_epoch {
+        restart();
+    }
+    send("new");
+    while epoch().await <= at.leader_epoch {
+        restart();
+    }
+    let node = ledger.start().await;
+    node.follow(0, at);
+    assert_says(node.wait_for_alert("source_restored"), &["topics replace"]);
+    node.assert_nothing_read();
 }

@@ -51,7 +51,7 @@ services:
   init:
     image: ledgerline:trial
     build: { context: ../.., dockerfile: deploy/Dockerfile }
-    command: init --config /etc/ledgerline/ledgerline.toml --from /tables
+    command: init --fix-topics --config /etc/ledgerline/ledgerline.toml --from /tables
     depends_on:
       kafka: { condition: service_healthy }
     volumes:

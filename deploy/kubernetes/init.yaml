@@ -1,5 +1,7 @@
 # Creates the topics and an empty ledger, or checks those that exist. Until it has run, nodes restart
 # and log servers wait. For starting tables, mount them and add `--from`.
+# Without `--fix-topics`, the nodes hold a producer's transactions until Kafka fsyncs its log of them.
+# Leave it out only if you may not change `__transaction_state`: see "Transactions" in docs/kafka.md.
 apiVersion: batch/v1
 kind: Job
 metadata: { name: ledgerline-init }
@@ -14,7 +16,7 @@ spec:
       containers:
         - name: init
           image: ledgerline
-          args: [init, --config, /etc/ledgerline/ledgerline.toml]
+          args: [init, --fix-topics, --config, /etc/ledgerline/ledgerline.toml]
           envFrom:
             - secretRef: { name: ledgerline-store, optional: true }
           securityContext:

@@ -22,3 +22,6 @@ The checkpoint store has a new folder, `coordinators/`, which older builds ignor
 
 **The test.** `an_aborted_transaction_whose_marker_kafka_4_4_skipped_never_runs_unless_that_is_accepted` stages the loss on real 4.4 brokers. The others in `kafka_log/transactions.rs` cover
 a coordinator that is down, the fsync, and a downgrade, for which the test writes the note of the newer broker itself.
+
+**The attack.** Transactions ran through elections, pauses and restarts on mended 4.2.2 brokers, also with one down for good: none was held, no committed event was missing, and no aborted one ran. The tests pass on 3.9.
+The deployment files and the advice to use transactions lacked `--fix-topics`, and now have it. The unseen upgrade is real, and is the expected failure `marker_skipped_while_no_node_runs`. Its log is byte for byte that of one committed transaction, so no reader can tell.

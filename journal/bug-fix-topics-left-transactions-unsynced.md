@@ -10,3 +10,5 @@ may need no transactions, and the nodes hold any that come.
 **What it costs.** On a cluster with fewer brokers than that topic's replication factor, the command now fails after 90 s, having fixed the ledger's own topics.
 
 **The test.** `fixing_topics_does_not_succeed_while_kafka_cannot_create_its_log_of_transactions`.
+
+**The attack.** Creating that topic needs a right that docs/security.md did not list, and now does. Nothing else was found by reading.

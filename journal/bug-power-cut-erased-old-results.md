@@ -11,3 +11,5 @@ A replica that loses power in the middle of catching up is not in sync, and cann
 of up to 100 old checkpoints. An existing ledger raises `unsafe_topic` until `init --fix-topics` has run, and goes on meanwhile.
 
 **The test.** `results_are_fsynced_every_hundred_and_a_topic_from_before_that_rule_is_reported_and_fixed` and `checkpoints_keep_each_partitions_last_hundred_results_however_old_they_are`. Neither cuts real power.
+
+**The attack.** The kept results did not get in the way of `topics replace` or of `snapshot export --final`. No power was cut.

@@ -10,3 +10,5 @@ It would not be for the hold "Kafka keeps refusing", where a restarted replica m
 **What it costs.** The command takes 2 s longer.
 
 **The test.** `a_release_after_another_writer_never_continues_a_sequence_that_the_broker_has_seen`. The command's second look has no test.
+
+**The attack.** It was only read, and nothing was found.

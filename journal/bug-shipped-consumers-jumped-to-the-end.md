@@ -9,3 +9,5 @@
 **What it costs.** A consumer that copies them must handle that error, and say where to begin if its group has no offset.
 
 **The test.** `no_shipped_consumer_jumps_to_the_end_when_its_offset_is_out_of_range` checks the files. The retries were not run through a power cut.
+
+**The attack.** It was only read, and nothing was found.

@@ -13,3 +13,5 @@ a topic waits, unready, and serves what needs no Kafka. The audit also counts re
 
 **The test.** In `kafka_log/topics.rs`: `a_starting_node_makes_the_same_checks_and_reads_on_though_a_source_is_unsafe`, `a_starting_node_withholds_results_only_where_and_while_they_could_be_doubled`
 and `a_partition_that_loses_replicas_raises_an_alert_on_a_running_node_and_a_starting_one`.
+
+**The attack.** Nodes and log server were all restarted beside a source with finite retention, and beside a results topic that was withheld, then unwritable, then deleted. Posts were answered within 2 s each time, and every result came once.

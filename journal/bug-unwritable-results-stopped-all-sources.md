@@ -10,3 +10,5 @@ but those whose writes merely failed, or had no leader to go to, did not.
 **What it costs.** Its events go on running, so their results take room in the checkpoint store, and are read back from there when the partition recovers. The other sources can still wait for those 5 s.
 
 **The test.** `a_partition_that_takes_no_results_holds_back_events_only_for_a_while`.
+
+**The attack.** The code was read, and the whole ledger was restarted beside a results topic that refused every batch. Events ran on, and each result came once after the setting was put right.

@@ -18,4 +18,5 @@ if ! { command -v kcat && command -v nft && command -v ip && command -v javac; }
 fi
 # The scripts have no network, so the servers' jars are fetched first.
 "$ledgerline" local fetch >/dev/null
+LEDGERLINE_KAFKA=4.4 "$ledgerline" local fetch >/dev/null
 exec "${PYTHON:-/usr/bin/python3}" run.py "$ledgerline" "${@:2}"

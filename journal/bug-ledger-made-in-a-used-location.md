@@ -14,3 +14,7 @@ half-written files are deleted only if their names have exactly our form.
 with anything else. Tables that an older binary had staged for an unfinished `init` have no claim, so that location must be emptied. Existing ledgers are not affected.
 
 **The test.** `stores.rs` in the `init` suite, whose tests failed without the fix, and `objects_of_others_among_the_pins_are_never_collected`.
+
+**The attack.** Other fixes had added folders whose names were read loosely. A user's `placements/2026_01-03.csv` or `damaged/01-12.csv` was deleted, and numbered files under
+`disputed/` or `coordinators/` were taken for the ledger's own notes. All four now count only exact names. `objects_of_others_among_the_notes_are_neither_obeyed_nor_deleted`
+failed before that, and the test of the pins fails if its filter is taken out.

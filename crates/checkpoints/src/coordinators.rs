@@ -38,10 +38,10 @@ impl CheckpointStore {
     /// How many notes of the coordinators there are, and the newest.
     pub async fn seen_coordinators(&self) -> Result<(u64, SeenCoordinators)> {
         let listed = self.objects.list(COORDINATORS).await?;
-        let Some(number) = listed.iter().filter_map(|it| it.stem().parse::<u64>().ok()).max()
-        else {
-            return Ok(Default::default());
-        };
+        let numbers = listed.iter().filter_map(|object| {
+            object.stem().parse().ok().filter(|&number| object.path == path(number))
+        });
+        let Some(number) = numbers.max() else { return Ok(Default::default()) };
         Ok((number + 1, self.objects.read(&path(number)).await?))
     }
 

@@ -19,6 +19,10 @@ use super::{CheckpointStore, CheckpointStoreError, Manifest, Result};
 
 const DAMAGED: &str = "damaged";
 
+fn record_path(slots: &Range<u16>) -> String {
+    format!("{DAMAGED}/{:04}-{:04}", slots.start, slots.end)
+}
+
 /// What this process knows of damage.
 #[derive(Clone, Default)]
 pub(super) struct Damage {
@@ -60,8 +64,7 @@ impl CheckpointStore {
         tracing::error!("the checkpoint store is damaged: {record}");
         *self.damage.lock() =
             Damage { recorded: Some(record.clone()), tables: found.into_keys().collect() };
-        let path = format!("{DAMAGED}/{:04}-{:04}", slots.start, slots.end);
-        self.objects.put(&path, record.into()).await.map(|()| true)
+        self.objects.put(&record_path(slots), record.into()).await.map(|()| true)
     }
 
     /// Reads the records of damage, and deletes those about `own` slots that are no longer true.
@@ -69,7 +72,8 @@ impl CheckpointStore {
     pub async fn review_damage(&self, own: &Range<u16>) -> Result<bool> {
         let mut damage = Damage::default();
         for object in self.objects.list(DAMAGED).await? {
-            let Some(slots) = parse_slots(object.stem()) else { continue };
+            let slots = parse_slots(object.stem()).filter(|it| object.path == record_path(it));
+            let Some(slots) = slots else { continue };
             let Some(record) = self.objects.get(&object.path).await? else { continue };
             let record = String::from_utf8_lossy(&record).into_owned();
             if overlap(&slots, own) {

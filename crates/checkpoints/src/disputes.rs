@@ -77,7 +77,10 @@ impl CheckpointStore {
     /// Oldest first.
     async fn disputes(&self) -> Result<Vec<Epoch>> {
         let listed = self.objects.list(DISPUTED).await?;
-        Ok(listed.iter().filter_map(|it| it.stem().parse().ok()).map(Epoch).collect())
+        let epochs = listed.iter().filter_map(|object| {
+            object.stem().parse().ok().map(Epoch).filter(|&it| object.path == dispute_path(it))
+        });
+        Ok(epochs.collect())
     }
 
     async fn discard_after(&self, trusted: Epoch) -> Result<()> {

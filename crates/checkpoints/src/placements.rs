@@ -11,6 +11,10 @@ use super::{CheckpointStore, Result};
 
 const PLACEMENTS: &str = "placements";
 
+fn path(build: u64, slots: &Range<u16>) -> String {
+    format!("{PLACEMENTS}/{build:016x}_{:04}-{:04}", slots.start, slots.end)
+}
+
 impl CheckpointStore {
     /// Whether `build` is the last to have been [noted](Self::note_placements) for all these slots.
     pub async fn has_placements_of(&self, build: u64, slots: &Range<u16>) -> Result<bool> {
@@ -24,15 +28,15 @@ impl CheckpointStore {
         let mut others = self.placements().await?;
         others.retain(|(_, of, noted)| *of != build && overlap(noted, slots));
         self.objects.delete(others.into_iter().map(|(path, ..)| path).collect()).await?;
-        let path = format!("{PLACEMENTS}/{build:016x}_{:04}-{:04}", slots.start, slots.end);
-        self.objects.put(&path, Bytes::new()).await
+        self.objects.put(&path(build, slots), Bytes::new()).await
     }
 
     async fn placements(&self) -> Result<Vec<(String, u64, Range<u16>)>> {
         let listed = self.objects.list(PLACEMENTS).await?;
         let noted = listed.iter().filter_map(|object| {
             let (build, slots) = object.stem().split_once('_')?;
-            Some((object.path.clone(), u64::from_str_radix(build, 16).ok()?, parse_slots(slots)?))
+            let (build, slots) = (u64::from_str_radix(build, 16).ok()?, parse_slots(slots)?);
+            (object.path == path(build, &slots)).then(|| (object.path.clone(), build, slots))
         });
         Ok(noted.collect())
     }

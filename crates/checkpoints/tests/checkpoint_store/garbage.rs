@@ -312,3 +312,23 @@ fn objects_of_others_among_the_pins_are_never_collected() {
     ledger.compact_and_collect(IMPATIENT);
     assert!(mine.iter().all(|path| path.exists()));
 }
+
+#[test]
+fn objects_of_others_among_the_notes_are_neither_obeyed_nor_deleted() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    ledger.run(3);
+    let mine = ["placements/2026_01-03.csv", "damaged/01-12.csv", "disputed/2.csv"];
+    let mine = mine.into_iter().chain(["coordinators/2026.csv"]);
+    let mine = Vec::from_iter(mine.map(|name| ledger.folder().join(name)));
+    for path in &mine {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "mine").unwrap();
+    }
+    let (store, newest) = (&ledger.checkpoint_store, ledger.newest());
+    wait(store.note_placements(7, &(0..SLOTS))).unwrap();
+    assert!(!wait(store.review_damage(&(0..SLOTS))).unwrap());
+    assert_eq!(Vec::from_iter(mine.iter().filter(|path| !path.exists())), [] as [&PathBuf; 0]);
+    wait(store.settle_disputes("node")).unwrap();
+    assert_eq!(wait(store.newest_manifest()).unwrap().epoch(), newest);
+    assert_eq!(wait(store.seen_coordinators()).unwrap().0, 0);
+}

@@ -24,15 +24,23 @@ impl CheckpointStore {
     /// that comes late spoils nothing.
     pub async fn leave_token(&self, node: &str, token: u64) -> Result<()> {
         let path = token_path(node, token);
-        let mut earlier = self.objects.list(&format!("{TOKENS}/{node}")).await?;
-        earlier.retain(|it| it.path != path && is_number(it.stem(), 16, 16));
-        self.objects.put(&path, Bytes::new()).await?;
-        self.objects.delete(earlier.into_iter().map(|it| it.path).collect()).await
+        for location in self.objects.apart() {
+            let mut earlier = location.list(&format!("{TOKENS}/{node}")).await?;
+            earlier.retain(|it| it.path != path && is_number(it.stem(), 16, 16));
+            location.put(&path, Bytes::new()).await?;
+            location.delete(earlier.into_iter().map(|it| it.path).collect()).await?;
+        }
+        Ok(())
     }
 
-    /// Whether that node has left this token here.
+    /// Whether that node has left this token in every location, as each can be moved alone.
     pub async fn has_token(&self, node: &str, token: u64) -> Result<bool> {
-        Ok(self.objects.get(&token_path(node, token)).await?.is_some())
+        for location in self.objects.apart() {
+            if location.get(&token_path(node, token)).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Notes whether a node was last found to use another copy of this store.

@@ -45,3 +45,15 @@ fn any_other_list_of_locations_is_refused() {
         assert!(error.contains("name an empty location"), "{names:?}: {error}");
     }
 }
+
+#[test]
+fn a_token_is_found_only_by_those_who_share_every_location() {
+    let root = tempfile::tempdir().unwrap();
+    let finds = |names, token| wait(open(root.path(), names).has_token("node", token)).unwrap();
+    for token in [1, 2] {
+        wait(open(root.path(), &["a", "b"]).leave_token("node", token)).unwrap();
+        assert!(finds(&["a", "b"], token));
+        assert!(!finds(&["copy-of-a", "b"], token) && !finds(&["a", "copy-of-b"], token));
+    }
+    assert_eq!(files_under(&root.path().join("b")).len(), 1);
+}

@@ -96,16 +96,13 @@ pub(crate) async fn open_up_to_date(
 
 /// Ends the ledger for good, so that its next export is final: it holds every event that was ever
 /// acknowledged. It fails if Kafka may lack some of their results, unless that is accepted. It is
-/// safe to interrupt and to repeat.
+/// safe to interrupt and to repeat, and a repeat publishes any results that Kafka has lost since.
 pub async fn end_ledger(
     application: &Arc<Application>,
     config: &Config,
     accepts_missing_results: bool,
 ) -> Result<()> {
     let (checkpoint_store, mut identity) = open(application, config).await?;
-    if checkpoint_store.is_final(checkpoint_store.newest_manifest().await?.epoch()).await? {
-        return Ok(());
-    }
     let goal = Goal::End { accepts_missing_results };
     // Nodes that run spare this process the loading of their tables.
     while !identity.configuration.has_ended && has_running_node(&identity, config).await {

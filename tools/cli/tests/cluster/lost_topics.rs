@@ -330,8 +330,7 @@ fn a_ledger_does_not_end_without_results_that_kafka_has_lost_since_they_were_cou
     ledger.succeeds(&end);
     assert_holds_once(&ledger, RESULTS, 10);
 
-    // The same, as if the command had been interrupted just after the ledger had ended.
-    std::fs::remove_file(ledger.kafka.dir().join("store/final.json")).unwrap();
+    // The same after the end, when no node can publish them any more.
     cut_power();
     ledger.kafka.restart();
     ledger.succeeds(&end);

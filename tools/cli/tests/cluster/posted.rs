@@ -62,7 +62,15 @@ pub fn read_topic(ledger: &TestLedger, topic: &str, least: usize) -> Vec<OwnedMe
     let (mut partitions, mut held) = (TopicPartitionList::new(), 0);
     for index in 0..metadata.topics()[0].partitions().len() as i32 {
         partitions.add_partition_offset(topic, index, Offset::Beginning).unwrap();
-        let (start, end) = consumer.fetch_watermarks(topic, index, PATIENCE).unwrap();
+        // A broker that has just restarted is named as a partition's leader before it acts as one.
+        let began = Instant::now();
+        let (start, end) = loop {
+            match consumer.fetch_watermarks(topic, index, PATIENCE) {
+                Ok(watermarks) => break watermarks,
+                Err(error) => assert!(began.elapsed() < PATIENCE, "{topic}-{index}: {error}"),
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        };
         held += (end - start) as usize;
     }
     consumer.assign(&partitions).unwrap();

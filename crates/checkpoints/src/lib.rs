@@ -63,6 +63,7 @@ mod marks;
 mod merge;
 mod objects;
 mod order_log;
+mod overdue;
 mod part;
 mod patience;
 mod pin;
@@ -106,6 +107,7 @@ use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
 pub use self::objects::block_on;
+pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
@@ -197,10 +199,12 @@ impl CheckpointStore {
 
 /// Repeats a request until the checkpoint store answers it, or refuses it for good.
 pub async fn patiently<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> anyhow::Result<T> {
+    let began = std::time::Instant::now();
     loop {
         match ask().await {
             Err(error) if error.is_retryable() => {
-                tracing::warn!("waiting for the checkpoint store: {error}")
+                tracing::warn!("waiting for the checkpoint store: {error}");
+                note_failure("a request to the checkpoint store", began, &error);
             }
             answer => return Ok(answer?),
         }

@@ -14,12 +14,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, overdue_step};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LEAST_MEMORY_MIB, NodeConfig, machine_memory_bytes};
 use ledgerline_engine::Epoch;
 use ledgerline_runtime::Node;
-use ledgerline_runtime::checkpoint::overdue_step;
 use ledgerline_runtime::gateway::Gateway;
 use ledgerline_runtime::log::order::{LAST_READ_FILE, connect};
 use ledgerline_runtime::status::{Phase, Status};

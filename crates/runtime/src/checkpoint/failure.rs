@@ -2,21 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use ledgerline_checkpoints::CheckpointStoreError;
+use ledgerline_checkpoints::{CheckpointStoreError, note_failure};
 use ledgerline_state::StateStoreError;
-use parking_lot::Mutex;
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-const OVERDUE_AFTER: Duration = Duration::from_secs(60);
-
-static OVERDUE: Mutex<Option<String>> = Mutex::new(None);
-
-/// A step that some node of this process has tried in vain for a minute, and why it failed. A node
-/// goes on trying, but a command that runs nodes has somebody waiting, and gives up.
-pub fn overdue_step() -> Option<String> {
-    OVERDUE.lock().clone()
-}
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
@@ -59,9 +49,7 @@ impl Backoff {
 
     pub fn next_wait(&mut self, failure: &Failure) -> Duration {
         tracing::warn!("{} is delayed: {failure}", self.step);
-        if self.failing_since.get_or_insert_with(Instant::now).elapsed() > OVERDUE_AFTER {
-            *OVERDUE.lock() = Some(format!("{} has failed for a minute: {failure}", self.step));
-        }
+        note_failure(self.step, *self.failing_since.get_or_insert_with(Instant::now), failure);
         let wait = self.wait;
         self.wait = LONGEST_WAIT.min(wait * 2);
         wait

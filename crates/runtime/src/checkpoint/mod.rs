@@ -17,5 +17,4 @@ mod restore;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
 pub use self::compaction::{DAMAGE_ALERT, Retire, damage_alert};
-pub use self::failure::overdue_step;
 pub use self::restore::{restore, restore_with_keys};

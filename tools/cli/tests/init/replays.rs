@@ -47,6 +47,16 @@ fn an_export_that_cannot_write_its_checkpoint_fails() {
 }
 
 #[test]
+fn an_export_that_cannot_note_its_build_fails() {
+    let (site, _log, node) = running_ledger();
+    drop(node);
+    fs::remove_dir_all(site.path("old/builds")).unwrap();
+    std::os::unix::fs::symlink("nowhere/builds", site.path("old/builds")).unwrap();
+    let export = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+    crate::assert_says(error_of(&site, export), "has failed for a minute");
+}
+
+#[test]
 fn an_export_far_from_the_nodes_folders_writes_no_checkpoint_of_a_log_that_may_be_restored() {
     let (site, log, node) = running_ledger();
     drop((node, log));

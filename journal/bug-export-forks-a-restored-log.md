@@ -13,3 +13,5 @@ fails before it writes anything. Writing to a scratch store instead would still 
 had fallen behind, the check is only as good as that replica's own start would be.
 
 **The test.** `an_export_far_from_the_nodes_folders_writes_no_checkpoint_of_a_log_that_may_be_restored`, which failed without the fix.
+
+**The attack.** A healthy ledger of two shards, whose log servers had restarted, was exported and ended beside its nodes' folders with no refusal. Reading found no way past the check but the one named above.

@@ -16,4 +16,4 @@ the moment at which consumers have read the topics can still take results, until
 
 **The attack.** A power cut after the end lost results for good: no node may run then, and a repeated `--final` returned at once with status 0.
 Now a repeat checks Kafka again, and publishes what it lacks. So once the topics are deleted a repeat may fail, where a plain export still works. The test's last step shows this,
-and failed without it.
+and failed without it. The test also fails if saved marks are trusted again.

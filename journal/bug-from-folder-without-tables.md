@@ -14,3 +14,5 @@ since a restart repeats the first command line, whatever has become of the files
 A ledger from before this change has no digest, so `init` only says that it loaded nothing, as it did.
 
 **The test.** `starting_tables.rs` in the `init` suite. Both tests failed without the fix.
+
+**The attack.** `init --from` was repeated on a ledger of 61cd04c, and `serve --from` on an existing one. Neither was refused for its tables. The commands in `deploy/` and the documents were read for empty folders, and have none.

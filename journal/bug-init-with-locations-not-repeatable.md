@@ -11,3 +11,5 @@ is `locations/ATTEMPT`, so one attempt's is in no other's way. All locations are
 If a failed attempt had claimed its locations and the correction makes another one the first, they must be emptied; the error names each.
 
 **The test.** `an_init_that_failed_can_be_repeated_with_corrected_locations`, which failed without the fix.
+
+**The attack.** The script was run again, and the claims were read for a crash at each step. Nothing broke.

@@ -13,3 +13,5 @@ or files that equal the new ones. Anything else is refused before a file changes
 replaced: a nightly backup fails once after the upgrade, until that folder is moved away. `generate` reads its files once more.
 
 **The test.** `out_folders.rs` in the `init` suite. Both tests failed without the fix.
+
+**The attack.** An export of 61cd04c in the folder was refused with its way out, and exports of an ended ledger replace each other. Nothing broke.

@@ -16,4 +16,8 @@ An older binary does not know of the end, so all nodes must be upgraded first.
 
 **The test.** `starting_over.rs` in the `init` suite. One test sends requests throughout to a node that the command cannot reach. Against the old binary, two
 fail because `init` takes a backup, and two only for want of the flag. Once in about 200 runs, on a machine that was short of ports, `--final` failed with a message that
-was not kept. The guess is that a replaying node found its mesh port taken, so a replay now tries again with other ports.
+was not kept. A replaying node could find its mesh port taken, so a replay now tries again with other ports.
+
+**The attack.** With 1,500 free ports and a process that kept taking 300 of them, 9 of 36 replays failed at 61cd04c, and none of 32 with the retry. On a loaded machine, 1,740 more
+replays, half of them final, all passed. So the port is the likely cause of that one failure. The end also held for an embedded ledger, running or stopped; for a ledger of 61cd04c whose
+log servers had restarted, with the command killed just after its verdict; and under load with one replica of each shard paused across it, where none of 1,734 answers was missing.

@@ -12,3 +12,5 @@ still lasts, and `init` waits that out before it makes a successor. `serve --fro
 first answer. The wait compares the clocks of the machines that ran the export and `init`; it is never longer than the window, but a clock that is ahead shortens it.
 
 **The test.** `no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one`.
+
+**The attack.** The fix was read beside the seals of expired requests, and no way past it was found other than the clock named above.

@@ -224,3 +224,16 @@ These remain, and none is a wrong answer:
 | the sidelining tests' load, and the stand-in for a ledger in `bench`'s tests | They write with `QueuedProducer`. | The old ones were wrong, since they blamed us for librdkafka's repeats. As strict: no assertion changed, and the producer still retries through every fault. |
 | `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail` | It excuses a repeat in a new producer epoch. | The old one was wrong. A loss, or a repeat within an epoch, still fails it. As first written it miscounted the load's own retries, which [is mended](bug-librdkafka-repeats-events.md). |
 | `lanes_change_under_load_and_every_key_keeps_its_first_answer` | It demands the first answer only for 120 s. | The old one demanded more than is promised. As strict within the window: the age is taken from before the first sending until after the last answer, and 40 keys must be checked at every change. |
+
+## Commands that refuse what is not theirs
+
+| test | change | verdict |
+| --- | --- | --- |
+| `init_leaves_no_half_made_ledger_…` | An `init` with other tables must now fail. | The old one asserted the bug. Stricter: the repeat with the same tables is still tested. |
+| `interrupted` | Its ledgers share one id. | As strict. It kills exports that replace each other, which only those of one ledger may now do. |
+| three in `tables` | Two no longer load a folder without tables, and one names `EXPORT.txt` as a file to delete. | They relied on the bugs. As strict: a missing file is still an empty table, and the draft leaves the same files. |
+| `TestLedger`, and the embedded `Site` | They leave out `--from` for an empty folder. | The same ledgers as before. A missing folder is still passed, or fails. |
+| the bank's `starting_over` | It exports with `--final`. | That is the runbook now. No assertion changed. |
+| `lost_topics` | The new ledger has a window of 5 s, and a copy is exported to an empty folder. | As strict. The window only shortens `init`'s wait, which has a test of its own. |
+| `collected` | It writes `{}` into the pipe that holds the export up. | As strict. The export still plans before it blocks, and an empty `snapshot.json` is now refused. |
+| `read_topic` | It asks again for a partition's ends while a restarted broker does not lead it yet. | As strict, with the same patience. Without that, a test that reads just after a restart could fail by chance. |

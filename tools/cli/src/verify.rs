@@ -44,7 +44,7 @@ pub struct Verify {
     /// Leaves out what other writers put into the results topics, which otherwise fails the check
     #[arg(long, requires = "config")]
     skip_foreign_records: bool,
-    /// How many seconds to wait for a missing result or a silent broker
+    /// How many seconds to wait for a missing result or a silent broker. A broker gets at least 30
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     patience: u32,
 }

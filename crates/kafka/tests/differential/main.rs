@@ -20,6 +20,9 @@ use ledgerline_local::{Jars, TestCluster};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+/// The oracle's classes move from release to release. Earlier brokers also store the formats of
+/// Zstandard from before 1.0, for which docs/kafka.md says that a batch is held.
+const KAFKA: &str = "4.4-unmended";
 const TOPIC: &str = "odd";
 const FAULT: &str = "fault";
 
@@ -58,7 +61,7 @@ struct Oracle {
 impl Oracle {
     fn start(kafka: &TestCluster) -> Oracle {
         let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/differential/Oracle.java");
-        let mut java = Jars::locate().unwrap().java_with_kafka().unwrap();
+        let mut java = Jars::locate().unwrap().java_with_kafka_of(KAFKA).unwrap();
         java.args(["-Xmx512m", "-XX:+UseSerialGC", "-Dlog4j2.level=OFF", program]);
         java.args([&kafka.bootstrap(), TOPIC]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut process = java.spawn().unwrap();
@@ -130,7 +133,7 @@ struct Rig {
 
 impl Rig {
     async fn start() -> Rig {
-        let kafka = TestCluster::steady_broker();
+        let kafka = TestCluster::builder().steady_broker().version(KAFKA).start();
         let client = Client::new([kafka.bootstrap()]);
         let topic =
             NewTopic { name: TOPIC.into(), partitions: 1, replicas: 1, settings: Vec::new() };

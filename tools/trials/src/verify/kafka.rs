@@ -19,6 +19,9 @@ use super::odd_sources::{Source, SourceFeed};
 use super::{Feed, History, Promise, Record, SEAL_HEADER, Sieve, posted};
 use crate::Stream;
 
+/// A short patience is for results that are known to be missing. A busy broker may need longer.
+const LEAST_BROKER_PATIENCE: Duration = Duration::from_secs(30);
+
 /// Logs no errors: polling returns them too, and the library counts a partition's end as one.
 struct Quiet;
 
@@ -43,6 +46,7 @@ pub struct Topics {
     security: Security,
     prefix: String,
     patience: Duration,
+    broker_patience: Duration,
     input_ends: Ends,
     posted_ends: Ends,
     least_results: ResultCounts,
@@ -51,7 +55,7 @@ pub struct Topics {
 }
 
 impl Topics {
-    /// Finds the partitions. A broker or a result that is silent for `patience` is given up on.
+    /// Finds the partitions. A result is waited for as long as `patience`, and a broker for at least 30 s.
     pub fn open(
         brokers: &str,
         security: &Security,
@@ -84,6 +88,7 @@ impl Topics {
             security: security.clone(),
             prefix: prefix.to_owned(),
             patience,
+            broker_patience: patience.max(LEAST_BROKER_PATIENCE),
             input_ends: vec![],
             posted_ends: vec![],
             least_results: HashMap::new(),
@@ -172,7 +177,7 @@ impl Topics {
         let mut ends = Vec::new();
         for stream in Stream::ALL {
             let topic = format!("{}{}", self.prefix, topic_of(stream));
-            let metadata = consumer.fetch_metadata(Some(&topic), self.patience)?;
+            let metadata = consumer.fetch_metadata(Some(&topic), self.broker_patience)?;
             let count = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
             ensure!(count > 0, "there is no topic `{topic}`; run `init` first");
             for partition in 0..count as i32 {
@@ -184,7 +189,7 @@ impl Topics {
 
     /// Waits out an election.
     fn end_of(&self, consumer: &QuietConsumer, topic: &str, partition: i32) -> Result<i64> {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.broker_patience;
         loop {
             match consumer.fetch_watermarks(topic, partition, Duration::from_secs(2)) {
                 Ok((_, end)) => return Ok(end),
@@ -199,7 +204,7 @@ impl Topics {
             brokers: self.brokers.clone(),
             security: self.security.clone(),
             partition: TopicPartition::new(format!("{}{}", self.prefix, stream.name()), index),
-            patience: self.patience,
+            patience: self.broker_patience,
             begins_at_zero: self.begins_at_zero,
         };
         Box::new(SourceFeed::new(source, self.feed(stream.name(), index, None)))
@@ -285,7 +290,8 @@ impl Feed for PartitionFeed {
             Some(consumer) => consumer,
             None => self.consumer.insert(self.connect()?),
         };
-        let mut deadline = Instant::now() + self.patience;
+        let began = Instant::now();
+        let mut deadline = began + self.patience;
         let (mut last_error, mut knows_end) = (None, false);
         while expected || !self.at_end {
             match consumer.poll(Duration::from_millis(200)) {
@@ -316,7 +322,8 @@ impl Feed for PartitionFeed {
                 Some(Err(error)) => last_error = Some(error),
                 None => {}
             }
-            if Instant::now() > deadline {
+            if Instant::now() > deadline && (self.at_end || began.elapsed() > LEAST_BROKER_PATIENCE)
+            {
                 let why = last_error.map_or("no broker answered".into(), |error| error.to_string());
                 ensure!(self.at_end, "cannot read {}: {why}", self.topic);
                 break;

@@ -13,3 +13,6 @@ A file beside Kafka's own now says which version formatted a folder. `LEDGERLINE
 
 **The test.** `a_folder_from_before_the_pin_stays_with_the_kafka_that_can_read_it` in `tools/local/tests/servers.rs`. The nodes hold transactions on 4.3 and later, so every
 test with a transactional producer fails if the pin is moved there.
+
+**A side effect.** The Zstandard library of Kafka 4.2.2 lets a forged batch in a format from before 1.0 into a log, which 4.4's does not. Its partition is held, as docs/kafka.md has always said, and nothing is lost.
+The comparison of our batch reader with Java's found that, and still runs on 4.4.

@@ -193,13 +193,13 @@ async fn unless_damaged<T>(
     }
 }
 
-/// Turns a transient failure into `None`: an outage, or a missing object, which another collector
-/// has most likely deleted.
+/// Turns a transient failure into `None`: an outage, a missing object, which another collector has
+/// most likely deleted, or a corrupt manifest, which later checkpoints replace.
 fn unless_passing<T>(
     outcome: Result<T, CheckpointStoreError>,
 ) -> Result<Option<T>, CheckpointStoreError> {
     match outcome {
-        Err(error) if error.is_retryable() || error.is_missing() => {
+        Err(error) if error.is_retryable() || error.is_damage() => {
             tracing::warn!("{WAITS}: {error}");
             Ok(None)
         }

@@ -241,3 +241,36 @@ async fn the_order_log_is_trimmed_without_waiting_for_another_checkpoint() {
     ledger.upload(6..=6).await;
     assert_eq!(next(&replica.retired).await, 4);
 }
+
+#[tokio::test]
+async fn a_corrupt_old_manifest_only_delays_the_trimming_of_the_order_log() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=5).await;
+    let manifest = folder.path().join(format!("checkpoints/manifests/{:020}.json", 3));
+    std::fs::write(manifest, "garbled").unwrap();
+    let replica = ledger.replica(0).await;
+    warnings.wait_for("waits for a later checkpoint").await;
+    replica.checkpointer.save(ledger.part(6, &changes_at(6)));
+    assert_eq!(replica.stored().await.unwrap(), 6);
+    assert_eq!(next(&replica.retired).await, 4);
+}
+
+#[tokio::test]
+async fn the_order_log_is_not_trimmed_while_the_checkpoint_store_is_damaged() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=5).await;
+    ledger.restore(&ledger.store("replica-0")).await;
+    let lost = row_files(folder.path()).into_iter().map(|it| (std::fs::read(&it).unwrap(), it));
+    let lost = Vec::from_iter(lost);
+    lost.iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+    std::fs::create_dir(folder.path().join("checkpoints/damaged")).unwrap();
+    std::fs::write(folder.path().join("checkpoints/damaged/0000-4096"), "rows are lost").unwrap();
+
+    let replica = ledger.replica(0).await;
+    wait_until(|| ledger.checkpoint_store.damage().is_some()).await;
+    assert!(replica.retired.is_empty());
+    lost.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    assert_eq!(next(&replica.retired).await, 3);
+}

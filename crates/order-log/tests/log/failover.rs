@@ -158,10 +158,10 @@ async fn a_record_that_is_appended_again_while_it_waits_is_queued_only_once() {
 async fn a_client_whose_appends_take_longer_than_its_timeout_still_gets_on() {
     let mut cluster = Cluster::created(1, 1, 1, patient()).await;
     cluster.order(0, Order::SyncMillis(6000));
-    sleep(Duration::from_millis(100)).await;
-    cluster.client.append(0, "slow".into());
+    // A record may get through before the server has taken that order.
     while cluster.client.problems().is_empty() {
-        sleep(Duration::from_millis(20)).await;
+        sleep(Duration::from_millis(100)).await;
+        cluster.client.append(0, "slow".into());
     }
     cluster.until("the record has left the queue", |_| cluster.client.problems().is_empty()).await;
 }

@@ -17,3 +17,8 @@ still waits for an operator to make room. That takes full, incompressible batche
 
 **The test.** `a_reader_of_an_old_checkpoint_keeps_that_checkpoint_but_not_the_order_log`, `the_order_log_is_trimmed_without_waiting_for_another_checkpoint`,
 `while_the_order_log_is_full_events_and_reads_wait_and_checkpoints_go_on` and `a_client_hears_of_a_full_lane_and_can_use_its_reserve`.
+
+**The attack.** An independent attempt broke the fix twice, and both are mended. With 16 lanes the ledger still waited for good, since a trim deletes only whole segments and no lane had filled one.
+A server that is short of room now ends its segments early, at the cost of opening the copy twice (`trimming_frees_a_disk_that_is_full_though_no_segment_is`). And a corrupt third newest manifest
+stopped every node at each start, as the trim read it (`a_corrupt_old_manifest_only_delays_the_trimming_of_the_order_log`). Both tests failed first.
+`the_order_log_is_not_trimmed_while_the_checkpoint_store_is_damaged` is new too. A full log beside a damaged or split store waits until that is cured, which was only read.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use openraft::rt::WatchReceiver;
@@ -161,6 +162,8 @@ impl Keeper {
         {
             self.noted_at = Some(Instant::now());
         }
+
+        copy.store.is_short_of_room.store(shared.folder.room() < Room::Plenty, Relaxed);
 
         let is_leader = metrics.state == ServerState::Leader && vote.committed;
         self.leader.take_if(|leader| !is_leader || leader.id != vote.leader_id);

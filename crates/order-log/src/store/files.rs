@@ -87,6 +87,23 @@ pub(super) fn open_wal(dir: &Path, segment_bytes: usize) -> io::Result<Wal> {
     RaftLog::open(Arc::new(config))
 }
 
+/// Whether a segment that is still being written holds much of the copy's space.
+pub(super) fn is_worth_ending_segment(wal: &Wal, segment_bytes: usize) -> bool {
+    let stat = wal.stat();
+    stat.closed_chunks.len() <= 1 && stat.open_chunk.size > segment_bytes as u64 / 64
+}
+
+/// Starts a new segment, so that a trim can delete the current one. raft-log does that only when a
+/// write leaves a segment full, so this opens the log with the smallest of segments for one write.
+pub(super) fn end_segment(wal: Wal, dir: &Path, segment_bytes: usize) -> io::Result<Wal> {
+    drop(wal);
+    let mut wal = open_wal(dir, 2)?;
+    let saved = wal.save_user_data(wal.log_state().user_data.clone());
+    saved.and_then(|_| sync(&mut wal)?()).map_err(|error| super::cause_of(&wal, error))?;
+    drop(wal);
+    open_wal(dir, segment_bytes)
+}
+
 /// Begins an fsync. Its result can be awaited without the lock on the log.
 pub(super) fn sync(wal: &mut Wal) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
     let (done, result) = mpsc::sync_channel(1);

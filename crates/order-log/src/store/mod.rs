@@ -14,6 +14,7 @@ mod tests;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,8 @@ pub(crate) struct Store {
     pub damage: Option<String>,
     /// Cancelled once the files are closed, by [`Store::close`] or after a failure.
     pub closed: CancellationToken,
+    /// While this is set, trims also free the last segment, without waiting for it to fill.
+    pub is_short_of_room: AtomicBool,
     appended: Notify,
     state: Mutex<State>,
     wal: RwLock<Option<Wal>>,
@@ -119,11 +122,13 @@ impl Store {
             failure: None,
         });
         let (closed, wal) = (CancellationToken::new(), RwLock::new(Some(wal)));
-        let store = Arc::new(Store { disk, damage, closed, appended: Notify::new(), state, wal });
-        let writer = store.clone();
+        let (is_short_of_room, appended) = Default::default();
+        let store =
+            Arc::new(Store { disk, damage, closed, is_short_of_room, appended, state, wal });
+        let (writer, dir) = (store.clone(), dir.to_owned());
         std::thread::Builder::new().name("log-writer".to_owned()).spawn(move || {
             let _closed = writer.closed.clone().drop_guard();
-            if let Err(error) = writer.write(&changes) {
+            if let Err(error) = writer.write(&changes, &dir, segment_bytes) {
                 writer.fail(error);
             }
             let wal = writer.wal.write().take();
@@ -132,13 +137,19 @@ impl Store {
         Ok(store)
     }
 
-    fn write(&self, changes: &mpsc::Receiver<Change>) -> io::Result<()> {
+    fn write(
+        &self,
+        changes: &mpsc::Receiver<Change>,
+        dir: &Path,
+        segment_bytes: usize,
+    ) -> io::Result<()> {
         let mut written = 0;
         while let Ok(first) = changes.recv() {
             let batch: Vec<_> = [first].into_iter().chain(changes.try_iter()).collect();
             let (started, mut bytes, mut waiting) = (Instant::now(), 0, Vec::new());
             self.state.lock().syncing_since = Some(started);
             written += batch.len() as u64;
+            let is_trim = batch.iter().any(|change| matches!(change, Change::Purge(_)));
 
             let mut guard = self.wal.write();
             let wal = guard.as_mut().expect("only this thread closes the log");
@@ -154,6 +165,13 @@ impl Store {
                 cause_of(self.wal.read().as_ref().expect("only this thread closes it"), error)
             })?;
             waiting.into_iter().for_each(|then| then());
+            if is_trim && self.is_short_of_room.load(Relaxed) {
+                let mut guard = self.wal.write();
+                let wasteful = |wal: &mut Wal| files::is_worth_ending_segment(wal, segment_bytes);
+                if let Some(wal) = guard.take_if(wasteful) {
+                    *guard = Some(files::end_segment(wal, dir, segment_bytes)?);
+                }
+            }
 
             let mut state = self.state.lock();
             state.unsynced_bytes -= bytes;

@@ -113,6 +113,53 @@ async fn a_client_hears_of_a_full_lane_and_can_use_its_reserve() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn trimming_frees_a_disk_that_is_full_though_no_segment_is() {
+    let segment_bytes = 16 << 20;
+    let settings = Settings { max_bytes: Some(4 << 20), segment_bytes, ..Settings::default() };
+    let mut cluster = Cluster::created(3, 3, 1, settings).await;
+    let client = cluster.new_client();
+    let mut reader = client.read(0, 0);
+    let mut commit = async |number: u32, bytes: usize| {
+        let record = number.to_le_bytes().repeat(bytes / 4);
+        client.append(0, record.clone().into());
+        loop {
+            let read = timeout(PATIENCE, reader.next()).await.unwrap().unwrap();
+            if let Some((offset, _)) = read.records.iter().find(|(_, it)| *it == record) {
+                return *offset;
+            }
+        }
+    };
+    let fill = async {
+        for number in 0.. {
+            commit(number, 16 << 10).await;
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = fill => {}
+        () = client.await_fullness(1, true) => {}
+    }
+    client.use_reserve(true);
+    let take_checkpoints = async {
+        for number in 0.. {
+            _ = client.trim(0, commit(number, 4).await).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = take_checkpoints => {}
+        freed = timeout(PATIENCE, client.await_fullness(1, false)) => freed.unwrap(),
+    }
+
+    let last = commit(0, 8).await;
+    cluster.lose_power(&[0, 1, 2]);
+    cluster.start_all();
+    cluster.whole().await;
+    let read = timeout(PATIENCE, client.read(0, last).next()).await.unwrap().unwrap();
+    assert_eq!(read.records[0], (last, vec![0; 8].into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_that_fail_for_want_of_space_lose_nothing() {
     let mut cluster = Cluster::of_three(2).await;
     let load = Load::start(&cluster).await;

@@ -10,3 +10,5 @@ ended.
 **What it costs.** One more read of the store for each poll after the approval.
 
 **The test.** `a_command_does_not_wait_for_a_node_that_a_later_layout_has_removed`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -12,3 +12,5 @@ change of layout would have broken resizing and balancing in one command.
 in that case. A change of layout reads every earlier proposal.
 
 **The test.** `balancing_with_an_old_file_does_not_undo_a_resize`.
+
+**The attack.** An independent review tried old files across changes of lanes, of version and of the deal, by reading, and found no way past. An operator who does want an earlier layout is refused too, since no command can tell that file from a stale one, and the message gives the way on.

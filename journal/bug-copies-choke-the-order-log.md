@@ -19,3 +19,5 @@ dead or paused replica is replaced as quickly as before. This is reasoned, not m
 
 **The test.** `a_record_that_is_appended_again_while_it_waits_is_queued_only_once`, `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on`,
 `a_batch_that_is_slow_to_show_in_the_log_is_appended_again_ever_more_rarely` and `a_replica_soon_stops_cutting_rivals_to_the_batches_of_a_sibling_whose_log_is_slow`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -16,3 +16,5 @@ of an earlier release has no folders of nodes on record until its next `layout a
 command's machine resolved it, so elsewhere an unlisted node may still need the old file.
 
 **The test.** `a_ledger_resumes_with_a_file_that_was_edited_for_a_change_that_is_not_applied_yet`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

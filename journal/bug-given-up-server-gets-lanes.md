@@ -12,3 +12,5 @@ by the record.
 **What it costs.** After giving a server up, an operator must settle the list of servers before adding lanes.
 
 **The test.** `no_lane_is_added_until_a_server_that_was_given_up_has_a_successor`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

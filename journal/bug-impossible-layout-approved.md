@@ -14,3 +14,5 @@ approved or written to a manifest.
 
 **The test.** `an_impossible_layout_is_never_proposed_approved_or_begun` and
 `balancing_takes_nothing_from_a_proposal_of_another_layout`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -10,3 +10,5 @@ bear, and that lane waited for `--accept-data-loss`.
 **What it costs.** With two of five servers down, `layout apply` waits 30 s and then refuses to add lanes. The ledger runs on.
 
 **The test.** `a_lane_of_five_copies_is_added_only_if_it_will_commit_on_three_disks`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -10,3 +10,5 @@ said that it had been created twice, and waited for good with every disk whole.
 **What it costs.** Nothing but a nearly empty `lane-N.set-aside` folder.
 
 **The test.** `a_lane_that_was_founded_again_without_its_first_founder_resumes_after_a_power_cut`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

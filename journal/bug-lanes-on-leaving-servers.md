@@ -21,3 +21,5 @@ itself took over 2 s. A store that is always that slow moves no lane. A command 
 **The test.** `no_lane_is_added_until_an_interrupted_change_of_the_servers_is_finished`,
 `a_command_that_sleeps_through_a_change_of_the_servers_leaves_no_lane_on_the_old_ones` and
 `a_change_of_the_servers_stops_once_a_later_one_has_begun`.
+
+**The attack.** An independent review followed a command that is paused between its fence and its request. That one request can still land, but the command then notices, and either moves the lane or fails and asks to be repeated. This was read, not run.

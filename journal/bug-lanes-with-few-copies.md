@@ -15,3 +15,5 @@ adds no more until `order-log apply` has mended it.
 
 **The test.** `an_old_file_lowers_the_number_of_copies_neither_of_new_lanes_nor_in_a_recovery`. The path for a record without the
 replication has no test of its own.
+
+**The attack.** An independent attempt took a ledger of the previous release, which records no replication, and added lanes with a file that lists one log server. They got three copies, and a change of the servers then worked too.

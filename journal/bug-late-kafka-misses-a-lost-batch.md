@@ -19,3 +19,8 @@ need Kafka before. An alert says so. The way out, if a partition is gone for goo
 **The test.** `a_result_is_a_witness_of_the_other_lanes_batches_though_kafka_answers_late`, `kafka_is_waited_for_and_halts_a_restored_log_before_any_client_sees_it`,
 `a_whole_log_waits_for_kafka_only_until_it_has_been_checked_once` and `a_confined_clients_records_stay_out_of_a_new_timeline_until_it_names_that`. The second replaces a test that
 demanded the opposite. The cluster simulation's liveness mode now lets lost brokers return for one result if a lane has resumed, and then loses them again.
+
+**The attack.** An independent attempt showed the window that is left: with the only witness down, two clients were each told that the same 100 had paid them, and only then did the ledger halt.
+Waiting for one replica with a disk does not close it, as that disk may be older than the backup. The lane would have to wait for every replica of its shard, with a command to give one up. That is not built.
+By reading, an export that has waited its 5 s for Kafka appends to the lane, which then counts as checked.
+A flipped or zeroed results segment, and a deleted results topic, held nothing up. But after a power cut with one mended broker of three still down, Kafka elected no leader for any partition, so posted events waited too, until `kafka lost-disk`.

@@ -10,3 +10,5 @@ passes them on. Handing the lead over would not do, as different nodes may miss 
 **What it costs.** A node takes up to 3 s to give up on a silent leader, and each of its batches then makes one more hop. The commands that change the log's servers or lanes still need the leader itself.
 
 **The test.** `clients_that_cannot_reach_the_leader_append_and_trim_through_a_follower`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -11,3 +11,5 @@ shard.
 **What it costs.** Nothing.
 
 **The test.** `a_shrinking_cluster_that_is_stopped_between_the_approval_and_the_switch_comes_back`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -13,3 +13,5 @@ so there a founder sets the copy aside only if the lane can resume without that 
 **What it costs.** Rarely, a copy with an uncommitted tail is set aside and filled again: when its server restarts between a founding and the dropping of that tail. This is reasoned, not seen.
 
 **The test.** `a_newer_disk_is_set_aside_though_the_restored_log_has_been_trimmed_past_its_end` and `a_newer_disk_is_set_aside_though_it_had_not_noted_its_last_commit`.
+
+**The attack.** An independent attempt killed all log servers 25 times under load, often while they were resuming. No copy was set aside needlessly, and the ledger always came back.

@@ -17,3 +17,5 @@ like a proxy.
 
 **The test.** `a_name_that_comes_back_at_another_address_is_found_by_a_node_with_the_old_file` and
 `no_node_joins_while_another_would_look_for_it_on_the_wrong_machine`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

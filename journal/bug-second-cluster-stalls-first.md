@@ -12,3 +12,5 @@ It also requires that some server which it reaches holds a lane.
 with such a file still succeeds, since it cannot tell it from a file for new machines.
 
 **The test.** `the_empty_servers_of_a_copied_file_do_not_take_the_places_of_those_that_run`.
+
+**The attack.** An independent review read the fix for variants of the fault and for harm to a healthy ledger, and found none. It ran no new variant.

@@ -224,3 +224,16 @@ These remain, and none is a wrong answer:
 | the sidelining tests' load, and the stand-in for a ledger in `bench`'s tests | They write with `QueuedProducer`. | The old ones were wrong, since they blamed us for librdkafka's repeats. As strict: no assertion changed, and the producer still retries through every fault. |
 | `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail` | It excuses a repeat in a new producer epoch. | The old one was wrong. A loss, or a repeat within an epoch, still fails it. As first written it miscounted the load's own retries, which [is mended](bug-librdkafka-repeats-events.md). |
 | `lanes_change_under_load_and_every_key_keeps_its_first_answer` | It demands the first answer only for 120 s. | The old one demanded more than is promised. As strict within the window: the age is taken from before the first sending until after the last answer, and 40 keys must be checked at every change. |
+
+## The order log's fixes, and three checkers
+
+| test | change | verdict |
+| --- | --- | --- |
+| `kafka_is_waited_for_and_halts_a_restored_log_before_any_client_sees_it` | It demands a wait, where it demanded answers. | The old one asserted the bug. Stricter: it keeps every later assertion. |
+| the simulation of real nodes, in liveness mode | Lost brokers return for one result if a lane has ever resumed. | It follows the changed guarantee 7, and still demands results without Kafka afterwards. It is a little looser than it need be, as a resumption that was checked long before counts too. |
+| `overload_on_slow_disks_causes_no_election_and_takes_bounded_memory`, `a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_it` | Their records differ from one another. | Needed, as equal ones are now queued once. The counts and assertions are the same, and so is the overload's size. |
+| `chaos --change-lanes` | It omits `--balance` on the way back to an earlier layout. | That is now refused on purpose. The change of layout and its faults are the same. |
+| `chaos`: an exit over a full disk | It is excused only until 10 s after the disk has room. | Stricter. The time is taken when the exit is noticed, so a late look could blame a rare honest exit. |
+| `wake-after-the-trim` | It ignores retired lanes. | The old one could never pass with them. As strict, and it now needs a report of every lane in use. |
+| the independent check: who wrote a repeated record | It asks again, within its usual patience. | As strict: no answer is still an incident. |
+| `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on` | It appends until a record is slow. | As first written it waited for ever if the server took its order late. The assertion is the same. |

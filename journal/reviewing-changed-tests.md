@@ -237,3 +237,18 @@ These remain, and none is a wrong answer:
 | `wake-after-the-trim` | It ignores retired lanes. | The old one could never pass with them. As strict, and it now needs a report of every lane in use. |
 | the independent check: who wrote a repeated record | It asks again, within its usual patience. | As strict: no answer is still an incident. |
 | `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on` | It appends until a record is slow. | As first written it waited for ever if the server took its order late. The assertion is the same. |
+||||||| 0ae2a92
+
+
+## Commands that refuse what is not theirs
+
+| test | change | verdict |
+| --- | --- | --- |
+| `init_leaves_no_half_made_ledger_…` | An `init` with other tables must now fail. | The old one asserted the bug. Stricter: the repeat with the same tables is still tested. |
+| `interrupted` | Its ledgers share one id. | As strict. It kills exports that replace each other, which only those of one ledger may now do. |
+| three in `tables` | Two no longer load a folder without tables, and one names `EXPORT.txt` as a file to delete. | They relied on the bugs. As strict: a missing file is still an empty table, and the draft leaves the same files. |
+| `TestLedger`, and the embedded `Site` | They leave out `--from` for an empty folder. | The same ledgers as before. A missing folder is still passed, or fails. |
+| the bank's `starting_over` | It exports with `--final`. | That is the runbook now. No assertion changed. |
+| `lost_topics` | The new ledger has a window of 5 s, and a copy is exported to an empty folder. | As strict. The window only shortens `init`'s wait, which has a test of its own. |
+| `collected` | It writes `{}` into the pipe that holds the export up. | As strict. The export still plans before it blocks, and an empty `snapshot.json` is now refused. |
+| `read_topic` | It asks again for a partition's ends while a restarted broker does not lead it yet. | As strict, with the same patience. Without that, a test that reads just after a restart could fail by chance. |

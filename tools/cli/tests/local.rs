@@ -182,7 +182,17 @@ fn up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder() {
     fs::remove_dir_all(&brokers[2].dir).unwrap();
     assert_succeeds(folder.local("up", ""));
     await_replicas(&|it| it.in_sync.len() == 3);
-    assert_eq!(runtime.block_on(client.offsets("transfers", OffsetOf::End)).unwrap()[0], 1);
+    // Kafka names a leader a moment before that broker answers as one.
+    let deadline = Instant::now() + Duration::from_secs(180);
+    let ends = loop {
+        match runtime.block_on(client.offsets("transfers", OffsetOf::End)) {
+            Err(error) if error.is_retriable() && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            ends => break ends.unwrap(),
+        }
+    };
+    assert_eq!(ends[0], 1);
 }
 
 #[test]

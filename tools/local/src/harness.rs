@@ -28,6 +28,7 @@ pub struct TestClusterBuilder {
     s3: bool,
     secured: Option<TestFiles>,
     settings: Vec<String>,
+    controller_settings: Vec<String>,
 }
 
 impl TestClusterBuilder {
@@ -79,6 +80,12 @@ impl TestClusterBuilder {
         self
     }
 
+    /// Gives the controller a further setting.
+    pub fn controller_setting(mut self, name: &str, value: &str) -> Self {
+        self.controller_settings.push(format!("{name}={value}"));
+        self
+    }
+
     /// Starts the servers, and returns when they serve.
     pub fn start(self) -> TestCluster {
         Jars::locate().and_then(|jars| jars.fetch()).expect("Java and the jars are needed");
@@ -93,6 +100,7 @@ impl TestClusterBuilder {
             broker.settings.clone_from(&self.settings);
         }
         for controller in &mut servers.controllers {
+            controller.settings.extend(self.controller_settings.clone());
             controller.settings.extend(
                 self.session.map(|it| format!("broker.session.timeout.ms={}", it.as_millis())),
             );

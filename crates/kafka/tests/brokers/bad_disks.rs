@@ -17,7 +17,10 @@ struct Triple {
 
 impl Triple {
     async fn start(partitions: i32) -> Triple {
-        let kafka = TestCluster::builder().brokers(3).version("4.2").start();
+        // Kafka's periodic elections would hide a partition that was left without a leader.
+        let kafka =
+            TestCluster::builder().controller_setting("auto.leader.rebalance.enable", "false");
+        let kafka = kafka.brokers(3).version("4.2").start();
         let client = Client::new([kafka.bootstrap()]);
         let settings = [("min.insync.replicas", "2"), ("flush.messages", "1")];
         let settings = settings.map(|(name, value)| (name.into(), value.into())).into();
@@ -125,6 +128,42 @@ async fn a_damaged_or_old_log_is_not_elected_even_if_two_are_and_a_broker_may_st
     }
     triple.kafka.restart();
     assert_eq!(triple.held(2).await, ["first", "second"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partition_that_never_had_a_record_does_not_wait_for_a_broker_that_is_gone() {
+    let triple = Triple::start(1).await;
+    triple.kill(0, &[1, 2]).await;
+    let is_marked = |broker| triple.segment(broker, 0).with_file_name("never-written").exists();
+    triple.await_all(|_| is_marked(1) && is_marked(2)).await;
+    triple.kill(1, &[2]).await;
+    triple.kafka.kill_broker(2);
+    triple.start_only([1, 2]);
+    assert_eq!(triple.held(0).await, [""; 0]);
+    triple.await_all(|_| !is_marked(1) && !is_marked(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_does_not_make_the_others_wait_for_a_broker_that_was_out_of_sync() {
+    let triple = Triple::start(1).await;
+    triple.kill(0, &[1, 2]).await;
+    append(&triple.client, &TopicPartition::new(TOPIC, 0), &["kept"]).await;
+    triple.kill(1, &[2]).await;
+    triple.kafka.wipe_broker(2);
+    triple.start_only([1, 2]);
+    assert_eq!(triple.held(0).await, ["kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_partitions_get_leaders_though_their_first_replica_has_a_new_disk() {
+    let triple = Triple::start(60).await;
+    // The election races with the broker's word of its new disk, so each broker has a turn.
+    for wiped in 0..3 {
+        (0..3).for_each(|broker| triple.kafka.kill_broker(broker));
+        triple.kafka.wipe_broker(wiped);
+        triple.kafka.restart();
+        triple.await_in_sync(&[0, 1, 2]).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

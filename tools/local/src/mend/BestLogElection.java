@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.AlterPartitionRequestData;
 import org.apache.kafka.common.message.AlterPartitionRequestData.BrokerState;
 import org.apache.kafka.common.message.AlterPartitionRequestData.PartitionData;
@@ -28,13 +29,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class BestLogElection {
     public static final int NO_EPOCH = -1;
+    /** In place of a report's partition epoch, this says that the log was empty when it was last in sync. */
+    public static final int NEVER_WRITTEN = 1;
     /** How long to wait for a replica that was out of sync. It matters only if all the others have bad disks. */
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
     private static final Comparator<Log> BY_TIP = Comparator.comparingInt(Log::lastEpoch).thenComparingLong(Log::end);
     /** Only the controller's one thread uses this. */
     private static final Map<TopicIdPartition, Round> ROUNDS = new HashMap<>();
 
-    private record Log(int broker, long brokerEpoch, long heardNs, List<BrokerState> pairs) {
+    private record Log(int broker, long brokerEpoch, long heardNs, List<BrokerState> pairs, boolean isNeverWritten) {
         long start() {
             return pairs.get(0).brokerEpoch();
         }
@@ -83,7 +86,9 @@ public final class BestLogElection {
                 // Kafka waits for a replica that is still eligible, and is right to.
                 if (partition.isr.length > 0 || partition.elr.length > 0) continue;
                 List<Log> logs = note(name, partition, request, report, brokers);
-                best(partition, logs).filter(it -> brokers.isActive(it.broker)).ifPresent(best -> {
+                // A broker with a new disk must first have said where it keeps the log, or Kafka deposes it and elects nobody.
+                Predicate<Log> canLead = it -> brokers.isActive(it.broker) && brokers.hasOnlineDir(it.broker, partition.directory(it.broker));
+                best(partition, logs).filter(canLead).ifPresent(best -> {
                     LoggerFactory.getLogger(BestLogElection.class).warn("Electing broker {} for {}, of which {}", best.broker, name, logs);
                     ROUNDS.remove(name);
                     // The others stay on record, in case the new leader fails before they are back in sync.
@@ -107,7 +112,8 @@ public final class BestLogElection {
             return registration == null || registration.epoch() != it.brokerEpoch;
         });
         long heardNs = logs.containsKey(request.brokerId()) ? logs.get(request.brokerId()).heardNs : System.nanoTime();
-        logs.put(request.brokerId(), new Log(request.brokerId(), request.brokerEpoch(), heardNs, report.newIsrWithEpochs()));
+        logs.put(request.brokerId(), new Log(request.brokerId(), request.brokerEpoch(), heardNs, report.newIsrWithEpochs(),
+            report.partitionEpoch() == NEVER_WRITTEN));
         return Replicas.toList(partition.replicas).stream().filter(logs::containsKey).map(logs::get).toList();
     }
 
@@ -120,7 +126,8 @@ public final class BestLogElection {
         if (!logs.stream().map(Log::broker).toList().containsAll(complete)) return Optional.empty();
         if (logs.size() < partition.replicas.length) {
             boolean isEarly = logs.stream().anyMatch(it -> System.nanoTime() - it.heardNs < PATIENCE_NS);
-            if (isEarly || logs.stream().allMatch(it -> it.end() == 0)) return Optional.empty();
+            boolean isNeverWritten = logs.stream().allMatch(it -> it.isNeverWritten || !complete.contains(it.broker));
+            if (isEarly || !isNeverWritten && logs.stream().allMatch(it -> it.end() == 0)) return Optional.empty();
         }
         // Only acknowledged records are ever deleted, so a log that ends before another starts has lost some.
         long trimmed = logs.stream().mapToLong(Log::start).max().orElseThrow();

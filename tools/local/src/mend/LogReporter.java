@@ -1,5 +1,7 @@
 package kafka.server;
 
+import java.io.File;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import kafka.cluster.Partition;
@@ -15,6 +17,8 @@ public final class LogReporter {
     /** Reports are repeated, since a controller keeps them only in memory. */
     private static final long PAUSE_MS = 250;
     private static final int MOST_EPOCHS = 100;
+    /** An empty file in a log's folder, which tells a log that never had a record from one that has lost them all. */
+    private static final String NEVER_WRITTEN = "never-written";
 
     public static void start(ReplicaManager replicas) {
         Thread thread = new Thread(() -> run(replicas), "log-reporter");
@@ -28,7 +32,7 @@ public final class LogReporter {
                 try {
                     var partition = replicas.onlinePartition(name);
                     if (partition.isDefined()) report(replicas, partition.get());
-                } catch (RuntimeException error) {
+                } catch (IOException | RuntimeException error) {
                     LoggerFactory.getLogger(LogReporter.class).warn("Could not report the log of {}", name, error);
                 }
             }
@@ -40,13 +44,20 @@ public final class LogReporter {
         }
     }
 
-    private static void report(ReplicaManager replicas, Partition partition) {
+    private static void report(ReplicaManager replicas, Partition partition) throws IOException {
         // The epoch is read first, so that what follows is no older. The controller ignores a report of any other epoch.
         int leaderEpoch = partition.getLeaderEpoch();
         var held = partition.log();
-        if (!partition.leaderReplicaIdOpt().contains(LeaderAndIsr.NO_LEADER) || held.isEmpty()) return;
+        var leader = partition.leaderReplicaIdOpt();
+        if (leader.isEmpty() || held.isEmpty()) return;
         var log = held.get();
         long end = log.logEndOffset();
+        File mark = new File(log.dir(), NEVER_WRITTEN);
+        if (end > 0 && mark.exists()) mark.delete();
+        if (!leader.contains(LeaderAndIsr.NO_LEADER)) {
+            if (end == 0 && !mark.exists() && isInSync(replicas, partition)) mark.createNewFile();
+            return;
+        }
         var epochs = log.leaderEpochCache().epochEntries().stream().filter(it -> it.startOffset() < end).toList();
         List<BrokerState> pairs = new ArrayList<>();
         pairs.add(pair(BestLogElection.NO_EPOCH, log.logStartOffset()));
@@ -55,8 +66,14 @@ public final class LogReporter {
         }
         pairs.add(pair(BestLogElection.NO_EPOCH, end));
         var name = new TopicIdPartition(partition.topicId().get(), partition.partitionId());
-        var report = new LeaderAndIsr(LeaderAndIsr.NO_LEADER, leaderEpoch, LeaderRecoveryState.RECOVERED, pairs, 0);
+        var report = new LeaderAndIsr(LeaderAndIsr.NO_LEADER, leaderEpoch, LeaderRecoveryState.RECOVERED, pairs,
+            mark.exists() ? BestLogElection.NEVER_WRITTEN : 0);
         replicas.alterPartitionManager().submit(name, report);
+    }
+
+    private static boolean isInSync(ReplicaManager replicas, Partition partition) {
+        var state = replicas.metadataCache().getLeaderAndIsr(partition.topic(), partition.partitionId());
+        return state.isPresent() && state.get().isr().contains(replicas.config().brokerId());
     }
 
     private static BrokerState pair(int epoch, long offset) {

@@ -36,7 +36,7 @@ public class Mend {
         // Kafka 3 does not record which replicas had every acknowledged record.
         if (!isKafka3) {
             Path controller = knownJar(libs, "kafka-metadata-[\\d.]+\\.jar");
-            mendElections();
+            mendElections(controller.getFileName().toString().contains("-4.2."));
             copyWith("org", controller, out);
         }
         copyWith("kafka", broker, out);
@@ -59,9 +59,11 @@ public class Mend {
         partition.writeFile(CLASSES.toString());
     }
 
-    static void mendElections() throws Exception {
+    static void mendElections(boolean isKafka42) throws Exception {
         var compiler = ToolProvider.getSystemJavaCompiler();
-        String[] arguments = {"-proc:none", "--release", "17", "-d", CLASSES.toString(), "LogReporter.java", "BestLogElection.java"};
+        // `--release` needs a file that a runtime without the development kit may lack.
+        String[] arguments = {"-proc:none", "-Xlint:-options", "-source", "17", "-target", "17", "-d", CLASSES.toString(),
+            "LogReporter.java", "BestLogElection.java"};
         if (compiler.run(null, null, null, arguments) != 0) refuse("the additions to Kafka do not compile");
         POOL.appendClassPath(CLASSES.toString());
 
@@ -76,6 +78,11 @@ public class Mend {
         CtClass controller = POOL.get("org.apache.kafka.controller.ReplicationControlManager");
         // A broker that stopped cleanly can have lost files since, so its logs are compared too.
         controller.getDeclaredMethod("handleBrokerShutdown").insertBefore("$2 = false;");
+        // Kafka 4.2 forgets which replicas are complete when a broker with a new disk says where it keeps its logs.
+        if (isKafka42) {
+            controller.getDeclaredMethod("handleAssignReplicasToDirs").instrument(replacing("setDirectory",
+                "$_ = $proceed($$).setEligibleLeaderReplicasEnabled(featureControl.isElrFeatureEnabled());"));
+        }
         controller.getDeclaredMethod("validateAlterPartitionData").insertBefore(
             "if (" + election + ".isReport($args[$args.length - 1])) return org.apache.kafka.common.protocol.Errors.OPERATION_NOT_ATTEMPTED;");
         controller.getDeclaredMethod("alterPartition").insertAfter(

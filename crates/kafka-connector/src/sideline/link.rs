@@ -56,6 +56,8 @@ pub struct Link {
     accepted: Option<(Change, Instant)>,
     /// Each with the time at which it was opened.
     connections: BTreeMap<BrokerId, (Connection, Instant)>,
+    /// The brokers that lacked records which another had, and that we therefore do not read from.
+    pub behind: BTreeSet<BrokerId>,
     /// Decides whom we read from next.
     turn: usize,
     /// The command, unlike a node, can afford to wait for a very slow broker.
@@ -69,6 +71,7 @@ impl Link {
             reader: None,
             accepted: None,
             connections: BTreeMap::new(),
+            behind: BTreeSet::new(),
             turn,
             patience: 1,
         }
@@ -81,8 +84,10 @@ impl Link {
             metadata = self.client.describe(&[""; 0]).await?;
         }
         let mut fit: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
-        if fit.iter().any(|it| !slow.contains(it)) {
-            fit.retain(|it| !slow.contains(it));
+        for avoided in [&self.behind, slow] {
+            if fit.iter().any(|it| !avoided.contains(it)) {
+                fit.retain(|it| !avoided.contains(it));
+            }
         }
         let reader = match self.reader.take() {
             Some(reader) if !reader.is_broken() && fit.contains(&reader.broker()) => reader,
@@ -106,6 +111,24 @@ impl Link {
         }
         self.reader = Some(reader);
         Ok(View::new(&metadata, known))
+    }
+
+    /// Those of a view's live brokers that lack a record of a sideline which another has.
+    pub async fn lacking_records(&mut self, view: &View) -> BTreeSet<BrokerId> {
+        let topics = &Vec::from_iter(view.topics());
+        let lists = self.ask_each(view.live.clone(), |it| async move {
+            let lists = it.topic_settings(topics, &[FOLLOWER_LIST]).await?;
+            let entries = lists.iter().flat_map(|(topic, settings)| {
+                let list = settings.as_ref().ok().and_then(|it| it.get(FOLLOWER_LIST));
+                let items = list.into_iter().flat_map(|it| it.split(','));
+                items.filter_map(|item| Entry::parse(topic, FOLLOWER_LIST, item))
+            });
+            Ok(BTreeSet::from_iter(entries))
+        });
+        let known =
+            Vec::from_iter(lists.await.into_iter().flat_map(|(id, it)| Some((id, it.ok()?))));
+        let all = BTreeSet::from_iter(known.iter().flat_map(|(_, entries)| entries));
+        known.iter().filter(|(_, entries)| entries.len() < all.len()).map(|it| it.0).collect()
     }
 
     /// Makes a call to the broker that the last view came from.
@@ -190,6 +213,7 @@ impl Link {
             Some((last, since)) if last == change => {
                 if since.elapsed() > STALE_AFTER {
                     (self.reader, self.accepted) = (None, None);
+                    self.behind.clear();
                 }
             }
             _ => self.accepted = Some((change.clone(), Instant::now())),

@@ -96,6 +96,16 @@ pub async fn restore(
     progress: Progress<'_>,
 ) -> Result<String> {
     let mut sideliner = start(client, names).await?;
+    // A broker that is behind with the cluster's metadata would show nothing to undo.
+    let deadline = Instant::now() + MOMENT;
+    loop {
+        sideliner.link.behind = sideliner.link.lacking_records(&sideliner.view).await;
+        if sideliner.link.behind.is_empty() || Instant::now() > deadline {
+            break;
+        }
+        sleep(PAUSE).await;
+    }
+    look_patiently(&mut sideliner).await?;
     sideliner.ordered_at = Some(Instant::now());
     let mut brokers = sideliner.view.demoted();
     if let Some(broker) = broker {
@@ -145,6 +155,16 @@ pub(super) async fn start(client: &Client, names: &TopicNames) -> Result<Sidelin
     if let Ok(Ok(Some(missing))) = timeout(RIGHTS_PATIENCE, missing_right(client, names)).await {
         bail!("nothing was changed, because {missing}");
     }
+    look_patiently(&mut sideliner).await?;
+    ensure!(
+        !sideliner.view.partitions.is_empty(),
+        "the ledger's topics, such as `{}`, do not exist; check `brokers` and `topic_prefix` under [kafka]",
+        sideliner.topics[0]
+    );
+    Ok(sideliner)
+}
+
+async fn look_patiently(sideliner: &mut Sideliner) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     while let Err(error) = sideliner.look(Goal::Restore(None)).await {
         if !may_pass(&error) || Instant::now() > deadline {
@@ -152,12 +172,7 @@ pub(super) async fn start(client: &Client, names: &TopicNames) -> Result<Sidelin
         }
         sleep(PAUSE).await;
     }
-    ensure!(
-        !sideliner.view.partitions.is_empty(),
-        "the ledger's topics, such as `{}`, do not exist; check `brokers` and `topic_prefix` under [kafka]",
-        sideliner.topics[0]
-    );
-    Ok(sideliner)
+    Ok(())
 }
 
 /// Makes changes until none is left and `is_over` says so, given how long ago anything last changed.

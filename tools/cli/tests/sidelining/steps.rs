@@ -5,12 +5,14 @@ use std::fs;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledgerline_kafka::{BrokerId, Edit, TopicPartition, swap_others};
+use ledgerline_kafka::{BrokerId, Client, Edit, NewTopic, TopicPartition, swap_others};
 use ledgerline_kafka_connector::brokers::{Cause, Slowness, Verdicts};
-use ledgerline_kafka_connector::sideline::{Change, Goal};
+use ledgerline_kafka_connector::sideline::{Change, Entry, Fact, Goal};
+use ledgerline_local::TestLedger;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rdkafka::producer::{BaseRecord, Producer};
+use tokio::time::timeout;
 
 use crate::rig::{
     LOADED_PARTITIONS, PATIENCE, POLL_INTERVAL, Rig, SOURCE, producer, steady_brokers,
@@ -160,6 +162,52 @@ fn a_change_that_comes_late_takes_no_second_broker_out_and_can_be_undone() {
     rig.restore_all();
     expect_restored(&rig);
     rig.finish();
+}
+
+#[test]
+fn a_restore_does_not_go_by_a_broker_that_is_behind_with_the_clusters_metadata() {
+    let tables = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/tallyway/vectors/genesis");
+    let kafka = steady_brokers(3).slowable().start();
+    let ledger =
+        TestLedger::create_on(kafka, env!("CARGO_BIN_EXE_ledgerline"), (1, 2), tables.as_ref());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _in_runtime = runtime.enter();
+    let client = Client::new([ledger.kafka.bootstrap()]);
+    runtime.block_on(client.topic(SOURCE)).unwrap();
+    let informed = client.connect(0).unwrap();
+    let key = "follower.replication.throttled.replicas";
+    let record = Entry { topic: SOURCE.into(), broker: 0, fact: Fact::Demoted(0) }.to_string();
+    let await_record = |is_there: bool| {
+        let began = Instant::now();
+        let list = || runtime.block_on(informed.topic_settings(&[SOURCE], &[key])).unwrap();
+        while list()[SOURCE].as_ref().unwrap()[key].contains(&record) != is_there {
+            assert!(began.elapsed() < PATIENCE, "the record is there: {}", !is_there);
+            thread::sleep(POLL_INTERVAL);
+        }
+    };
+    ledger.succeeds(&["kafka", "restore"]);
+
+    // A broker takes in no metadata while it creates logs, and it fsyncs each.
+    let slow_disk = ledgerline_local::Slowness::Disk(Duration::from_secs(3));
+    (1..3).for_each(|broker| ledger.kafka.slow_broker(broker, slow_disk));
+    let other = NewTopic { name: "other".into(), partitions: 60, replicas: 3, settings: vec![] };
+    _ = runtime.block_on(timeout(Duration::from_secs(2), client.create_topic(&other)));
+    // The command begins with a broker that it picks at random.
+    for _ in 0..3 {
+        let edits = [(SOURCE.into(), [(key.into(), Edit::Append(vec![record.clone()]))].into())];
+        runtime.block_on(informed.alter_topics(&edits.into(), false)).unwrap();
+        await_record(true);
+        for attempt in 1.. {
+            let began = Instant::now();
+            let said = ledger.succeeds(&["kafka", "restore"]);
+            if said.contains("Broker 0 is in sync") {
+                break;
+            }
+            // On a starved machine the command may give up on the one broker that knows.
+            assert!(began.elapsed() >= Duration::from_millis(2800) && attempt < 10, "{said}");
+        }
+        await_record(false);
+    }
 }
 
 #[test]

@@ -292,8 +292,12 @@ impl Rig {
         let loaded: Vec<_> = loaded.take(LOADED_PARTITIONS as usize).map(|it| it.1).collect();
         let ends = [SOURCE, "transfers.results"]
             .map(|it| self.block_on(self.client.offsets(it, OffsetOf::End)));
+        // A node's log does not say that a log server has gone, or why events wait.
+        let processes = self.ledger.nodes.iter().chain(&self.ledger.log_servers);
+        let statuses = Vec::from_iter(processes.map(|it| it.request("GET", "/v1/status", "")));
         format!(
-            "The load's partitions are {loaded:?}, and end at {ends:?}. These have changed: {changes:#?}"
+            "The load's partitions are {loaded:?}, and end at {ends:?}. These have changed: {changes:#?}. \
+             The nodes and the log server say: {statuses:?}"
         )
     }
 

@@ -10,3 +10,5 @@ That this is what the cut left was reasoned. Emptying either file by hand does k
 **What it costs.** A few fsyncs at a server's first start.
 
 **The test.** `a_broker_starts_though_a_power_cut_tore_the_files_that_formatting_wrote` in `tools/local/tests/servers.rs`.
+
+**The attack.** It was only read. Formatting anew deletes two of Kafka's own files and no log, so it cannot destroy records.

@@ -13,3 +13,6 @@ Damage in a segment that Kafka does not check at start stays in that one copy. I
 
 **The test.** `a_damaged_or_old_log_is_not_elected_even_if_two_are_and_a_broker_may_stay_down` and `a_broker_that_stopped_cleanly_is_not_trusted_either`, in `crates/kafka/tests/brokers/bad_disks.rs`.
 We also killed all three brokers under load again and again for ten minutes, and mostly wiped one of the last two or cut its logs short. None of 247,744 acknowledged records was lost.
+
+**The attack.** A flipped bit on one complete replica and an empty disk on the other lost nothing, after a crash or a clean stop. After the crash they waited for the third, as they must.
+After the clean stop Kafka did not notice the flipped bit, and that copy stayed in sync until it was emptied by hand.

@@ -64,3 +64,8 @@ figures follow from the settings, and were not measured. A returned broker gets 
 
 **The test.** `a_mended_leader_commits_no_record_that_an_in_sync_replica_lacks` in `tools/local/tests/servers.rs` runs that program on the mended and on the published jars.
 `only_jars_of_a_known_checksum_are_mended` and `a_busy_moment_changes_no_leader_and_no_in_sync_replica_of_a_full_size_cluster` are beside it.
+
+**The attack.** Both changes were read against 4.2.2's decompiled classes. A kept request ends with its answer or with the next record, and a broker reports a log only while it has no leader, so neither can keep an ISR from growing.
+With fsyncs of 150 ms, brokers were a minute behind with the metadata and no ISR grew meanwhile, mended or not, and both were whole within a second of the disks' recovery. That fits the second run above.
+The producers that stopped were not reproduced. Two others went on writing to the same partitions, and the mend keeps nothing for a connection or a producer, so we suspect the client.
+The mend did not compile on a Java runtime without `ct.sym`, a file of the development kit. It no longer needs that, which was tried by hand on Java 25 and has no test.

@@ -13,3 +13,5 @@ A file beside Kafka's own now says which version formatted a folder. `LEDGERLINE
 
 **The test.** `a_folder_from_before_the_pin_stays_with_the_kafka_that_can_read_it` in `tools/local/tests/servers.rs`. The nodes hold transactions on 4.3 and later, so every
 test with a transactional producer fails if the pin is moved there.
+
+**The attack.** The first trial passes on the merged code. A folder of the earlier release starts on mended 4.4, and keeps its records through a broker's empty disk.

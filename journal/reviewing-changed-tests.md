@@ -224,3 +224,11 @@ These remain, and none is a wrong answer:
 | the sidelining tests' load, and the stand-in for a ledger in `bench`'s tests | They write with `QueuedProducer`. | The old ones were wrong, since they blamed us for librdkafka's repeats. As strict: no assertion changed, and the producer still retries through every fault. |
 | `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail` | It excuses a repeat in a new producer epoch. | The old one was wrong. A loss, or a repeat within an epoch, still fails it. As first written it miscounted the load's own retries, which [is mended](bug-librdkafka-repeats-events.md). |
 | `lanes_change_under_load_and_every_key_keeps_its_first_answer` | It demands the first answer only for 120 s. | The old one demanded more than is promised. As strict within the window: the age is taken from before the first sending until after the last answer, and 40 keys must be checked at every change. |
+
+## Mended brokers
+
+| test | change | verdict |
+| --- | --- | --- |
+| `no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_starts` | It runs unmended brokers, and `kafka lost-disk 7` must now succeed. | Stricter than on mended ones, which would pass without the command's elections. The old refusal of a broker without partitions was the bug. The other two refusals are still asserted. |
+| `the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command` | It runs unmended brokers. | As strict: it needs the loss, which mended ones no longer have. A new test asserts that they don't. |
+| `up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder` | Its last question is repeated while Kafka's error is one that passes. | Written by this reviewer. The offset must still be exactly 1. |

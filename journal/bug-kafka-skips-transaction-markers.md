@@ -16,3 +16,5 @@ test with a transactional producer fails if the pin is moved there.
 
 **A side effect.** The Zstandard library of Kafka 4.2.2 lets a forged batch in a format from before 1.0 into a log, which 4.4's does not. Its partition is held, as docs/kafka.md has always said, and nothing is lost.
 The comparison of our batch reader with Java's found that, and still runs on 4.4.
+
+**The attack.** The first trial passes on the merged code. A folder of the earlier release starts on mended 4.4, and keeps its records through a broker's empty disk.

@@ -237,8 +237,6 @@ These remain, and none is a wrong answer:
 | `wake-after-the-trim` | It ignores retired lanes. | The old one could never pass with them. As strict, and it now needs a report of every lane in use. |
 | the independent check: who wrote a repeated record | It asks again, within its usual patience. | As strict: no answer is still an incident. |
 | `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on` | It appends until a record is slow. | As first written it waited for ever if the server took its order late. The assertion is the same. |
-||||||| 0ae2a92
-
 
 ## Commands that refuse what is not theirs
 
@@ -252,3 +250,11 @@ These remain, and none is a wrong answer:
 | `lost_topics` | The new ledger has a window of 5 s, and a copy is exported to an empty folder. | As strict. The window only shortens `init`'s wait, which has a test of its own. |
 | `collected` | It writes `{}` into the pipe that holds the export up. | As strict. The export still plans before it blocks, and an empty `snapshot.json` is now refused. |
 | `read_topic` | It asks again for a partition's ends while a restarted broker does not lead it yet. | As strict, with the same patience. Without that, a test that reads just after a restart could fail by chance. |
+
+## Mended brokers
+
+| test | change | verdict |
+| --- | --- | --- |
+| `no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_starts` | It runs unmended brokers, and `kafka lost-disk 7` must now succeed. | Stricter than on mended ones, which would pass without the command's elections. The old refusal of a broker without partitions was the bug. The other two refusals are still asserted. |
+| `the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command` | It runs unmended brokers. | As strict: it needs the loss, which mended ones no longer have. A new test asserts that they don't. |
+| `up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder` | Its last question is repeated while Kafka's error is one that passes. | Written by this reviewer. The offset must still be exactly 1. |

@@ -13,3 +13,7 @@ If that checkpoint is not among the newest three, whose order log is kept, or is
 
 **The test.** `deleting_the_halt_does_not_adopt_the_checkpoint_of_a_faulty_replica_that_uploaded_first` and
 `a_dispute_that_reaches_back_past_the_newest_three_checkpoints_is_left_to_an_operator`, in the suite `checkpointing`.
+
+**The attack.** Both tests fail if no dispute is written. But the fix had made a new bug. If the order log had also lost batches, deleting `HALTED` discarded the checkpoint that held their only record and was the witness of their loss,
+and the ledger went on without 20 acknowledged transfers. A node now first asks the log servers whether they reach the newest checkpoint, and halts if they do not. `order-log recover` no longer fails over a dispute that the next start settles.
+`a_checkpoint_in_doubt_is_discarded_only_once_the_order_log_holds_its_events`, in the suite `witnesses`, fails without that.

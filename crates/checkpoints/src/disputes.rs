@@ -34,6 +34,13 @@ impl CheckpointStore {
         self.objects.put(&dispute_path(trusted), format!("{reason}\n").into()).await
     }
 
+    /// Whether [settling the disputes](Self::settle_disputes) now would discard a checkpoint.
+    pub async fn will_discard(&self) -> Result<bool> {
+        let Some(trusted) = self.disputes().await?.into_iter().next() else { return Ok(false) };
+        let newest = self.checkpoints().await?.pop();
+        Ok(newest > Some(trusted) && self.objects.get(HALTED).await?.is_none())
+    }
+
     /// Discards the checkpoints that are in doubt, unless the ledger is still halted. `node` is this
     /// process's name. If another node is at it, the error is one to try again after.
     pub async fn settle_disputes(&self, node: &str) -> Result<()> {

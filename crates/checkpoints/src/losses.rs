@@ -38,10 +38,13 @@ impl CheckpointStore {
         let accepted = self.log_losses().await?.accepted + u64::from(accepts_loss);
         let losses = LogLosses { accepted, unresolved: Vec::new() };
         self.objects.put(LOSSES, document::encode(&losses)).await?;
-        let reason = self.objects.get(HALTED).await?;
-        if reason.is_some_and(|reason| reason.starts_with(ORDER_LOG_IN_DOUBT.as_bytes())) {
-            self.objects.delete(vec![HALTED.into()]).await?;
+        // Checkpoints that are in doubt do not count, as the next node to start deals with those.
+        match self.objects.get(HALTED).await? {
+            Some(reason) if !reason.starts_with(ORDER_LOG_IN_DOUBT.as_bytes()) => {
+                self.check_not_halted().await
+            }
+            Some(_) => self.objects.delete(vec![HALTED.into()]).await,
+            None => Ok(()),
         }
-        self.check_not_halted().await
     }
 }

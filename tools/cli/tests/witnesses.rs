@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use ledgerline_checkpoints::{CheckpointStore, block_on};
+use ledgerline_config::Config;
 use ledgerline_local::{Ports, Process, Reaper};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use serde_json::Value;
@@ -358,6 +360,32 @@ fn a_checkpoint_halts_a_restored_log_though_no_node_remembers_it() {
     cluster.start_and_halt(NODES[0]);
     let refusal = cluster.run(&format!("order-log recover {CONFIG} --accept-data-loss"));
     assert_says(&refusal.unwrap_err(), "which the checkpoint store shows");
+}
+
+#[test]
+fn a_checkpoint_in_doubt_is_discarded_only_once_the_order_log_holds_its_events() {
+    let cluster = Cluster::start(0);
+    cluster.run_past_a_backup();
+    eventually("a checkpoint", || cluster.try_post(NODES[0], "/v1/checkpoints", "", "").is_some());
+    cluster.back_up("new");
+    cluster.restore("old");
+    cluster.wipe(&NODES);
+    let config = Config::load(&cluster.path("ledgerline.toml")).unwrap();
+    let store = CheckpointStore::open(&config.checkpoints).unwrap();
+    let epochs = || block_on(store.checkpoints()).unwrap();
+    let before = epochs();
+    // Replicas have disagreed, and an operator has lifted the halt.
+    block_on(store.halt_for_order_log("no reason", None)).unwrap();
+    block_on(store.halt_and_dispute("replicas disagree", before[before.len() - 2])).unwrap();
+    block_on(store.lift_order_log_halt(false)).unwrap();
+    assert_says(&cluster.start_and_halt(NODES[0]), "which the checkpoint store shows");
+    assert_eq!(epochs(), before);
+
+    cluster.restore("new");
+    cluster.succeeds(&format!("order-log recover {CONFIG}"));
+    cluster.launch(&NODES);
+    cluster.transfer(NODES[1], "last");
+    assert_eq!(cluster.balance(NODES[1]), 22);
 }
 
 #[test]

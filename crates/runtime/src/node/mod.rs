@@ -35,6 +35,7 @@ use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
+use crate::log::order::check_log_holds_newest;
 use crate::reconfiguration::Watch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
@@ -165,6 +166,9 @@ impl Node {
         let first_slots = first.slots_of(&self.own.name);
         // A replay for an export borrows a node's name, and so cannot claim anything under it.
         if !self.only_replays {
+            if self.config.is_cluster() && patiently(|| checkpoint_store.will_discard()).await? {
+                check_log_holds_newest(&self.config, &checkpoint_store).await?;
+            }
             patiently(|| checkpoint_store.settle_disputes(&self.own.name)).await?;
         }
         let resources = Resources {

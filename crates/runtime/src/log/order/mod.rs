@@ -34,6 +34,7 @@ pub use self::last_read::LAST_READ_FILE;
 use self::last_read::LastRead;
 pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
+pub(crate) use self::recover::check_log_holds_newest;
 pub use self::recover::{Recovery, recover};
 pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
 use self::store_copies::Elsewhere;

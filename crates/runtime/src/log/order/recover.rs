@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::Config;
 use ledgerline_engine::Epoch;
 use ledgerline_kafka_connector::Published;
@@ -82,4 +82,25 @@ pub async fn recover(
     })?;
     checkpoint_store.lift_order_log_halt(accepts_data_loss).await?;
     Ok(Recovery { lanes, epoch })
+}
+
+/// Halts the ledger unless the order log reaches the newest checkpoint. Discarding that checkpoint
+/// would otherwise lose the only record of its events. It waits out any outage of the log.
+pub(crate) async fn check_log_holds_newest(
+    config: &Config,
+    checkpoint_store: &CheckpointStore,
+) -> Result<()> {
+    tracing::info!("asking the log servers whether the checkpoints in doubt can be computed again");
+    let newest = patiently(|| checkpoint_store.newest_manifest()).await?;
+    let identity = patiently(|| checkpoint_store.identity_in(newest.configuration)).await?;
+    let client = connect(config, identity.ledger, checkpoint_store).await?;
+    let layout = &identity.layout;
+    let mut lanes = Vec::from_iter(layout.all_shards().flat_map(|shard| layout.lanes_of(shard)));
+    lanes.retain(|lane| usize::from(lane.0) < newest.checkpoint.lanes.len());
+    let Err(error) = Judge::new(&client, identity.ledger, &lanes, &newest.checkpoint).await else {
+        return Ok(());
+    };
+    let why = error.downcast::<Loss>()?.to_string();
+    patiently(|| checkpoint_store.halt_for_order_log(&why, None)).await?;
+    patiently(|| checkpoint_store.check_not_halted()).await
 }

@@ -13,6 +13,13 @@ Digests in the order log would also outlast a power cut or the loss of every dis
 
 **What it costs.** A hash of each outcome and changed row, a hop to a writing thread before each answer, and one small upload a second from each busy node. None of it was measured.
 A stalled disk delays answers once, by 250 ms, and is then left out. A stop takes up to 3 s longer. Payloads of outcomes have 8 more bytes, so the mesh's version rises, and all nodes must be upgraded together.
-The last second goes unchecked if all replicas of a shard lose their disks or power at once, and so do results from before this change.
+The last second goes unchecked if all replicas of a cluster's shard lose their disks or power at once, and so do results from before this change.
 
-**The test.** The three tests of `tests/divergence/replay.rs`. The simulation now checks that a batch has one digest on every replica and in every replay.
+**The test.** The tests of `tests/divergence/replay.rs`. The simulation now checks that a batch has one digest on every replica and in every replay.
+
+**The attack.** The tests fail with the comparison, or the checkpoint at a stop, switched off. A real power cut of an embedded ledger, followed by a hotfix, still changed an answered result in 6 of 6 tries. An embedded ledger now syncs
+the digests before it answers, many at a time, and waits up to a minute for that. None of 6 tries then changed a result. It costs a second sync for each answer: one request at a time took 13 ms instead of 8 ms, on a loop device of a busy machine.
+`an_embedded_ledger_syncs_a_digest_before_it_answers` fails without it. A cluster does not sync them, which would put every node's disk in the way of each answer and still not cover lost disks. That gap is open, and
+`checks/known-bugs/scripts/replay_unchecked_after_losing_every_node_disk.py` shows it.
+A rolling restart with a harmless rebuild, and a start on a ledger from before this change, raised no alarm. A bad hotfix on one running node halted the cluster in 4 of 4 tries. Going back to the old build was enough in 3. In the fourth the hotfix had answered
+first, so the old build was refused too. The message and the docs now lead to `results accept-changes` for that.

@@ -319,8 +319,13 @@ impl Replica {
         let context = &mut self.shard.context;
         self.ended = true;
         context.outputs.retain(|output| matches!(output, Output::Evicted(_)));
-        if let Stop::Diverged(reason) | Stop::Changed(reason) = &stop {
-            context.tell_everyone(Message::Diverged(reason.clone()));
+        match &stop {
+            Stop::Diverged(reason) => context.tell_everyone(Message::Diverged(reason.clone())),
+            // A peer may be the one whose words explain the halt.
+            Stop::Changed(reason) => context.tell_everyone(Message::Diverged(format!(
+                "{reason}; see \"When a replay gives other results\" in docs/applications.md"
+            ))),
+            _ => {}
         }
         context.output(Output::Stop(stop));
     }

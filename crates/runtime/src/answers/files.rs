@@ -1,13 +1,13 @@
 //! A node's own records, in a folder of files that are only appended to.
 //!
-//! They are never synced, as the copy in the checkpoint store is what outlasts a power cut. Each
-//! checkpoint begins a new file, so that old records go without rewriting any.
+//! Each checkpoint begins a new file, so that old records go without rewriting any.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use ledgerline_engine::Epoch;
+use ledgerline_support::folders::create_durably;
 
 use super::record::Record;
 
@@ -16,6 +16,8 @@ pub(super) struct Files {
     /// Each file with its newest epoch. The last is `open`, if any is.
     all: Vec<(PathBuf, Epoch)>,
     open: Option<File>,
+    /// Whether the name of the open file has been synced.
+    is_named: bool,
     /// The checkpoint before the newest. A halt may take the ledger back to it.
     previous: Epoch,
 }
@@ -23,8 +25,8 @@ pub(super) struct Files {
 impl Files {
     /// Gives `each` every record in `folder`, which may not exist yet.
     pub fn read(folder: &Path, mut each: impl FnMut(Record)) -> io::Result<Files> {
-        let mut files =
-            Files { folder: folder.into(), all: Vec::new(), open: None, previous: Epoch(0) };
+        let (all, previous) = (Vec::new(), Epoch(0));
+        let mut files = Files { folder: folder.into(), all, open: None, is_named: false, previous };
         let entries = match fs::read_dir(folder) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(files),
             entries => entries?,
@@ -63,6 +65,17 @@ impl Files {
         Ok(())
     }
 
+    /// Makes what was appended since the last checkpoint outlast a power cut.
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some(file) = &self.open else { return Ok(()) };
+        file.sync_data()?;
+        if !self.is_named {
+            File::open(&self.folder)?.sync_all()?;
+            self.is_named = true;
+        }
+        Ok(())
+    }
+
     pub fn note_stored(&mut self, checkpoint: Epoch) {
         let needless = std::mem::replace(&mut self.previous, checkpoint);
         self.open = None;
@@ -70,10 +83,11 @@ impl Files {
     }
 
     fn create(&mut self) -> io::Result<File> {
-        fs::create_dir_all(&self.folder)?;
+        create_durably(&self.folder)?;
         let path = self.folder.join(format!("{:016x}.digests", rand::random::<u64>()));
         let file = File::create_new(&path)?;
         self.all.push((path, Epoch(0)));
+        self.is_named = false;
         Ok(file)
     }
 }

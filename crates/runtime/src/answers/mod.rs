@@ -7,6 +7,8 @@
 //! A record is in the node's own `files` before the batch's answers leave, which covers any end of
 //! the process. Within about a second it is in the checkpoint store too, for the node's siblings,
 //! and in case the disk or the power is lost. A disk that fails or stalls is not waited for.
+//!
+//! An embedded ledger has no other disk, so it syncs each record, and waits as for its order log.
 
 mod files;
 mod record;
@@ -38,6 +40,7 @@ use self::record::{Record, Records};
 pub const ANSWERS_FOLDER: &str = "answers";
 /// How long answers wait for their record to be written.
 const DISK_PATIENCE: Duration = Duration::from_millis(250);
+const SYNC_PATIENCE: Duration = Duration::from_secs(60);
 /// Beyond this many, records for a stalled disk are dropped.
 const MOST_UNWRITTEN: usize = 4096;
 /// A busy replica uploads this often. A quiet one saves up turns, and uploads each record at once.
@@ -60,6 +63,7 @@ pub(crate) struct Answers {
     verdicts: Vec<Epoch>,
     build: u64,
     tasks: Sender<Task>,
+    patience: Duration,
     /// How many records have gone to the writing thread, and how many it has dealt with.
     sent: u64,
     written: Arc<AtomicU64>,
@@ -81,10 +85,11 @@ pub(crate) struct Uploader {
 }
 
 impl Answers {
-    /// Reads what the shard's replicas have recorded after `checkpoint`. `dir` is the node's folder.
+    /// Reads what the shard's replicas have recorded after `checkpoint`. `dir` is the node's folder,
+    /// and `syncs` says whether answers wait for their records to be synced there.
     pub async fn open(
         (identity, node): (&Identity, NodeId),
-        dir: &Path,
+        (dir, syncs): (&Path, bool),
         checkpoint_store: &CheckpointStore,
         checkpoint: Epoch,
     ) -> Result<(Answers, Uploader)> {
@@ -110,13 +115,14 @@ impl Answers {
         let (tasks, to_do) = crossbeam_channel::bounded(MOST_UNWRITTEN);
         let ((waker, wake), written) = (crossbeam_channel::bounded(1), Arc::<AtomicU64>::default());
         let count = written.clone();
-        background::spawn("answers", move || write_all(files, &to_do, &count, &waker));
+        background::spawn("answers", move || write_all((files, syncs), &to_do, &count, &waker));
         let answers = Answers {
             records: Arc::new(Mutex::new(records)),
             scope: [identity.ledger, losses, changes],
             verdicts: rejected.map(|case| case.call.epoch).collect(),
             build: crate::poison::build().await?,
             tasks,
+            patience: if syncs { SYNC_PATIENCE } else { DISK_PATIENCE },
             sent: 0,
             written,
             unwritten: VecDeque::new(),
@@ -191,27 +197,41 @@ impl Answers {
     /// When the outputs that are held are released at the latest.
     pub fn deadline(&self) -> Duration {
         let oldest = self.unwritten.front().filter(|_| !self.held.is_empty());
-        oldest.map_or(Duration::MAX, |sent_at| *sent_at + DISK_PATIENCE)
+        oldest.map_or(Duration::MAX, |sent_at| *sent_at + self.patience)
     }
 }
 
-fn write_all(mut files: Files, tasks: &Receiver<Task>, written: &AtomicU64, waker: &Sender<()>) {
+fn write_all(
+    (mut files, syncs): (Files, bool),
+    tasks: &Receiver<Task>,
+    written: &AtomicU64,
+    waker: &Sender<()>,
+) {
     let mut is_failing = false;
-    for task in tasks {
-        let record = match task {
-            Task::Append(record) => record,
-            Task::Stored(checkpoint) => {
-                files.note_stored(checkpoint);
-                continue;
+    for first in tasks {
+        let (mut count, mut stored, mut outcome) = (0, None, Ok(()));
+        // One sync covers all that have queued up, as far as the end of their file.
+        for task in [first].into_iter().chain(tasks.try_iter().take(MOST_UNWRITTEN)) {
+            match task {
+                Task::Append(record) => {
+                    (count, outcome) = (count + 1, outcome.and(files.append(&record)));
+                }
+                Task::Stored(checkpoint) => {
+                    stored = Some(checkpoint);
+                    break;
+                }
             }
-        };
-        let outcome = files.append(&record);
-        if let (false, Err(error)) = (std::mem::replace(&mut is_failing, outcome.is_err()), outcome)
-        {
-            tracing::warn!("only the checkpoint store keeps the digests of results: {error}");
         }
-        written.fetch_add(1, Ordering::Release);
-        let _ = waker.try_send(());
+        if count > 0 {
+            let outcome = if syncs { outcome.and(files.sync()) } else { outcome };
+            let was_failing = std::mem::replace(&mut is_failing, outcome.is_err());
+            if let (false, Err(error)) = (was_failing, outcome) {
+                tracing::warn!("only the checkpoint store keeps the digests of results: {error}");
+            }
+            written.fetch_add(count, Ordering::Release);
+            let _ = waker.try_send(());
+        }
+        stored.into_iter().for_each(|checkpoint| files.note_stored(checkpoint));
     }
 }
 

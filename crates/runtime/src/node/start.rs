@@ -73,9 +73,9 @@ impl Node {
             }
         }
 
+        let disk = (&*self.own.dir, !self.config.is_cluster());
         let (answers, uploader) =
-            Answers::open((identity, node), &self.own.dir, checkpoint_store, checkpoint.epoch)
-                .await?;
+            Answers::open((identity, node), disk, checkpoint_store, checkpoint.epoch).await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;

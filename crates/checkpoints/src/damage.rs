@@ -46,12 +46,21 @@ impl CheckpointStore {
         slots: &Range<u16>,
         error: &CheckpointStoreError,
     ) -> Result<bool> {
-        let suspicion = error.to_string();
+        self.record_damage(slots, &error.to_string()).await
+    }
+
+    /// Records it if the newest checkpoint of `slots` lacks an index or a file, and says whether it
+    /// does. It reads no rows.
+    pub async fn look_for_lost_files(&self, slots: &Range<u16>) -> Result<bool> {
+        self.record_damage(slots, "").await
+    }
+
+    async fn record_damage(&self, slots: &Range<u16>, suspicion: &str) -> Result<bool> {
         // One look can lose a race with a collector too.
-        if self.diagnose(slots, &suspicion).await?.is_empty() {
+        if self.diagnose(slots, suspicion).await?.is_empty() {
             return Ok(false);
         }
-        let found = self.diagnose(slots, &suspicion).await?;
+        let found = self.diagnose(slots, suspicion).await?;
         if found.is_empty() {
             return Ok(false);
         }

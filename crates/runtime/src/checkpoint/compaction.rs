@@ -36,6 +36,8 @@ const SHARDS_AT_ONCE: u16 = 8;
 /// the order log grow meanwhile.
 const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
 const TRIM_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
+/// How often a node of a small ledger looks for lost files. No merge reads a large base for hours.
+const LOOK_EVERY: Duration = Duration::from_secs(20);
 
 /// The kind of [`damage_alert`].
 pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
@@ -160,8 +162,15 @@ pub(super) async fn trim(
     retire: Retire,
     mut turns: Turns,
 ) -> Result<(), Failure> {
-    let mut retired = None;
+    let (mut retired, mut looked_at) = (None, tokio::time::Instant::now());
+    let look_every = LOOK_EVERY * u32::from(turns.checkpoints_per_turn);
     loop {
+        if looked_at.elapsed() >= look_every && checkpoint_store.damage().is_none() {
+            if let Err(error) = checkpoint_store.look_for_lost_files(&slots).await {
+                tracing::debug!(%error, "cannot look for lost files in the checkpoint store");
+            }
+            looked_at = tokio::time::Instant::now();
+        }
         let start = checkpoint_store.start_of_order_log(retention, retired).await;
         if let Some(start) = unless_passing(start)?.flatten()
             && unless_passing(checkpoint_store.review_damage(&slots).await)? == Some(false)

@@ -139,6 +139,23 @@ fn a_corrupt_order_log_is_refused() {
 }
 
 #[test]
+fn a_lost_base_that_no_merge_reads_raises_an_alert() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    // A restore that was still reading them would end the server.
+    assert_eq!(server.client.balance(1), 10_000);
+    let bases = || {
+        let files = fs::read_dir(site.dir().join("checkpoints/data/0000-4096")).unwrap().flatten();
+        Vec::from_iter(files.filter(|it| it.file_name().to_string_lossy().contains("_base_")))
+    };
+    bases().iter().for_each(|file| fs::remove_file(file.path()).unwrap());
+    eventually("the loss is known, or mended already", || {
+        let is_known = server.client.get("/v1/status").contains("checkpoint_store_damaged");
+        (is_known || !bases().is_empty()).then_some(())
+    });
+}
+
+#[test]
 fn rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger() {
     let flip = |file: &std::path::Path| {
         let mut bytes = fs::read(file)?;

@@ -113,6 +113,13 @@ impl CheckpointStore {
         self.objects.put(&path, document::encode(&record)).await
     }
 
+    /// The executable that a node ran last, if it has run and that is known.
+    pub async fn last_build(&self, node: &str) -> Result<Option<u64>> {
+        let path = build_path(node);
+        let record = self.objects.get(&path).await?;
+        Ok(record.and_then(|it| Some(self.objects.decode::<BuildRecord>(&path, &it).ok()?.build)))
+    }
+
     /// Whether an earlier build of this node may have run epochs after the newest checkpoint.
     pub async fn had_another_build(&self, node: &str) -> Result<bool> {
         let record: Option<BuildRecord> = self.objects.find(&build_path(node)).await?;

@@ -21,11 +21,16 @@ impl CheckpointStore {
 
     /// Notes that `build` finds every row of these slots. Other builds may not find those that it adds.
     pub async fn note_placements(&self, build: u64, slots: &Range<u16>) -> Result<()> {
-        let mut others = self.placements().await?;
-        others.retain(|(_, of, noted)| *of != build && overlap(noted, slots));
-        self.objects.delete(others.into_iter().map(|(path, ..)| path).collect()).await?;
+        self.forget_placements(slots, Some(build)).await?;
         let path = format!("{PLACEMENTS}/{build:016x}_{:04}-{:04}", slots.start, slots.end);
         self.objects.put(&path, Bytes::new()).await
+    }
+
+    /// Has these slots checked again at the next start of any build, `except` one.
+    pub async fn forget_placements(&self, slots: &Range<u16>, except: Option<u64>) -> Result<()> {
+        let mut others = self.placements().await?;
+        others.retain(|(_, of, noted)| Some(*of) != except && overlap(noted, slots));
+        self.objects.delete(others.into_iter().map(|(path, ..)| path).collect()).await
     }
 
     async fn placements(&self) -> Result<Vec<(String, u64, Range<u16>)>> {

@@ -2,16 +2,18 @@
 //!
 //! The test starts this same executable as its nodes, so it has no test harness.
 
+mod builds;
 mod replay;
+mod salvage;
 
 use std::process::ExitCode;
 
-use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
+use ledgerline::{Application, ApplicationBuilder, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_local::{Service, TestLedger};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-const MARKS: Table<u32, Mark> = Table::new("marks", &["id"]).placed_by(replay::place);
+const MARKS: Table<u32, Mark> = Table::new("marks", &["id"]).placed_by(builds::place);
 
 #[derive(Serialize, Deserialize)]
 struct Mark {
@@ -59,20 +61,35 @@ fn replicas_that_disagree_stop_the_ledger(shards: u16, place: &str) {
     assert!(refusal.contains("halted"), "{refusal}");
 }
 
+fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
+    let tables = Application::builder("leaky", number).table(marks).table(salvage::NOTES);
+    let streams = tables.stream::<Leak>("leaks", 1).stream::<replay::Add>("adds", 1);
+    streams.stream::<salvage::Append>("appends", 1)
+}
+
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
-        let application = Application::builder("leaky", 1).table(MARKS).stream::<Leak>("leaks", 1);
-        let application = application.stream::<replay::Add>("adds", 1);
-        return ledgerline::main(application.build().unwrap());
+        let first = version(1, MARKS).build().unwrap();
+        return ledgerline::main(match builds::marks_of_second_version() {
+            Some(marks) => version(2, marks).upgrades(first).build().unwrap(),
+            None => first,
+        });
     }
     for (shards, place) in [(2, "key"), (2, "row"), (2, "result"), (1, "row"), (1, "result")] {
         replicas_that_disagree_stop_the_ledger(shards, place);
         println!("test replicas that disagree on a {place} stop {shards} shard(s) ... ok");
     }
     replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row();
-    replay::a_build_that_places_one_stored_key_elsewhere_is_refused();
+    #[cfg(target_os = "linux")]
+    replay::an_embedded_ledger_syncs_a_digest_before_it_answers();
     replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay();
     replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build();
     println!("test replays change no result ... ok");
+    builds::a_build_that_places_one_stored_key_elsewhere_is_refused();
+    builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();
+    builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
+    println!("test no build hides a row ... ok");
+    salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
+    println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS
 }

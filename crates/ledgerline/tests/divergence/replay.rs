@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use ledgerline::{Event, Keys, Placement, Rejection, Transaction};
+use ledgerline::{Event, Keys, Rejection, Transaction};
 use ledgerline_local::{Ports, Reaper, Service, TestLedger, shut_down};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,18 +15,11 @@ use crate::{MARKS, Mark};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
-const ADD: &str = "/v1/streams/adds/events";
+pub(crate) const ADD: &str = "/v1/streams/adds/events";
 const CHANGED: &str = "gives other results or rows";
 
 /// No made-up key is this one.
-const KEY: u32 = 4_711_000;
-/// The name of a copy of this executable that stands for an edit of [`place`].
-const MOVING_BUILD: &str = "moving-build";
-
-pub(crate) fn place(key: &u32) -> Placement {
-    let is_moved = *key == KEY && std::env::current_exe().unwrap().ends_with(MOVING_BUILD);
-    Placement::of(&(*key ^ u32::from(is_moved)))
-}
+pub(crate) const KEY: u32 = 4_711_000;
 
 /// Adds 1 to a row. The file at `edit` stands for an edit of this code, and says what that changes.
 #[derive(Deserialize)]
@@ -49,11 +42,11 @@ impl Event for Add {
     }
 }
 
-fn value_in(result: &str) -> u64 {
+pub(crate) fn value_in(result: &str) -> u64 {
     serde_json::from_str::<Value>(result).unwrap()["value"].as_u64().unwrap()
 }
 
-fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
@@ -68,16 +61,16 @@ fn checkpoint_only_on_request(config: &Path) {
     fs::write(config, table.to_string()).unwrap();
 }
 
-struct Embedded {
-    binary: PathBuf,
-    server: Option<Child>,
+pub(crate) struct Embedded {
+    pub(crate) binary: PathBuf,
+    pub(crate) server: Option<Child>,
     ports: Ports,
     reaper: Reaper,
     folder: TempDir,
 }
 
 impl Embedded {
-    fn new() -> Embedded {
+    pub(crate) fn new() -> Embedded {
         let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
         let binary = std::env::current_exe().unwrap();
         let mut site =
@@ -88,7 +81,7 @@ impl Embedded {
         site
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 
@@ -96,14 +89,14 @@ impl Embedded {
         format!("http://127.0.0.1:{}{path}", self.ports.base())
     }
 
-    fn kill(&mut self) {
+    pub(crate) fn kill(&mut self) {
         if let Some(mut server) = self.server.take() {
             let _ = (server.kill(), server.wait());
         }
     }
 
     /// Kills it and starts it again. The error is the log of a process that ended in its replay.
-    fn restart(&mut self) -> Result<(), String> {
+    pub(crate) fn restart(&mut self) -> Result<(), String> {
         self.kill();
         let mut serve = Command::new(&self.binary);
         serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
@@ -128,10 +121,18 @@ impl Embedded {
         fs::write(self.path("edit"), what).unwrap();
     }
 
-    fn add(&self) -> u64 {
+    pub(crate) fn add(&self) -> u64 {
+        value_in(&self.post(ADD, json!({"edit": self.path("edit")}).to_string()))
+    }
+
+    pub(crate) fn post(&self, path: &str, body: String) -> String {
         let client = reqwest::blocking::Client::builder().timeout(PATIENCE).build().unwrap();
-        let event = json!({"edit": self.path("edit")}).to_string();
-        value_in(&client.post(self.url(ADD)).body(event).send().unwrap().text().unwrap())
+        let answer = client.post(self.url(path)).body(body).send().unwrap();
+        answer.error_for_status().unwrap().text().unwrap()
+    }
+
+    pub(crate) fn checkpoint(&self) {
+        self.post("/v1/checkpoints", String::new());
     }
 
     /// Waits for the digests of so many batches, of 48 bytes each.
@@ -177,24 +178,24 @@ pub fn an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row() {
     assert_eq!(site.add(), 5);
 }
 
-pub fn a_build_that_places_one_stored_key_elsewhere_is_refused() {
-    let mut site = Embedded::new();
+/// A power cut keeps what was synced, and an embedded ledger has no other disk.
+#[cfg(target_os = "linux")]
+pub fn an_embedded_ledger_syncs_a_digest_before_it_answers() {
+    let site = Embedded::new();
+    let mut strace = Command::new("strace");
+    // It prints a call once that has succeeded, and before its thread goes on.
+    strace.args(["-f", "-y", "-z", "-e", "trace=fdatasync"]);
+    strace.args(["-e", "inject=fdatasync:delay_enter=500ms", "-p"]);
+    strace.arg(site.server.as_ref().unwrap().id().to_string());
+    site.reaper.adopt(strace.stderr(File::create(site.path("calls")).unwrap()));
+    let mut strace = strace.spawn().expect("scripts/setup.sh installs strace");
+    let calls = || fs::read_to_string(site.path("calls")).unwrap();
+    wait_until("strace has attached", || calls().contains("attached"));
     assert_eq!(site.add(), 1);
-    let client = reqwest::blocking::Client::builder().timeout(PATIENCE).build().unwrap();
-    client.post(site.url("/v1/checkpoints")).send().unwrap().error_for_status().unwrap();
-    let mut restart_as = |name: &str| {
-        site.binary = site.path(name);
-        // Another process copies it, as a file that this one has open for writing could not be run.
-        let copy = format!("cp \"$0\" \"$1\" && echo {name} >> \"$1\"");
-        let mut shell = Command::new("sh");
-        shell.args(["-c", &copy]).arg(std::env::current_exe().unwrap()).arg(&site.binary);
-        assert!(shell.status().unwrap().success());
-        site.restart()
-    };
-    let refusal = restart_as(MOVING_BUILD).unwrap_err();
-    assert!(refusal.contains("would not find some stored rows of table marks"), "{refusal}");
-    restart_as("harmless-build").unwrap();
-    assert_eq!(site.add(), 2);
+    let calls = calls();
+    let _ = (strace.kill(), strace.wait());
+    let is_of_digests = |call: &str| call.contains("/ledger/answers/") && call.contains("= 0");
+    assert!(calls.lines().any(is_of_digests), "{calls}");
 }
 
 pub fn a_clean_stop_leaves_a_changed_build_nothing_to_replay() {

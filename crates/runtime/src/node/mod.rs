@@ -290,7 +290,7 @@ impl Node {
             self.gateway.close(Phase::Restoring);
             let (versions, slots) =
                 ((&self.application, application.version()), identity.layout.slots_of(id.shard));
-            placements::check(versions, &slots, &ledger.checkpoint_store).await?;
+            placements::check(versions, (&self.own.name, &slots), &ledger.checkpoint_store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }

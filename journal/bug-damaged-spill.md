@@ -14,3 +14,5 @@ hash of what it wrote. The mesh's own spill already had digests.
 A disk that returns bad bytes to the reader and good ones to the checks on both sides of it would still go unnoticed.
 
 **The test.** The unit tests of `runtime/src/spill.rs`, such as `a_damaged_delta_is_never_read`, and `damaged_rows_are_not_loaded` in `tables/src/spill.rs`.
+
+**The attack.** With the comparison of checksums switched off, all five tests fail. Reading the code found no way past the checks.

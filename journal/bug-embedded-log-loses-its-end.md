@@ -12,3 +12,5 @@ message names the file to delete in order to give those events up. A folder with
 interval old, so a log that also loses synced batches within that stretch still goes unnoticed.
 
 **The test.** `a_log_that_has_lost_its_end_or_its_newest_segment_is_refused`, in the suite `embedded_order_log`.
+
+**The attack.** With the comparison switched off, the test fails. Six real power cuts raised no false alarm, nor did a folder made before this change.

@@ -258,3 +258,7 @@ These remain, and none is a wrong answer:
 | `no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_starts` | It runs unmended brokers, and `kafka lost-disk 7` must now succeed. | Stricter than on mended ones, which would pass without the command's elections. The old refusal of a broker without partitions was the bug. The other two refusals are still asserted. |
 | `the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command` | It runs unmended brokers. | As strict: it needs the loss, which mended ones no longer have. A new test asserts that they don't. |
 | `up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder` | Its last question is repeated while Kafka's error is one that passes. | Written by this reviewer. The offset must still be exactly 1. |
+
+## Spills, replays and a damaged store
+
+These fixes weakened no existing test. `divergence` became a folder, and its table got a `placed_by`; the simulation also compares the digests of batches. Each new test was run with its check switched off, and failed.

@@ -231,3 +231,43 @@ These remain, and none is a wrong answer:
 | --- | --- | --- |
 | `a_starting_node_makes_the_same_checks` | The node must raise an alert and read on, where it had to exit. | The old one asserted the bug. As strict: the same fix must be named, and a wrong `topic_prefix` must still stop the node. |
 | two tests of open transactions, the backlog of `cluster/restarts.rs`, and the stage of `chaos` | They run `init --fix-topics` first. | They used transactions on an unsynced `__transaction_state`, which is now held by design. No assertion, limit or load changed, and `transactions_wait_until_kafkas_log_of_them_is_fsynced` covers the case without it. |
+||||||| 4736712
+
+
+## The order log's fixes, and three checkers
+
+| test | change | verdict |
+| --- | --- | --- |
+| `kafka_is_waited_for_and_halts_a_restored_log_before_any_client_sees_it` | It demands a wait, where it demanded answers. | The old one asserted the bug. Stricter: it keeps every later assertion. |
+| the simulation of real nodes, in liveness mode | Lost brokers return for one result if a lane has ever resumed. | It follows the changed guarantee 7, and still demands results without Kafka afterwards. It is a little looser than it need be, as a resumption that was checked long before counts too. |
+| `overload_on_slow_disks_causes_no_election_and_takes_bounded_memory`, `a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_it` | Their records differ from one another. | Needed, as equal ones are now queued once. The counts and assertions are the same, and so is the overload's size. |
+| `chaos --change-lanes` | It omits `--balance` on the way back to an earlier layout. | That is now refused on purpose. The change of layout and its faults are the same. |
+| `chaos`: an exit over a full disk | It is excused only until 10 s after the disk has room. | Stricter. The time is taken when the exit is noticed, so a late look could blame a rare honest exit. |
+| `wake-after-the-trim` | It ignores retired lanes. | The old one could never pass with them. As strict, and it now needs a report of every lane in use. |
+| the independent check: who wrote a repeated record | It asks again, within its usual patience. | As strict: no answer is still an incident. |
+| `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on` | It appends until a record is slow. | As first written it waited for ever if the server took its order late. The assertion is the same. |
+
+## Commands that refuse what is not theirs
+
+| test | change | verdict |
+| --- | --- | --- |
+| `init_leaves_no_half_made_ledger_…` | An `init` with other tables must now fail. | The old one asserted the bug. Stricter: the repeat with the same tables is still tested. |
+| `interrupted` | Its ledgers share one id. | As strict. It kills exports that replace each other, which only those of one ledger may now do. |
+| three in `tables` | Two no longer load a folder without tables, and one names `EXPORT.txt` as a file to delete. | They relied on the bugs. As strict: a missing file is still an empty table, and the draft leaves the same files. |
+| `TestLedger`, and the embedded `Site` | They leave out `--from` for an empty folder. | The same ledgers as before. A missing folder is still passed, or fails. |
+| the bank's `starting_over` | It exports with `--final`. | That is the runbook now. No assertion changed. |
+| `lost_topics` | The new ledger has a window of 5 s, and a copy is exported to an empty folder. | As strict. The window only shortens `init`'s wait, which has a test of its own. |
+| `collected` | It writes `{}` into the pipe that holds the export up. | As strict. The export still plans before it blocks, and an empty `snapshot.json` is now refused. |
+| `read_topic` | It asks again for a partition's ends while a restarted broker does not lead it yet. | As strict, with the same patience. Without that, a test that reads just after a restart could fail by chance. |
+
+## Mended brokers
+
+| test | change | verdict |
+| --- | --- | --- |
+| `no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_starts` | It runs unmended brokers, and `kafka lost-disk 7` must now succeed. | Stricter than on mended ones, which would pass without the command's elections. The old refusal of a broker without partitions was the bug. The other two refusals are still asserted. |
+| `the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command` | It runs unmended brokers. | As strict: it needs the loss, which mended ones no longer have. A new test asserts that they don't. |
+| `up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder` | Its last question is repeated while Kafka's error is one that passes. | Written by this reviewer. The offset must still be exactly 1. |
+
+## Spills, replays and a damaged store
+
+These fixes weakened no existing test. `divergence` became a folder, and its table got a `placed_by`; the simulation also compares the digests of batches. Each new test was run with its check switched off, and failed.

@@ -16,4 +16,4 @@ If the broker has rebuilt its record, the hold can begin at a healthy batch befo
 **The attack.** It broke the way out. If a broker that had crashed rebuilt its record around a batch whose epoch was too high, the node ran that batch and was held at the next.
 On a healthy copy it then passed over the rest of the true epoch: 2 of 5 events never ran. Now a lone batch of a new epoch is held too if a lower epoch follows it, which can take one more fetch.
 `a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believes_it` failed before that. By reasoning, one case remains: if the rebuilt record believes a damaged batch that is the last of its partition,
-that batch can run a second time. Eight minutes of elections, pauses, restarts and trimming held nothing, but that was before this change.
+that batch can run a second time. With this change, two minutes of elections, restarts and trimming under load held nothing.

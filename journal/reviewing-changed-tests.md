@@ -232,7 +232,6 @@ These remain, and none is a wrong answer:
 | `a_starting_node_makes_the_same_checks` | The node must raise an alert and read on, where it had to exit. | The old one asserted the bug. As strict: the same fix must be named, and a wrong `topic_prefix` must still stop the node. |
 | two tests of open transactions, the backlog of `cluster/restarts.rs`, and the stage of `chaos` | They run `init --fix-topics` first. | They used transactions on an unsynced `__transaction_state`, which is now held by design. No assertion, limit or load changed, and `transactions_wait_until_kafkas_log_of_them_is_fsynced` covers the case without it. |
 
-
 ## The order log's fixes, and three checkers
 
 | test | change | verdict |

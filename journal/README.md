@@ -143,6 +143,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One flipped bit in a batch's leader epoch dropped events](bug-flipped-leader-epoch-dropped-events.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
+- [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
 - [`kafka restore` said that no broker was sidelined, and left its records](bug-restore-trusts-a-stale-broker.md)
 - [After Kafka was restored from a backup, new events were skipped](bug-restored-kafka-skipped-new-events.md)
@@ -217,7 +218,6 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
-- [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
 - [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)

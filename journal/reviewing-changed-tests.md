@@ -237,6 +237,7 @@ These remain, and none is a wrong answer:
 | `wake-after-the-trim` | It ignores retired lanes. | The old one could never pass with them. As strict, and it now needs a report of every lane in use. |
 | the independent check: who wrote a repeated record | It asks again, within its usual patience. | As strict: no answer is still an incident. |
 | `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on` | It appends until a record is slow. | As first written it waited for ever if the server took its order late. The assertion is the same. |
+| `full_disks_make_appends_wait_until_the_log_is_trimmed` | Its load stops before the last trim. | The old one was wrong: on a starved machine the load filled the disks again after that trim, once in 42 runs. It still demands progress, room and every record. Its reviewer made this change, so it has had no second reader. |
 ||||||| 0ae2a92
 
 

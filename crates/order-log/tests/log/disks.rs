@@ -75,11 +75,12 @@ async fn full_disks_make_appends_wait_until_the_log_is_trimmed() {
     };
     tokio::select! {
         () = trim => {}
-        () = load.progresses() => {}
+        // A load that went on after the last trim would fill the disks again within two seconds.
+        () = load.stop() => {}
     }
     load.trim(0).await.unwrap();
     cluster.until("there is room", |status| !status.servers.iter().any(is_full)).await;
-    load.check(&cluster).await;
+    load.check_stopped(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

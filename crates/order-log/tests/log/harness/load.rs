@@ -117,9 +117,14 @@ impl Load {
         Ok(())
     }
 
-    /// Stops appending. Every record must have been committed, both readers must have seen the
-    /// same, and the log must still hold all of that from where it was trimmed.
+    /// Stops the load, and makes the checks of [`Load::check_stopped`].
     pub async fn check(self, cluster: &Cluster) {
+        self.stop().await;
+        self.check_stopped(cluster).await;
+    }
+
+    /// Stops appending once more records have got through, and waits until the readers have seen all.
+    pub async fn stop(&self) {
         self.progresses().await;
         let pause = |lane: &Arc<Mutex<History>>| {
             let mut history = lane.lock();
@@ -127,6 +132,11 @@ impl Load {
             history.appended - 1
         };
         self.until_seen(&self.lanes.iter().map(pause).collect::<Vec<_>>()).await;
+    }
+
+    /// Every record must have been committed, both readers must have seen the same, and the log
+    /// must still hold all of that from where it was trimmed.
+    pub async fn check_stopped(self, cluster: &Cluster) {
         for (lane, history) in (0..).zip(&self.lanes) {
             let (appended, [first, second], from) = {
                 let history = history.lock();

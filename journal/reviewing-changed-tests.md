@@ -238,6 +238,8 @@ These remain, and none is a wrong answer:
 | the independent check: who wrote a repeated record | It asks again, within its usual patience. | As strict: no answer is still an incident. |
 | `a_client_whose_appends_take_longer_than_its_timeout_still_gets_on` | It appends until a record is slow. | As first written it waited for ever if the server took its order late. The assertion is the same. |
 
+| `full_disks_make_appends_wait_until_the_log_is_trimmed` | Its load stops before the last trim. | The old one was wrong: on a starved machine the load filled the disks again after that trim, once in 42 runs. It still demands progress, room and every record. Its reviewer made this change and the one above, and a second reader accepted both. |
+
 ## Commands that refuse what is not theirs
 
 | test | change | verdict |

@@ -2,7 +2,7 @@
 
 These are three bugs in [the mend](../docs/mending-kafka.md), found by attacking it. None lost a record.
 
-**How it showed.** All three brokers stopped, and one came back with an empty disk: 34 of 131 partitions had one replica in sync and no leader. In another trial the first to stop never came back:
+**How it showed.** All three brokers stopped, and came back with empty disks among them: 34 of 131 partitions had one replica in sync and no leader. In another trial the first to stop never came back:
 130 of 131 partitions waited for an operator, though both complete replicas were up and whole.
 
 **The cause.**

@@ -143,7 +143,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One flipped bit in a batch's leader epoch dropped events](bug-flipped-leader-epoch-dropped-events.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
+- [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
+- [`kafka restore` said that no broker was sidelined, and left its records](bug-restore-trusts-a-stale-broker.md)
 - [After Kafka was restored from a backup, new events were skipped](bug-restored-kafka-skipped-new-events.md)
 - [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)

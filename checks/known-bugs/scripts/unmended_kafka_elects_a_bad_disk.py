@@ -5,7 +5,8 @@ So it does if that broker's disk is empty (`empty`). With `mended`, this runs th
 from triple import *
 
 EVENTS = 20
-os.environ["LEDGERLINE_KAFKA"] = "4.2" if "mended" in sys.argv else "4.2-unmended"
+# Unmended 4.2 may also leave the partition without a leader for minutes after a disk was emptied, which hides the loss.
+os.environ["LEDGERLINE_KAFKA"] = "4.2" if "mended" in sys.argv else "4.4-unmended" if "empty" in sys.argv else "4.2-unmended"
 with Triple() as rig:
     rig.begin()
     segment = lambda broker: rig.dir / f"broker{broker}/data/transfers-0/{0:020}.log"

@@ -7,7 +7,7 @@ use crate::rig::{PATIENCE, Rig, SOURCE, mortal_brokers};
 /// As a user may bring them, so that only the command guards them.
 fn unmended_brokers() -> TestClusterBuilder {
     let is_old = std::env::var("LEDGERLINE_KAFKA").is_ok_and(|it| it.starts_with("3.9"));
-    mortal_brokers().version(if is_old { "3.9-unmended" } else { "4.2-unmended" })
+    mortal_brokers().version(if is_old { "3.9-unmended" } else { "4.4-unmended" })
 }
 
 /// Broker 0 is sidelined and behind, broker 1 has crashed, and broker 2 has lost its disk. The nodes

@@ -173,6 +173,14 @@ class Tail:
                 self.at_end[place] = False
             elif message.error().code() == KafkaError._PARTITION_EOF:
                 self.at_end[place] = True
+            elif message.error().code() == KafkaError._AUTO_OFFSET_RESET:
+                self.retry(place)
+
+    def retry(self, place):
+        """The documented settings stop a partition whose last results a power cut took, and leave the retry to us."""
+        offset = self.last[place].offset + 1 if place in self.last else OFFSET_BEGINNING
+        self.consumer.incremental_unassign([TopicPartition(*place)])
+        self.consumer.incremental_assign([TopicPartition(*place, offset)])
 
 
 def relay(brokers, topics, extra, pipe):

@@ -271,3 +271,11 @@ These remain, and none is a wrong answer:
 ## Spills, replays and a damaged store
 
 These fixes weakened no existing test. `divergence` became a folder, and its table got a `placed_by`; the simulation also compares the digests of batches. Each new test was run with its check switched off, and failed.
+
+## After the repeated check of the promises
+
+| test | change | verdict |
+| --- | --- | --- |
+| the independent check's live consumers | They assign a partition again at their own offset when Kafka says that it is out of range. | That is what the documents now ask of a consumer, whose shipped settings no longer jump. As strict: they still must see every result. |
+| the independent check's `copy-ledger` and `slow-copy` | The copy has no `[kafka]` section if the ledger has none. | The old one could never pass without brokers. No assertion changed. |
+| the two tests of `lost_disk.rs` that need unmended brokers, and the comparison of batch readers | They name Kafka 4.4. | That is the version on which they ran before 4.2.2 became the default. Nothing else changed. |

@@ -42,8 +42,9 @@ def copy_ledger(cluster, clients):
     """A ledger made from this one's checkpoint store must start as the serial run at the epoch that `init` names."""
     name = f"copy{cluster.random.randrange(10**9)}"
     config = cluster.folder.parent / f"{name}.toml"
+    kafka = f"[kafka]\nbrokers = {cluster.brokers.split(',')}\ntopic_prefix = '{name}.'\n" if cluster.brokers else ""
     config.write_text(
-        f"[checkpoints]\nurl = '{name}'\n[kafka]\nbrokers = {cluster.brokers.split(',')}\ntopic_prefix = '{name}.'\n"
+        f"[checkpoints]\nurl = '{name}'\n{kafka}"
         f"[[log_servers]]\nname = 'log'\ndir = '{name}-log'\naddress = '{free_address()}'\nhttp = '{free_address()}'\n"
         f"[[nodes]]\nname = 'only'\nshard = 0\ndir = '{name}-node'\nmesh = 'localhost:1'\nhttp = 'localhost:2'\n"
     )

@@ -3,6 +3,50 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## With real power cuts, after the fixes
+
+Someone who wrote none of the ledger repeated the check of [the promises](../../checks/independent/PROMISES.md) with new seeds. The ledger was cef569c with the prebuilt RocksDB and the mended Kafka 4.2.2.
+Every node, log server, broker and the S3 server was a process of its own. Up to six runs at a time shared a 32-core VM with builds and other tests, at load averages of 30 to 190.
+**No run showed a loss or a wrong answer, and the empty and old broker disks now pass. One node stopped over a damaged disk, and D35 is still broken.**
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts with Kafka and S3, 7 steps: everything, Kafka, two brokers, in a checkpoint, a recovery, a change of lanes and a topic's replacement | 13001 | 94,000 | **failed** `progress` in step 1, as the check's consumers had stopped; see below |
+| the same, with those consumers mended; 79 disks cut | 13001 | 96,000 | passed |
+| power cuts of Kafka, after each of which one broker comes back empty; 15 disks cut | 13002 | 41,000 | passed |
+| power cuts after which a broker has an old disk; 18 disks cut | 13003 | 29,000 | passed |
+| power cuts with Kafka, beside a sideline and in an export; 24 disks cut | 13004 | 24,000 | passed |
+| power cuts with Kafka and S3, 16 drawn steps; 113 disks cut | 13041 | 372,000 | passed |
+| power cuts in a change of lanes, a resize, a change of log servers, an upgrade and going on without a server; 90 disks cut | 13021 | 51,000 | passed |
+| power cuts with S3 and no Kafka, 12 drawn steps; 89 disks cut | 13023 | 74,000 | passed |
+| power cuts of the embedded ledger, 12 drawn steps | 13031 | 8,200 | passed |
+| power cuts with the crowd, 3 steps; 33 disks cut | 13034 | 106,000 | passed |
+| `cluster.py` with Kafka, 12 steps: a full disk, a paused and a wiped broker, a split, restored log disks, a foreign writer and lost tails | 13011 | 199,000 | passed |
+| Kafka, 8 steps: new partitions, a huge record, unsafe topics, a resize and a paused store | 13012 | 94,000 | passed |
+| Kafka, `--local`: the last disk is lost beside a sidelined broker, and beside a dead one | 13042 | 53,000 | passed |
+| Kafka, 13 steps: sidelines, old and corrupt log disks, new log servers, a damaged manifest and changes of lanes | 13043 | 348,000 | all steps ended, but **no verdict**, as its 600 s ran out while it was judged |
+| `--brokers 0`, 13 steps: five log servers, recoveries, interrupted resizes and a flood | 13022 | 129,000 | passed |
+| `--brokers 0`, 7 steps: collection, new bases, a slow copy and a corrupt disk | 13024 | 25,000 | **failed** `progress` in step 3, through a fault in the step; see below |
+| the same, with that step mended | 13024 | 102,000 | **failed** `progress` in step 4: a node stopped over its corrupt disk |
+| the three steps that those runs did not reach: old disks everywhere, an isolated log server and cut links | 13044 | 12,000 | passed |
+| `--local --brokers 0` | 13035 | 26,000 | passed |
+| `tools/fuzz` with rows that expire, through an upgrade, a resize and a poison event; and embedded, through kills and a wipe | 13032, 13033 | | both passed |
+| `embedded.py`; `edges.py` | 1 | | both passed |
+| the promises that need a quiet cluster, by hand | | | 35 cases held; **one failed**, for D35; **two failed** as they started over without `--final` |
+| starting over under load, with `--final` | | 1,300 | passed |
+| a cut before each step of a first start, an `init` and an export, 325 in all; a full and a failing disk; a cut of `local up` | | | **20 cuts of `init` had no verdict**, as they exported different ledgers to one folder; the rest passed |
+| the 20 cuts of `init`, each with an empty folder for its export | | | passed |
+
+- **The second 13024 is open.** Sixteen wrong bytes in a data block of RocksDB went unnoticed at the node's start. It met them just after it began to run, and exited. Its next start set the tables aside and ran again within 2 s.
+  No answer was wrong, and [the state store's page](../../docs/state-store.md) describes this, as it did before the fixes. But the step excuses no exit, and D58 holds only if something restarts the node.
+- **D35.** With Kafka down and `posted_backlog_events = 4000`, two requests again got 504, and none got 429.
+- **In the first 13001,** the ledger had written the results in time, and in the end every record had its result. [The shipped consumer settings](../bug-shipped-consumers-jumped-to-the-end.md) now stop a partition whose last results
+  a cut took, and the check ignored that error. It now retries at its offset, as the documents say. The later runs had that change.
+- **In the first 13024,** the step wrote a `[kafka]` section without brokers for its copy, which was refused before the fixes too. It now leaves the section out. That `init` then waits two minutes for
+  [the old ledger's retries](../bug-starting-over-runs-a-retry-again.md), as a copy without Kafka cannot be told from a successor.
+- **The cases by hand** met two refusals that are deliberate: of [an export that is not final](../bug-starting-over-loses-late-events.md), and of [another ledger's folder](../bug-out-folder-overwritten.md).
+- **Not run:** Kafka 3.9, unmended brokers, and D15, D49, D67, D80, D90, D93, D94 and A3 to A7.
+
 ## With real power cuts, before the fixes
 
 Someone who wrote none of the ledger read [the list of promises](../../checks/independent/PROMISES.md) against the documents, added A1 to A9, and repeated the check with new seeds.

@@ -24,7 +24,7 @@ Every node, log server, broker and the S3 server was a process of its own. Up to
 | `cluster.py` with Kafka, 12 steps: a full disk, a paused and a wiped broker, a split, restored log disks, a foreign writer and lost tails | 13011 | 199,000 | passed |
 | Kafka, 8 steps: new partitions, a huge record, unsafe topics, a resize and a paused store | 13012 | 94,000 | passed |
 | Kafka, `--local`: the last disk is lost beside a sidelined broker, and beside a dead one | 13042 | 53,000 | passed |
-| Kafka, 13 steps: sidelines, old and corrupt log disks, new log servers, a damaged manifest and changes of lanes | 13043 | 348,000 | all steps ended, but **no verdict**, as its 600 s ran out while it was judged |
+| Kafka, 13 steps: sidelines, old and corrupt log disks, new log servers, a damaged manifest and changes of lanes | 13043 | 348,000 | its 600 s ran out while it was judged, after the last step; its saved record was then judged, and passed |
 | `--brokers 0`, 13 steps: five log servers, recoveries, interrupted resizes and a flood | 13022 | 129,000 | passed |
 | `--brokers 0`, 7 steps: collection, new bases, a slow copy and a corrupt disk | 13024 | 25,000 | **failed** `progress` in step 3, through a fault in the step; see below |
 | the same, with that step mended | 13024 | 102,000 | **failed** `progress` in step 4: a node stopped over its corrupt disk |

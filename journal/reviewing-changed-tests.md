@@ -279,5 +279,5 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the independent check's live consumers | They assign a partition again at their own offset when Kafka says that it is out of range. | That is what the documents now ask of a consumer, whose shipped settings no longer jump. As strict: they still must see every result. |
 | the independent check's `copy-ledger` and `slow-copy` | The copy has no `[kafka]` section if the ledger has none. | The old one could never pass without brokers. No assertion changed. |
 | the two tests of `lost_disk.rs` that need unmended brokers, and the comparison of batch readers | They name Kafka 4.4. | That is the version on which they ran before 4.2.2 became the default. Nothing else changed. |
-| the expected failure `poison_that_exits_names_no_event` | It takes the event's name only after the process has died once. | Its control failed once, after one death: `poison reject` found no node that knew the event. By reasoning, the dying process had named it. The verdict is unchanged. |
-| the runner of the expected failures | A script whose set-up failed is set up once more, alone. | Both attempts are printed, a verdict is never repeated, and a second failed set-up still fails the checks. |
+| the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
+| the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |

@@ -1,8 +1,7 @@
 """Runs each script of expected-failures.txt, and says whether it showed its bug.
 
 A script ends with 1 if it showed its bug, and with 0 if it did not. Anything else, or a traceback,
-means that its set-up failed. That shows nothing, so the script is set up once more when the others
-have ended. If that fails too, so does this check. A script that has given a verdict is never repeated.
+means that its set-up failed. That shows nothing, and so fails this check.
 """
 
 import os
@@ -60,10 +59,6 @@ def main(ledgerline, *words):
     lines = [line for line in lines if not words or any(word in line for word in words)]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 5)) as pool:
         verdicts = list(pool.map(lambda line: run(Path(ledgerline), line), lines))
-    for index, line in enumerate(lines):
-        if verdicts[index] == NO_VERDICT:
-            print("This one gave no verdict, and now has the machine to itself:", flush=True)
-            verdicts[index] = run(Path(ledgerline), line)
     print(f"Of {len(lines)} expected failures, {verdicts.count(SHOWN)} showed their bug.")
     if NOT_SHOWN in verdicts:
         print("One that did not fail has missed its race, or is fixed and should leave the list.")

@@ -16,8 +16,8 @@ def gets_past(how):
         last = json.loads(post(owner=1, by=1)[1])
         post(owner=1, by=100, die=how)
         names = []
-        # A process that is slow to die names the event as hung, and is gone when the command asks it.
-        supervise(lambda: deaths and (names.extend(re.findall(r"poison reject (\d+:\d+)", rig.status())) or names), 20)
+        # `status` names it sooner, from a file, but that is another bug: see poison_reject_refused_during_a_start.py.
+        supervise(lambda: names.extend(re.findall(r"poison reject (\d+:\d+)", call(PORT, "/v1/status")[1])) or names, 20)
         rig.spawn("reject", "poison", "reject", (names or [f"{last['epoch'] + 1}:{last['position']}"])[0], "--config", rig.config, "--time-limit", 10, "--wait", 15)
         supervise(lambda: rig.running["reject"].poll() is not None, 40)
         is_past = supervise(lambda: post(owner=1, by=0)[1].endswith('"balance":1}'), 8)

@@ -57,7 +57,8 @@ pub(crate) struct Watch<'a> {
 impl Watch<'_> {
     /// Returns once a later configuration has begun.
     pub async fn until_configuration_ends(&self) {
-        let mut has_discarded = self.inputs.is_none();
+        // A standby keeps the tables of a part that it once had, unless it was to get a new one.
+        let mut has_discarded = self.inputs.is_none() && !self.was_proposed().await;
         loop {
             let proposal = self
                 .ask(|| self.checkpoint_store.proposal_after(self.identity.configuration.number))
@@ -81,6 +82,15 @@ impl Watch<'_> {
             }
             tracing::info!("the proposed configuration {} was cancelled", proposal.configuration());
         }
+    }
+
+    /// Whether a proposal to follow this configuration has named this node. It may have been
+    /// cancelled while the node was down.
+    async fn was_proposed(&self) -> bool {
+        let all = self.ask(|| self.checkpoint_store.all_identities()).await;
+        all.iter().map(|identity| &identity.configuration).any(|it| {
+            it.number > self.identity.configuration.number && it.id_of(self.name).is_some()
+        })
     }
 
     /// Passes on each new checkpoint, until the proposal is cancelled or its configuration has

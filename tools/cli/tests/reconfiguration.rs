@@ -277,3 +277,31 @@ fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
             Some(site.start_until(&format!("node {CONFIG} --name node-0-0"), "running from"));
     });
 }
+
+#[test]
+fn a_new_node_deletes_what_it_loaded_for_a_cancelled_resize_even_if_it_was_down_then() {
+    let site = Site::start(1, 2);
+    let ports = [3, 22, 4, 23, 5, 24, 6, 25].map(|it| format!(":{}", site.ports.port(it)));
+    let mut edits = Vec::from_iter(ports.chunks(2).map(|pair| (&*pair[0], &*pair[1])));
+    edits.extend([("node-0-0", "absent"), ("node-0-1", "spare")]);
+    site.edit_config("new.toml", &edits);
+    let start_spare =
+        || site.start_until("node --config cluster/new.toml --name spare", "standing by");
+    let loaded = site.root.path().join("cluster/spare/store-0-4096");
+    let comes_true = |condition: &dyn Fn() -> bool| {
+        (0..2400).any(|_| {
+            thread::sleep(Duration::from_millis(50));
+            condition()
+        })
+    };
+
+    for is_down in [false, true] {
+        drop(site.start_until("layout apply --config cluster/new.toml", "does not answer"));
+        let mut spare = Some(start_spare());
+        assert!(comes_true(&|| loaded.join("tables").exists()), "the new node loaded nothing");
+        spare.take_if(|_| is_down);
+        assert!(site.succeeds(&format!("layout cancel {CONFIG}")).contains("Cancelled"));
+        let _spare = spare.unwrap_or_else(start_spare);
+        assert!(comes_true(&|| !loaded.exists()), "the tables stayed; it was down: {is_down}");
+    }
+}

@@ -28,6 +28,8 @@ pub(crate) struct Peers {
     most_unsaved_bytes: u64,
     /// The smallest limit that any of them has on that.
     least_limit_bytes: u64,
+    /// The last epoch that every other shard had done at that look.
+    done_by_other_shards: Epoch,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,6 +55,7 @@ impl Peers {
             next_to_tell: 0,
             most_unsaved_bytes: 0,
             least_limit_bytes: u64::MAX,
+            done_by_other_shards: Epoch(0),
         }
     }
 
@@ -149,6 +152,11 @@ impl Peers {
         (self.most_unsaved_bytes, self.least_limit_bytes)
     }
 
+    /// The last epoch that some replica of each other shard is known to have done.
+    pub fn done_by_other_shards(&self) -> Epoch {
+        self.done_by_other_shards
+    }
+
     /// Stops counting peers that are silent, or that spoke before the last complete checkpoint.
     pub fn forget_stale(&mut self, context: &Context) {
         let is_recent = |at| context.now < at + self.interval * TURNS_TRUSTED;
@@ -158,6 +166,10 @@ impl Peers {
             live.clone().map(|it| it.unsaved_limit_bytes).min().unwrap_or(u64::MAX);
         let current = live.filter(|it| it.complete >= context.complete);
         self.most_unsaved_bytes = current.map(|it| it.unsaved_bytes).max().unwrap_or(0);
+        let shards = self.peers.chunks(self.replicas).zip(0..);
+        let others = shards.filter(|&(_, shard)| ShardId(shard) != context.shard());
+        let done = others.filter_map(|(peers, _)| peers.iter().map(|it| it.progress.done).max());
+        self.done_by_other_shards = done.min().unwrap_or(Epoch(u64::MAX));
     }
 
     fn index(&self, node: NodeId) -> usize {

@@ -31,6 +31,9 @@ const LEFT_OUT_AFTER: u32 = 4;
 const REPEATED_BYTES: usize = 8 << 20;
 /// The most copies that wait for an answer. The gateways of further ones ask again.
 const MOST_WAITERS: usize = 1 << 16;
+/// How many events may pass the bound on unpublished ones. A request that a gateway has sent can no
+/// longer be refused, so holding it would leave its client in doubt until Kafka is back.
+const MOST_OVERSHOOT: u64 = 1 << 20;
 
 pub(crate) struct Posts {
     keys: KeyTable,
@@ -66,7 +69,10 @@ impl Posts {
         if !self.lacks_events(&request, 0, head, context) {
             return;
         }
-        if leads && self.is_busy(head, context) {
+        // This refuses nothing, but has the gateway ask before it sends more. It is said early of a
+        // growing backlog, so that gateways already ask when the bound is near.
+        let is_filling = self.unpublished(context) > context.settings().most_unpublished / 8;
+        if leads && (is_filling || self.is_busy(head, context)) {
             context.reply_to_post(request.ticket, PostOutcome::Busy);
         }
         if self.has_room(context) {
@@ -177,7 +183,7 @@ impl Posts {
     pub(super) fn are_due(&self, head: &Head, context: &Context) -> bool {
         self.queue.has_uncut()
             && head.state.keys.pieces() < context.settings().most_keys
-            && self.unpublished(context) < context.settings().most_unpublished
+            && self.unpublished(context) < context.settings().most_unpublished + MOST_OVERSHOOT
     }
 
     /// Whether a batch would take the seals. Each takes a key's room.

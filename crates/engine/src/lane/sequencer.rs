@@ -58,6 +58,8 @@ pub(crate) struct Pace {
     pub backpressure_on_reads: bool,
     /// The time to leave between two epochs.
     pub interval: Duration,
+    /// The last epoch that every shard is known to have done.
+    pub finished: Epoch,
     /// A checkpoint at or after this epoch is wanted without waiting for its time.
     pub checkpoint_wanted: Epoch,
     /// A checkpoint is wanted at once, as the last of this configuration.
@@ -184,8 +186,9 @@ impl Sequencer {
         if ours.is_none() {
             self.give_up_under_way(context.now);
             self.last_turn = context.complete;
-            self.clock = Clock::resuming(batch.header.time, context.now);
+            self.clock.set(batch.header.time, context.now);
         }
+        self.clock.handle_ordered(batch.header.epoch, batch.header.time);
         self.appended_at = context.now;
         self.leadership.handle_ordered(batch.header.epoch, batch.header.leading_replica, context);
         if batch.header.boundary.is_checkpoint() {
@@ -216,6 +219,7 @@ impl Sequencer {
 
     pub(super) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = Duration::MAX;
+        self.clock.handle_finished(pace.finished, context.now);
         self.reads.drop_abandoned(context.now);
         if head.at_end {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It

@@ -289,7 +289,9 @@ impl Replica {
         let most = context.settings().unsaved_bytes.min(their_limit);
         let enough = context.settings().checkpoint_bytes.min(most / 4);
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
+        let done_elsewhere = self.shard.exchange.peers.done_by_other_shards();
         Pace {
+            finished: context.done.min(done_elsewhere).max(context.complete),
             interval: self.cadence.interval(context.settings().epoch_interval),
             has_backlog: self.backlog,
             is_full: unsaved_bytes > most,

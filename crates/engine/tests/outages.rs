@@ -1,0 +1,216 @@
+//! What a lane does while a shard, the order log or Kafka is away, in simulated time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_api::erased::StreamId;
+use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, MeshCommand, NodeId, Output, Post,
+    PostOutcome, Replica, Request, RequestKey, RestoredKeys, Settings, Setup, ShardId, Ticket,
+};
+
+const SHARDS: u16 = 4;
+const TICK: Duration = Duration::from_millis(50);
+
+#[derive(serde::Deserialize)]
+struct Note;
+
+impl Event for Note {
+    type Output = ();
+
+    fn declare(&self, _: &mut Keys) {}
+
+    fn apply(&self, _: &mut Transaction) -> Result<(), Rejection> {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Away {
+    Shard(u16),
+    Log,
+}
+
+/// One replica of each shard, and one lane. No checkpoint completes, and nothing is published.
+#[derive(Default)]
+struct Ledger {
+    replicas: Vec<(Replica, VecDeque<Input>)>,
+    now: Duration,
+    away: Option<Away>,
+    log: Vec<Bytes>,
+    wanted_offset: Option<i64>,
+    /// The ledger's time in the last epoch that the sequencer has done.
+    time_s: u64,
+    /// The last word on each request.
+    outcomes: BTreeMap<u64, Option<PostOutcome>>,
+}
+
+fn node(shard: u16) -> NodeId {
+    NodeId { shard: ShardId(shard), replica: 0 }
+}
+
+impl Ledger {
+    fn new(settings: Settings) -> Ledger {
+        let application = Application::builder("desk", 1).stream::<Note>("notes", 1);
+        let application = Arc::new(application.build().unwrap());
+        let layout = Layout::new(&application, SHARDS, 1, 1);
+        let checkpoint = Checkpoint::genesis(&layout, []);
+        let start = |shard| {
+            let setup = Setup {
+                application: application.clone(),
+                ledger: 1,
+                configuration: 0,
+                layout: layout.clone(),
+                node: node(shard),
+                settings: settings.clone(),
+                spill: Default::default(),
+                threads: Default::default(),
+                filter: Default::default(),
+            };
+            let keys = RestoredKeys::new(&checkpoint, &layout, ShardId(shard));
+            (Replica::resume(setup, &checkpoint, keys, Duration::ZERO), VecDeque::new())
+        };
+        let mut ledger = Ledger { replicas: (0..SHARDS).map(start).collect(), ..Ledger::default() };
+        let end = Input::Log { lane: LaneId(0), records: Vec::new(), at_end: true };
+        ledger.run_for(TICK);
+        ledger.wanted_offset = None;
+        ledger.give(0, end);
+        ledger
+    }
+
+    fn give(&mut self, shard: u16, input: Input) {
+        self.replicas[usize::from(shard)].1.push_back(input);
+    }
+
+    fn post(&mut self, gateway: u16, lines: u16) {
+        let number = self.outcomes.len() as u64;
+        self.outcomes.insert(number, None);
+        let request = Request {
+            ticket: Ticket { node: node(gateway), number },
+            key: RequestKey([number, number]),
+            is_keyed: true,
+            fingerprint: 0,
+            stream: StreamId(0),
+            lines,
+            sent_ms: None,
+            after: Epoch(0),
+        };
+        let post = Post::new(request, std::iter::repeat_n(&b"null"[..], lines.into()));
+        self.give(gateway, Input::Post { post, is_new: true });
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now += TICK;
+            while (0..SHARDS).any(|shard| self.step(shard)) || self.read_log() {}
+        }
+    }
+
+    fn read_log(&mut self) -> bool {
+        let is_there = |at: &mut i64| self.away != Some(Away::Log) && *at < self.log.len() as i64;
+        let Some(offset) = self.wanted_offset.take_if(is_there) else { return false };
+        let records = (0..).zip(self.log.clone()).skip(offset as usize).collect();
+        self.give(0, Input::Log { lane: LaneId(0), records, at_end: true });
+        true
+    }
+
+    fn step(&mut self, shard: u16) -> bool {
+        if self.away == Some(Away::Shard(shard)) {
+            return false;
+        }
+        let (replica, inputs) = &mut self.replicas[usize::from(shard)];
+        inputs.drain(..).for_each(|input| replica.handle(input, self.now));
+        let Some(output) = replica.poll(self.now) else { return false };
+        match output {
+            Output::Job(job) => inputs.push_back(Input::Finished(job.run())),
+            Output::Log(LogCommand::Append { batch, .. }) => self.log.push(batch),
+            Output::Log(LogCommand::ReadLog { offset, .. }) => self.wanted_offset = Some(offset),
+            Output::Mesh(MeshCommand::Send(to, message)) => {
+                self.give(to.shard.0, Input::Peer(node(shard), message));
+            }
+            Output::Done(trace) if shard == 0 => self.time_s = trace.time.0 / 1000,
+            Output::Posted(replies) => {
+                self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
+            }
+            Output::Stop(stop) => panic!("{stop}"),
+            _ => {}
+        }
+        true
+    }
+
+    fn time_after_an_event_s(&mut self) -> u64 {
+        self.post(0, 1);
+        self.run_for(Duration::from_secs(1));
+        assert_eq!(self.ran_and_refused(), (self.outcomes.len(), 0));
+        self.time_s
+    }
+
+    fn ran_and_refused(&self) -> (usize, usize) {
+        let outcomes = || self.outcomes.values().flatten();
+        let ran = outcomes().filter(|it| matches!(it, PostOutcome::Ran { .. })).count();
+        (ran, outcomes().filter(|it| **it == PostOutcome::Busy).count())
+    }
+}
+
+/// Requests that come late only ask their lane, which is too busy for them. So these are all sent.
+fn settings_that_never_refuse() -> Settings {
+    let key_window = Duration::from_secs(3600);
+    Settings { takeover_after: key_window, key_window, ..Settings::default() }
+}
+
+#[test]
+fn a_stall_adds_at_most_a_minute_however_many_batches_are_cut_in_it() {
+    for away in [Away::Shard(1), Away::Shard(3), Away::Log] {
+        for pause in [15, 70].map(Duration::from_secs) {
+            let mut ledger = Ledger::new(settings_that_never_refuse());
+            let before_s = ledger.time_after_an_event_s();
+            ledger.away = Some(away);
+            for _ in 0..10 {
+                ledger.run_for(pause);
+                ledger.post(0, 1);
+            }
+            ledger.away = None;
+            ledger.run_for(Duration::from_secs(3));
+            let added_s = ledger.time_after_an_event_s() - before_s;
+            assert!(added_s <= 60 + 4, "{added_s} s without {away:?}, with pauses of {pause:?}");
+        }
+    }
+}
+
+#[test]
+fn the_time_keeps_pace_while_epochs_finish_though_no_checkpoint_does() {
+    let mut ledger = Ledger::new(settings_that_never_refuse());
+    for _ in 0..10 {
+        ledger.run_for(Duration::from_secs(29));
+        assert!(ledger.time_after_an_event_s().abs_diff(ledger.now.as_secs()) <= 1);
+    }
+}
+
+fn with_backlog_of(most_unpublished: u64) -> Ledger {
+    Ledger::new(Settings { most_unpublished, ..Settings::default() })
+}
+
+#[test]
+fn clients_that_take_turns_are_refused_before_the_backlog_passes_its_bound() {
+    let mut ledger = with_backlog_of(100);
+    for number in 0..20 {
+        ledger.post(number % SHARDS, 10);
+        ledger.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(ledger.ran_and_refused(), (9, 11));
+}
+
+#[test]
+fn requests_that_were_sent_before_the_backlog_was_full_run_and_the_next_are_refused() {
+    let mut ledger = with_backlog_of(100);
+    for _ in 0..3 {
+        (0..SHARDS).for_each(|gateway| ledger.post(gateway, 1000));
+        ledger.run_for(Duration::from_secs(2));
+    }
+    let (ran, refused) = ledger.ran_and_refused();
+    assert!(ran + refused == 12 && refused >= 4, "{ran} ran, and {refused} were refused");
+}

@@ -22,3 +22,8 @@ and version, so all nodes must be upgraded together. Older logs and checkpoints 
 
 **The attack.** The stall was repeated with the log servers resumed by a timer, since nobody is now told `expired` during it. That still showed the bug at 61cd04c, in 19 of 40 requests, and in none after the fix.
 For 90 s, with a window of 5 s and one restart, 80,000 requests with times from 1970 to the far future left no correct request refused. A time that lies ahead gets no seal. The independent check passed, with 62 expired copies.
+
+**Why `expired` cannot be said during a stall.** The first script of this bug waits for `expired` while the log is stalled, so it now ends without a verdict. We looked for a sound way to say it, and found none. An earlier copy may be in a batch
+that lies in a paused log server's socket, and whose author has died since. That batch counts once the server wakes, so the answer can be true only if every later read, on any node, is ordered after it or rules it out.
+Promises in the nodes' memory or on their disks go with a restart or a wipe. A seal in the checkpoint store would have to be looked up by every read. Reads that end all requests older than the window would rely on the reader's clock,
+and let one that is wrong refuse other clients. A plain 504 is the true answer.

@@ -140,6 +140,7 @@ impl Config {
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             most_unpublished: posted_backlog.div_ceil(lanes as u64),
+            most_traces: usual.most_traces.div_ceil(lanes as u32),
             key_window: self.idempotency_window() + WINDOW_SLACK,
             ..usual
         })

@@ -121,7 +121,8 @@ impl KeyTable {
             return Err(Some(PostOutcome::Stale));
         }
         let Some((entry, known)) = self.find(request.key, window) else {
-            let is_safe = !self.is_closed_to(request, window);
+            let is_safe = !window.may_have_forgotten(request.key, request.sent_ms)
+                && !self.may_be_sealed(request, window);
             return if is_safe { Ok(Known::default()) } else { Err(Some(PostOutcome::Expired)) };
         };
         // A copy from after the window may run anew where the key is already forgotten. So it must
@@ -133,18 +134,19 @@ impl KeyTable {
             Err(Some(PostOutcome::Expired))
         } else if entry.fingerprint != request.fingerprint {
             Err(Some(PostOutcome::KeyReused))
-        } else if known.lines() < request.lines && self.is_closed_to(request, window) {
+        } else if known.lines() < request.lines && self.may_be_sealed(request, window) {
             Err(Some(PostOutcome::Expired))
         } else {
             Ok(known)
         }
     }
 
-    /// Whether no further line of a request may be ordered: it has a seal, or its seal or its key
-    /// may have been forgotten.
-    fn is_closed_to(&self, request: &Request, window: &KeyWindow) -> bool {
+    /// Whether no further line of a request may be ordered: it has a seal, or its seal may have been
+    /// forgotten.
+    fn may_be_sealed(&self, request: &Request, window: &KeyWindow) -> bool {
         let seal = Seal::entry(request.key, request.sent_ms);
-        window.may_have_forgotten(request) || request.is_keyed && self.find(seal, window).is_some()
+        window.may_have_forgotten(seal, request.sent_ms)
+            || request.is_keyed && self.find(seal, window).is_some()
     }
 
     /// The first piece of the request that has this key.
@@ -182,7 +184,7 @@ impl KeyTable {
                 _ => self.find(key, &state.keys).map(|(entry, _)| entry.cohort),
             };
             if let Some(cohort) = cohort {
-                state.keys.count(cohort, piece);
+                state.keys.count(cohort, piece, *retention);
                 self.add(placed, fingerprint, cohort, &state.keys);
                 write_record(&mut records, placed, fingerprint, cohort);
             }
@@ -192,7 +194,7 @@ impl KeyTable {
         for piece @ Piece { key, stream, count, .. } in seals.iter().map(Seal::as_piece) {
             let placed = Placed { key, stream, first_line: 0, count, lane: state.lane, first: 0 };
             let cohort = state.keys.cohort_for(&piece, *retention, (epoch, time));
-            state.keys.count(cohort, &piece);
+            state.keys.count(cohort, &piece, *retention);
             self.add(placed, piece.fingerprint, cohort, &state.keys);
             write_record(&mut records, placed, piece.fingerprint, cohort);
         }

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use ledgerline_api::erased::SLOTS;
+
+use crate::posted::TRACES_PER_SLOT;
+
 /// How a replica paces itself. Results never depend on these, and nodes may differ in them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -37,9 +41,13 @@ pub struct Settings {
     pub key_window: Duration,
     /// How much longer it keeps any key, for copies that are still on their way to it.
     pub key_grace: Duration,
+    /// About how many requests, those with the latest times, a lane can still tell from new ones with
+    /// the same times after it has forgotten their keys.
+    pub most_traces: u32,
     /// About the most keys that a lane remembers. New requests then wait, or are turned away.
     pub most_keys: u64,
-    /// About the most posted events of one lane that may wait to be published. It holds new ones then.
+    /// About the most posted events of one lane that may wait to be published. It turns new
+    /// ones away then.
     pub most_unpublished: u64,
     /// How long a gateway waits for a posted request's answer before it asks what has become of it.
     pub inquire_after: Duration,
@@ -89,6 +97,7 @@ impl Default for Settings {
             post_buffer_bytes: 32 << 20,
             key_window: Duration::from_secs(135),
             key_grace: Duration::from_secs(30),
+            most_traces: u32::from(SLOTS) * TRACES_PER_SLOT as u32,
             most_keys: 32 << 20,
             most_unpublished: 12_500_000,
             inquire_after: Duration::from_millis(20),

@@ -140,6 +140,9 @@ impl Scenario {
         for (settings, _) in &mut scenario.settings {
             draw_posting_settings(dice, forgets_soon, settings);
         }
+        for (settings, _) in &mut scenario.settings {
+            settings.most_traces = dice.pick(&[0, 1, 8, settings.most_traces]);
+        }
         scenario
     }
 
@@ -279,7 +282,7 @@ impl Scenario {
     pub fn with_wrong_clock(self) -> Scenario {
         const YEAR_MS: i64 = 365 * 24 * 3_600_000;
         let dice = &mut Dice::new(self.seed.rotate_left(40) ^ 5);
-        // With only one clock, requests are refused once the time that it showed has really come.
+        // With one clock and few traces, requests are refused once the time that it showed has come.
         let size_ms =
             if self.is_embedded() { YEAR_MS } else { dice.pick(&[15, 250, 5_000, YEAR_MS]) };
         let from = dice.up_to(self.storm / 2);
@@ -287,6 +290,19 @@ impl Scenario {
         let (machine, error_ms) = (dice.index(4), dice.pick(&[1, 1, -1]) * size_ms);
         let wrong_clock = Some(WrongClock { machine, error_ms, during: from..until });
         Scenario { wrong_clock, flaw: None, ..self }
+    }
+
+    /// An embedded ledger whose clock is ahead at first, by so little that those times really come.
+    pub fn with_one_clock_put_right(seed: u64) -> Scenario {
+        let dice = &mut Dice::new(seed.rotate_left(40) ^ 7);
+        let mut scenario = Scenario::with_shape(seed, 1, 1);
+        for (settings, _) in &mut scenario.settings {
+            (settings.key_window, settings.key_grace) = (millis(300), millis(100));
+            settings.most_traces = Settings::default().most_traces;
+        }
+        let (error_ms, until) = (dice.pick(&[1_000, 2_000]), millis(dice.pick(&[300, 2_000])));
+        let wrong_clock = Some(WrongClock { machine: 0, error_ms, during: Duration::ZERO..until });
+        Scenario { lanes: 1, storm: millis(5_000), wrong_clock, ..scenario }
     }
 
     /// An embedded ledger has no sources, and gives results only to its clients.

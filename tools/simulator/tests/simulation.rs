@@ -167,6 +167,12 @@ fn one_machines_wrong_clock_hurts_no_other_machines_requests_under_faults() {
 }
 
 #[test]
+fn times_that_a_wrong_clock_let_in_are_not_refused_when_they_really_come() {
+    let coverage = run_all((0..100).map(Scenario::with_one_clock_put_right));
+    assert!(coverage.0["wrong times admitted"] >= 20);
+}
+
+#[test]
 fn no_line_of_a_request_runs_once_its_client_may_know_that_it_has_expired() {
     let coverage = run_all((0..600).map(|seed| {
         let scenario = Scenario::from_seed(seed);

@@ -19,6 +19,7 @@
 //! client hears that its request has expired only once the order log holds a [`Seal`] for it.
 
 mod times;
+mod traces;
 mod window;
 mod wire;
 
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{MAX_EVENT_BYTES, SLOTS, StreamId};
 
 pub use self::times::agreed_time_ms;
+pub(crate) use self::traces::TRACES_PER_SLOT;
 pub use self::window::{KeyWindow, Retention};
 pub use self::wire::read_lines;
 use crate::{ChunkBuilder, Epoch, Partition, Ticket};

@@ -5,7 +5,8 @@
 //! no key goes early. Two things are noted as keys go, and neither depends on any clock being right:
 //!
 //! - the epoch in which their window ended. A copy that a gateway received before then is refused.
-//! - their `Idempotency-Time`s. A copy that names one of those is refused.
+//! - their `Idempotency-Time`s. A copy that names one of those is refused, unless the lane's
+//!   traces show that it is new.
 //!
 //! When the lanes are [dealt anew](crate::dealing), each *inherits* the cohorts of those that had any of
 //! its slots. No key is copied: a cohort names the records in the checkpoints that hold its keys.
@@ -17,7 +18,8 @@ use ledgerline_api::erased::{LedgerTime, SLOTS};
 use serde::{Deserialize, Serialize};
 
 use super::times::Times;
-use super::{Piece, Request};
+use super::traces::{TRACES_PER_SLOT, Traces};
+use super::{Piece, Request, RequestKey};
 use crate::{Epoch, LaneId, LaneState, Settings};
 
 /// About how many cohorts share the time for which a key is kept.
@@ -30,13 +32,17 @@ pub struct Retention {
     pub window_ms: u32,
     /// How much longer any key is kept, for copies that are still on their way.
     pub grace_ms: u32,
+    /// As [`Settings::most_traces`]. It is 0 in the batches of older builds, so that their replay
+    /// leaves the lane as it was then.
+    pub most_traces: u32,
 }
 
 impl Retention {
     /// What these settings ask for.
     pub fn of(settings: &Settings) -> Retention {
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u32::MAX);
-        Retention { window_ms: millis(settings.key_window), grace_ms: millis(settings.key_grace) }
+        let (window_ms, grace_ms) = (millis(settings.key_window), millis(settings.key_grace));
+        Retention { window_ms, grace_ms, most_traces: settings.most_traces }
     }
 }
 
@@ -50,6 +56,8 @@ pub struct KeyWindow {
     forgotten_end: Epoch,
     /// The `Idempotency-Time` of every forgotten key.
     forgotten_times: Times,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    traces: Option<Traces>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,7 +128,8 @@ impl KeyWindow {
         slots: &Range<u16>,
         now: LedgerTime,
     ) -> KeyWindow {
-        let mut window = KeyWindow::default();
+        let (mut window, mut traces) = (KeyWindow::default(), Traces::default());
+        let mut has_traces = false;
         for (LaneState { lane, time, keys, .. }, its_slots) in earlier {
             window.next_id = window.next_id.max(keys.next_id);
             if overlap(slots, &its_slots).is_empty() {
@@ -141,7 +150,11 @@ impl KeyWindow {
                 let ends = LedgerTime(cohort.ends.0.saturating_add(now.0).saturating_sub(time.0));
                 window.cohorts.push(Cohort { pieces: 0, inheritance, ends, ..cohort.clone() });
             }
+            has_traces |= keys.traces.is_some();
+            traces.add_all(&keys.traces.clone().unwrap_or_else(|| Traces::after(keys.times())));
         }
+        traces.keep_about(slots.len() * TRACES_PER_SLOT);
+        window.traces = has_traces.then_some(traces);
         window.cohorts.sort_by_key(|cohort| cohort.first);
         for cohort in &mut window.cohorts {
             cohort.id = window.next_id;
@@ -153,16 +166,20 @@ impl KeyWindow {
     /// The `Idempotency-Time` of every request that these lanes have ever ordered, as spans.
     pub fn times_ever(lanes: &[LaneState]) -> Vec<(u64, u64)> {
         let mut times = Times::default();
-        for LaneState { keys, .. } in lanes {
-            times.add_all(&keys.forgotten_times);
-            keys.cohorts.iter().for_each(|cohort| times.add_all(&cohort.times));
-        }
+        lanes.iter().for_each(|lane| times.add_all(&lane.keys.times()));
         times.spans().to_vec()
+    }
+
+    fn times(&self) -> Times {
+        let mut times = self.forgotten_times.clone();
+        self.cohorts.iter().for_each(|cohort| times.add_all(&cohort.times));
+        times
     }
 
     /// Refuses every request with a time in these spans, as another ledger may have run it.
     pub fn refuse_times(&mut self, spans: &[(u64, u64)]) {
         self.forgotten_times.add_spans(spans);
+        self.traces.iter_mut().for_each(|traces| traces.add_untraced(spans));
     }
 
     /// How long the last of its keys' windows still lasts, at the lane's time `now`.
@@ -201,16 +218,17 @@ impl KeyWindow {
         request.after < self.forgotten_end
     }
 
-    /// Whether a key that was first sent at the request's time may have been forgotten.
-    pub fn may_have_forgotten(&self, request: &Request) -> bool {
-        request.sent_ms.is_some_and(|sent_ms| self.forgotten_times.contains(sent_ms))
+    /// Whether this key may have been ordered with this time, and forgotten.
+    pub fn may_have_forgotten(&self, key: RequestKey, sent_ms: Option<u64>) -> bool {
+        let is_new = |sent_ms| self.traces.as_ref().is_some_and(|it| it.rule_out(key, sent_ms));
+        sent_ms.is_some_and(|sent_ms| self.forgotten_times.contains(sent_ms) && !is_new(sent_ms))
     }
 
     /// The cohort for a key that is new in this epoch, at this time.
     pub fn cohort_for(
         &mut self,
         piece: &Piece,
-        Retention { window_ms, grace_ms }: Retention,
+        Retention { window_ms, grace_ms, .. }: Retention,
         (epoch, time): (Epoch, LedgerTime),
     ) -> u32 {
         // Without a client's key, all copies come from one receipt, and need only the grace period.
@@ -231,11 +249,22 @@ impl KeyWindow {
     }
 
     /// Adds a piece to the cohort with this id.
-    pub fn count(&mut self, id: u32, piece: &Piece) {
+    pub fn count(&mut self, id: u32, piece: &Piece, retention: Retention) {
+        self.trace(piece, retention);
         let index = self.index_of(id).expect("a piece joins a cohort that is remembered");
         let cohort = &mut self.cohorts[index];
         cohort.pieces += 1;
         piece.sent_ms.into_iter().for_each(|sent_ms| cohort.times.add(sent_ms));
+    }
+
+    fn trace(&mut self, piece: &Piece, Retention { most_traces, .. }: Retention) {
+        let Some(sent_ms) = piece.sent_ms else { return };
+        let traces = self.traces.take();
+        if most_traces > 0 {
+            let mut traces = traces.unwrap_or_else(|| Traces::after(self.times()));
+            traces.add(piece.key, sent_ms, most_traces as usize);
+            self.traces = Some(traces);
+        }
     }
 
     /// Ends windows and forgets cohorts, as of a batch of this epoch and time.

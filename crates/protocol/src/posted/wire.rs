@@ -75,17 +75,17 @@ impl Pieces {
         out.put_number(self.retention.window_ms.into());
         out.put_number(self.retention.grace_ms.into());
         out.put_list(&self.pieces, |out, piece| piece.write(out));
-        if !self.seals.is_empty() {
-            out.put_list(&self.seals, |out, seal| seal.write(out));
-        }
+        out.put_list(&self.seals, |out, seal| seal.write(out));
+        out.put_number(self.retention.most_traces.into());
     }
 
-    /// Decodes one from all that is left in `reader`.
+    /// Decodes one from all that is left in `reader`. Older builds wrote less at the end.
     pub fn read(reader: &mut Reader) -> Result<Pieces, Malformed> {
-        let retention = Retention { window_ms: reader.number()?, grace_ms: reader.number()? };
+        let (window_ms, grace_ms) = (reader.number()?, reader.number()?);
         let pieces = reader.list(Piece::read)?;
         let seals = if reader.is_empty() { Vec::new() } else { reader.list(Seal::read)? };
-        Ok(Pieces { retention, pieces, seals })
+        let most_traces = if reader.is_empty() { 0 } else { reader.number()? };
+        Ok(Pieces { retention: Retention { window_ms, grace_ms, most_traces }, pieces, seals })
     }
 }
 

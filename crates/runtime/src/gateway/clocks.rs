@@ -19,6 +19,8 @@ const TOLERATED_MS: u64 = 5000;
 const ALERT_FOR: Duration = Duration::from_secs(300);
 const NO_TIME: &str =
     "the node hears from no log server, so it cannot check an Idempotency-Time; try another node";
+const DISPUTED: &str = "the node hears from only two log servers, whose clocks disagree about the \
+    Idempotency-Time, and its own clock may be the wrong one; try another node";
 
 pub(super) struct Clocks {
     window_ms: u64,
@@ -33,17 +35,28 @@ impl Clocks {
 
     /// Refuses a time that is ahead, or was before the window when the request came `waited` ago.
     pub fn admit(&self, sent_ms: u64, waited: Duration, log: &dyn Log) -> Result<(), Failure> {
-        let now_ms = match log.clocks() {
+        let servers = match log.clocks() {
             Some(servers) if servers.is_empty() => {
                 return Err(Failure::Unavailable(NO_TIME.into()));
             }
-            servers => agreed_time_ms(own_ms(), servers.iter().flatten().map(|it| it.1)),
+            servers => servers.unwrap_or_default(),
         };
+        let now_ms = agreed_time_ms(own_ms(), servers.iter().map(|it| it.1));
+        let most_behind_ms = self.window_ms + waited.as_millis() as u64;
         let ahead_ms = sent_ms.saturating_sub(now_ms);
-        let is_expired =
-            now_ms.saturating_sub(sent_ms) > self.window_ms + waited.as_millis() as u64;
+        let is_expired = now_ms.saturating_sub(sent_ms) > most_behind_ms;
         if is_expired || ahead_ms > TOLERATED_MS {
             *self.last_suspect.lock() = Some((Instant::now(), error(sent_ms, now_ms)));
+        }
+        // This node broke the tie, and may share its clock with the server that it sided with.
+        let passing =
+            sent_ms.saturating_sub(MOST_AHEAD_MS)..=sent_ms.saturating_add(most_behind_ms);
+        let dissents = |clock_ms: u64| clock_ms.abs_diff(now_ms) > TOLERATED_MS;
+        if servers.len() == 2
+            && !passing.contains(&now_ms)
+            && servers.iter().any(|(_, clock_ms)| dissents(*clock_ms) && passing.contains(clock_ms))
+        {
+            return Err(Failure::Unavailable(DISPUTED.into()));
         }
         if ahead_ms > MOST_AHEAD_MS {
             return Err(Failure::Ahead(error(sent_ms, now_ms)));

@@ -22,7 +22,7 @@ async fn upload(ledger: &Ledger, window: &mut KeyWindow, epochs: RangeInclusive<
         let seal = Seal { ticket: Ticket::FIRST, key: RequestKey([0, epoch]), sent_ms: None };
         let piece = seal.as_piece();
         let cohort = window.cohort_for(&piece, Default::default(), (Epoch(epoch), LedgerTime(0)));
-        window.count(cohort, &piece);
+        window.count(cohort, &piece, Default::default());
 
         // The key; its fingerprint; its cohort, stream, first line, lines and first result.
         let mut record = Vec::new();

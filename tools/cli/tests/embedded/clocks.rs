@@ -119,6 +119,34 @@ fn one_machines_wrong_clock_hurts_only_its_own_clients_and_raises_alerts() {
     }
 }
 
+/// Its own clock is the second of three, but that is one machine's word against another's.
+#[test]
+fn a_node_that_sides_with_one_of_two_clocks_sends_the_others_clients_elsewhere() {
+    for error_s in [HOUR_S, -HOUR_S] {
+        let cluster = Cluster::new();
+        let _running = [("log0", 0), ("log1", error_s), ("node0", 0)]
+            .map(|(name, error_s)| cluster.start(name, error_s));
+        let third = cluster.start("log2", 0);
+        assert_eq!(post(&cluster.node(0), 0), 200);
+        for port in [7, 8] {
+            let server = Client::new(format!("127.0.0.1:{}", cluster.ports.port(port)));
+            eventually("it counts", || {
+                server.try_get("/readyz").ok().filter(|it| it.0.is_success())
+            });
+        }
+        drop(third);
+        let _late = cluster.start("node1", error_s);
+        let node = Client::new(format!("127.0.0.1:{}", cluster.ports.port(1)));
+        eventually("it listens", || node.try_get("/healthz").ok());
+        eventually("it names the dispute", || {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis().to_string();
+            let headers = [("Idempotency-Key", &*now), ("Idempotency-Time", &*now)];
+            let (status, body) = node.post_with(TRANSFER, &headers, &transfer(&now, 1, 2, 1));
+            (status == 503 && body.contains("clocks disagree")).then_some(())
+        });
+    }
+}
+
 /// An earlier copy may be waiting anywhere, and no clock can tell.
 #[test]
 fn no_request_is_said_to_have_expired_while_the_order_log_is_stalled() {

@@ -1,8 +1,8 @@
 //! The node's port: admitting peers, turning strangers away, and reading what peers send.
 //!
-//! A new connection gets a few seconds to finish TLS and send its 64-byte hello. When too many are
-//! unauthenticated, or one node name has too many connections, the oldest is closed. So a client
-//! that holds sockets open cannot lock a peer out.
+//! A new connection gets a few seconds to finish TLS and send its 64-byte hello. Until then it is
+//! one of a bounded number of [`Strangers`]. When one node name has too many connections, the oldest
+//! is closed. So a client that holds sockets open cannot lock a peer out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_engine::{Input, Message, NodeId};
-use ledgerline_security::Socket;
+use ledgerline_security::resources::share_of_files;
+use ledgerline_security::{Socket, Strangers};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -27,7 +28,8 @@ use super::pulse::{PATIENCE, Pulse};
 use super::{Shared, frame};
 
 const BACKLOG: u32 = 4096;
-/// Handshakes that may be under way, beyond one for each peer.
+/// Handshakes that may be under way, beyond one for each peer. They also get no more than an eighth
+/// of the process's files.
 const STRANGERS: usize = 128;
 /// Room for two processes under one name, each with a dead connection not yet noticed.
 const CONNECTIONS_PER_PEER: usize = 4;
@@ -77,7 +79,7 @@ impl Listener {
     /// Serves the port for as long as it is polled.
     pub async fn serve(self: Arc<Self>, shared: Arc<Shared>) {
         let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
-        let mut strangers = Seats::new(STRANGERS + shared.links.len());
+        let mut strangers = Strangers::new(STRANGERS.min(share_of_files(8)) + shared.links.len());
         let mut peers = BTreeMap::new();
         let mut reported = BTreeMap::new();
         loop {
@@ -95,10 +97,8 @@ impl Listener {
                 },
                 (socket, from) = self.accept() => {
                     let admitted = admit(socket, shared.clone());
-                    strangers.take(handshakes.spawn(async move { (from, admitted.await) }));
-                    // Let a new connection's task read its hello, before a flood of further
-                    // connections can evict it.
-                    tokio::task::yield_now().await;
+                    let start = || handshakes.spawn(async move { (from, admitted.await) });
+                    strangers.seat(from.ip(), start).await;
                 }
             }
         }

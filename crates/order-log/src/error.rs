@@ -1,8 +1,9 @@
 //! What can go wrong, grouped by what the caller should do.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use ledgerline_security::resources::{SHORTAGE_ADVICE, is_shortage};
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
@@ -18,8 +19,9 @@ pub enum Error {
     Unavailable(String),
     /// The server's folder cannot be used.
     #[error(
-        "the log server cannot use {}: {cause}. Repair the disk, or start the server on an empty \
-         folder, which the other log servers will fill",
+        "the log server cannot use {}: {cause}. Repair the disk. If that fails, and `status` shows \
+         that every lane has a leader without this server, start it on an empty folder, which the \
+         other log servers will fill",
         path.display()
     )]
     Disk {
@@ -28,6 +30,17 @@ pub enum Error {
         /// What the operating system said.
         cause: io::Error,
     },
+}
+
+impl Error {
+    /// Blames the disk only if it can be at fault.
+    pub(crate) fn of_folder(path: &Path, cause: io::Error) -> Error {
+        if !is_shortage(&cause) {
+            return Error::Disk { path: path.into(), cause };
+        }
+        let path = path.display();
+        Error::Unavailable(format!("the log server cannot open {path}: {cause}. {SHORTAGE_ADVICE}"))
+    }
 }
 
 /// Why a [`crate::Reader`] cannot go on.

@@ -9,6 +9,7 @@ use ledgerline_runtime::log::Log;
 use ledgerline_runtime::log::embedded::{EmbeddedLog, Segments};
 use ledgerline_support::Inputs;
 use proptest::prelude::*;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 const LEDGER: u64 = 7;
@@ -165,4 +166,29 @@ proptest! {
         Segments::open(folder.path(), LEDGER).unwrap().append(&[batch(9, 3)]).unwrap();
         prop_assert_eq!(replay(folder.path(), 0).unwrap(), expected);
     }
+}
+
+/// The limit holds for a whole process, so the test runs itself again in one of its own.
+#[test]
+fn a_lack_of_open_files_is_taken_neither_for_a_bad_disk_nor_for_a_lost_log() {
+    const ALONE: &str = "ORDER_LOG_TEST_IS_ALONE";
+    if std::env::var_os(ALONE).is_none() {
+        let name = "a_lack_of_open_files_is_taken_neither_for_a_bad_disk_nor_for_a_lost_log";
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = again.args(["--exact", name]).env(ALONE, "").output().unwrap();
+        return assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    }
+    let (folder, mut log) = new_log();
+    log.append(&[batch(1, 32 << 20)]).unwrap();
+    let usual = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+    let refusal = log.append(&[batch(2, 10)]).unwrap_err().to_string();
+    let unopened = Segments::open(folder.path(), LEDGER).err().unwrap().to_string();
+    let may_hold_events = Segments::was_opened(folder.path());
+    setrlimit(Resource::Nofile, usual).unwrap();
+
+    assert!(refusal.contains("ulimit") && unopened.contains("ulimit"), "{refusal}\n{unopened}");
+    assert!(may_hold_events);
+    log.append(&[batch(2, 10)]).unwrap();
+    assert_eq!(replay(folder.path(), 1).unwrap(), [batch(2, 10)]);
 }

@@ -5,14 +5,19 @@
 //! and [`TlsFiles`] name certificates. Loading them gives a [`Secret`], which cannot be printed,
 //! and a [`Connector`] or an [`Acceptor`], which turn a TCP connection into a [`Socket`]. Their
 //! defaults leave the connection as it is, so code that uses them has one path for both cases.
+//!
+//! [`Strangers`] and [`resources`] bound what anybody can take from a process without a credential.
 
 pub mod frames;
+pub mod resources;
 mod secret;
 mod socket;
+mod strangers;
 mod test_files;
 mod tls;
 
 pub use secret::{Secret, SecretSource};
-pub use socket::{Acceptor, Blocking, Connector, Socket, is_tls_failure, split};
+pub use socket::{Acceptor, Blocking, Connector, Socket, is_tls_failure, move_to, split};
+pub use strangers::Strangers;
 pub use test_files::TestFiles;
 pub use tls::TlsFiles;

@@ -1,12 +1,14 @@
 //! TCP connections that may or may not be encrypted. A plain one costs a branch for each call.
 
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, ServerConfig, StreamOwned};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
@@ -28,6 +30,17 @@ pub fn split(socket: Socket) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin
             (Either::Right(reader), Either::Right(writer))
         }
     }
+}
+
+/// Has another runtime watch the connection, so that its first one can no longer delay it.
+pub fn move_to(runtime: &Handle, socket: &mut Socket) -> io::Result<()> {
+    let stream = match socket {
+        Either::Left(plain) => plain,
+        Either::Right(encrypted) => encrypted.get_mut().0.get_mut(),
+    };
+    let _entered = runtime.enter();
+    *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 /// Whether TLS itself failed, as for a certificate, and not the network under it.

@@ -17,7 +17,7 @@ use crate::http;
 /// How many connections may wait to be accepted, if `net.core.somaxconn` allows as many. The kernel
 /// drops any more, and their clients try again only after a second. Clients open many at once
 /// whenever answers are late, so the usual 128 would turn a short delay into a long one.
-const BACKLOG: u32 = 4096;
+pub(crate) const BACKLOG: u32 = 4096;
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Server {

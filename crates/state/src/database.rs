@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
+use ledgerline_security::resources::is_shortage;
 use ledgerline_support::disk;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ColumnFamily, CompactionDecision, DB,
@@ -116,7 +117,10 @@ impl Database {
         let cache = rocksdb::Cache::new_hyper_clock_cache(most_cache_bytes, 0);
         let file_options = file_options(&cache);
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
-        let mut found = DB::list_cf(&options, path).unwrap_or_default();
+        let mut found = match DB::list_cf(&options, path) {
+            Err(error) if is_shortage(&error) => return Err(error),
+            listed => listed.unwrap_or_default(),
+        };
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));

@@ -22,6 +22,7 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_engine::Epoch;
+use ledgerline_security::resources::is_shortage;
 use ledgerline_support::disk;
 use ledgerline_support::folders::lock_patiently;
 use serde::{Deserialize, Serialize};
@@ -173,8 +174,12 @@ impl Folder {
     /// Checks the label, and clears away unfinished work: tables with no mark are of no use.
     pub fn recover(&self) -> Result<Option<Mark>> {
         let mark = self.read_mark()?;
-        if let Ok(problem) = fs::read_to_string(self.path.join(DAMAGE)) {
-            return Err(self.corrupt(problem));
+        match fs::read_to_string(self.path.join(DAMAGE)) {
+            Ok(problem) => return Err(self.corrupt(problem)),
+            Err(error) if is_shortage(&error) => {
+                return Err(self.disk_error("open the tables", error));
+            }
+            Err(_) => {}
         }
         let failed = |error| self.disk_error("clear away unfinished files", error);
         remove(&self.staging()).and_then(|()| fs::create_dir(self.staging())).map_err(failed)?;
@@ -244,7 +249,7 @@ impl Folder {
 
     /// Turns an error of the open tables into ours. Corruption is remembered, also across a restart.
     pub fn tables_error(&self, action: &'static str, error: rocksdb::Error) -> StateStoreError {
-        if error.kind() != rocksdb::ErrorKind::Corruption {
+        if error.kind() != rocksdb::ErrorKind::Corruption || is_shortage(&error) {
             return self.disk_error(action, error);
         }
         self.damage.remember(error.as_ref())

@@ -30,6 +30,7 @@ use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Epoch, Fetch, Fetched, KeyFilter, ShardId};
+use ledgerline_security::resources::is_shortage;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -289,6 +290,7 @@ fn open_database(
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {
             folder.disk_error("open the tables", error)
         }
+        _ if is_shortage(&error) => folder.disk_error("open the tables", error),
         _ => folder.corrupt(error),
     })?;
     if mark.as_ref().is_some_and(|mark| database.sequence() < mark.sequence) {

@@ -41,7 +41,7 @@ pub(super) struct Folder {
 impl Folder {
     pub fn open(config: &Settings) -> Result<Folder, Error> {
         let (path, shown) = (&config.dir, config.dir.display());
-        let disk = |cause| Error::Disk { path: path.clone(), cause };
+        let disk = |cause| Error::of_folder(path, cause);
         fs::create_dir_all(path).map_err(disk)?;
         let lock = File::create(path.join(LOCK)).map_err(disk)?;
         lock.try_lock().map_err(|error| match error {

@@ -30,10 +30,10 @@ pub(super) struct Heartbeats {
     /// Marked whenever a peer falls silent, or what it leads or holds changes.
     pub news: watch::Sender<()>,
     pub lull: Lull,
+    pub runtime: Handle,
     period: Duration,
     election_timeout: Duration,
     peers: Arc<Peers>,
-    runtime: Handle,
     watched: Mutex<HashMap<String, Watched>>,
 }
 

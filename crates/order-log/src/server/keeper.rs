@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use ledgerline_security::resources::{SHORTAGE_ADVICE, is_shortage};
 use openraft::rt::WatchReceiver;
 use openraft::{Instant as _, RaftMetrics, ServerState};
 use tokio::task::spawn_blocking;
@@ -38,7 +40,6 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
             Ok(store) => run(&shared, Arc::new(LaneCopy::new(&shared, lane, store))).await,
             Err(error) => Err(error),
         };
-        let path = dir.clone();
         let outcome = match ended {
             Ok(Fate::Reopen) => Ok(()),
             Ok(Fate::SetAside) => {
@@ -46,11 +47,11 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
                     lane,
                     "this copy may hold records that the lane lacks; setting it aside"
                 );
-                blocking(move || files::set_aside(&path)).await
+                patiently(&shared, lane, files::set_aside).await
             }
             Ok(Fate::Delete) => {
                 tracing::info!(lane, "the lane has moved to other log servers");
-                if let Err(error) = blocking(move || files::delete(&path)).await {
+                if let Err(error) = patiently(&shared, lane, files::delete).await {
                     shared.fail_on_disk(error);
                 }
                 shared.lanes.write().remove(&lane);
@@ -59,6 +60,10 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
             Err(error) => Err(error),
         };
         let Err(error) = outcome else { continue };
+        if is_shortage(&error) {
+            wait_out(&shared, lane, &error).await;
+            continue;
+        }
         let is_full =
             matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         if !is_full && !files::is_damage(&error) {
@@ -67,6 +72,28 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
         tracing::warn!(lane, "this copy failed, and will be opened again: {error}");
         shared.stopped.run_until_cancelled(sleep(REOPEN_PAUSE)).await;
     }
+}
+
+/// Does something to a lane's folder, and tries again after each shortage until the server stops.
+async fn patiently(
+    shared: &Shared,
+    lane: Lane,
+    act: fn(&Path) -> io::Result<()>,
+) -> io::Result<()> {
+    loop {
+        let path = shared.folder.lane(lane);
+        match blocking(move || act(&path)).await {
+            Err(error) if is_shortage(&error) && !shared.stopped.is_cancelled() => {
+                wait_out(shared, lane, &error).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn wait_out(shared: &Shared, lane: Lane, shortage: &io::Error) {
+    tracing::warn!(lane, "this copy has to wait: {shortage}. {SHORTAGE_ADVICE}");
+    shared.stopped.run_until_cancelled(sleep(REOPEN_PAUSE)).await;
 }
 
 async fn blocking<T: Send + 'static>(

@@ -2,7 +2,8 @@
 //!
 //! Each lane that it holds has a [`keeper`] task, which opens the lane's [`copy`] and then acts
 //! for it as a [`leader`], as a [`follower`], or as one that must [`resume`] a group that has no
-//! majority. [`serve`] answers the port, and [`heartbeats`] watch the other servers.
+//! majority. The [`port`] admits connections, [`serve`] answers them, and [`heartbeats`] watch the
+//! other servers.
 
 mod config;
 mod copy;
@@ -15,6 +16,7 @@ mod lull;
 mod machine;
 mod membership;
 mod network;
+mod port;
 mod report;
 mod resume;
 mod serve;
@@ -26,9 +28,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use ledgerline_security::resources::is_shortage;
 use parking_lot::{Mutex, RwLock};
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -90,7 +93,7 @@ impl Server {
         let listener = listener.into_std().map_err(cannot_start)?;
         grow_file_table(&listener);
         let folder = Folder::open(&config)?;
-        let failed = |cause| Error::Disk { path: config.dir.clone(), cause };
+        let failed = |cause| Error::of_folder(&config.dir, cause);
         let lanes = folder.lanes().map_err(failed)?;
         folder.measure(&config.tuning, 0).map_err(failed)?;
 
@@ -121,16 +124,11 @@ impl Server {
         shared.spawn(shared.clone().measure_disk());
         shared.spawn(shared.clone().look_for_twins());
         shared.spawn(shared.clone().look_for_lanes());
-        let running = shared.keepers.token();
-        let listen = move || {
-            let listening = serve::listen(shared.clone(), listener);
-            quiet.block_on(shared.stopped.run_until_cancelled(listening));
-            quiet.shutdown_background();
-            drop(running);
-        };
-        std::thread::Builder::new()
-            .name("heartbeats".into())
-            .spawn(listen)
+        shared.run_on_thread("heartbeats", quiet, std::future::pending()).map_err(cannot_start)?;
+        let listening = port::listen(shared.clone(), listener);
+        let handshakes = Builder::new_current_thread().enable_all().build();
+        handshakes
+            .and_then(|runtime| shared.run_on_thread("handshakes", runtime, listening))
             .map_err(cannot_start)?;
         Ok(server)
     }
@@ -211,6 +209,22 @@ impl Shared {
         self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(task));
     }
 
+    /// Gives a runtime a thread, on which it runs until `task` ends or the server stops.
+    fn run_on_thread(
+        &self,
+        name: &str,
+        runtime: Runtime,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (running, stopped) = (self.keepers.token(), self.stopped.clone());
+        let run = move || {
+            runtime.block_on(stopped.run_until_cancelled(task));
+            runtime.shutdown_background();
+            drop(running);
+        };
+        std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+    }
+
     /// Waits between two looks at a group. Only one in which nothing is changing may rest for longer.
     async fn pause(&self, pause: Duration) {
         if pause != keeper::CALM_TICK {
@@ -226,7 +240,7 @@ impl Shared {
     }
 
     fn fail_on_disk(&self, cause: io::Error) {
-        self.fail(Error::Disk { path: self.folder.path.clone(), cause });
+        self.fail(Error::of_folder(&self.folder.path, cause));
     }
 
     /// Gives the lane a keeper, unless it has one.
@@ -273,7 +287,9 @@ impl Shared {
             let used = self.copies().iter().map(|copy| copy.store.disk_bytes()).sum();
             let shared = self.clone();
             let measure = move || shared.folder.measure(&shared.config.tuning, used);
-            if let Ok(Err(cause)) = tokio::task::spawn_blocking(measure).await {
+            if let Ok(Err(cause)) = tokio::task::spawn_blocking(measure).await
+                && !is_shortage(&cause)
+            {
                 return self.fail_on_disk(cause);
             }
             self.heartbeats.lull.rest(MEASURE_DISK_EVERY).await;

@@ -1,16 +1,15 @@
-//! The server's port: connections, and the requests on them.
+//! The requests on the server's connections.
 
 use std::io;
 use std::sync::Arc;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use ledgerline_security::split;
+use ledgerline_security::{Socket, split};
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{Instant as _, ReadPolicy};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
@@ -21,11 +20,10 @@ use super::resume::{self, Obstacle};
 use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
-use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
+use crate::wire::handshake::FOR_HEARTBEATS;
 use crate::wire::{Channel, Errand, RaftMessage, Request, Response, View, frame};
-use crate::{Error, History, Lane};
+use crate::{History, Lane};
 
-const MAX_CONNECTIONS: usize = 16_384;
 /// The most requests in progress on one connection. Further ones wait in its socket.
 const MAX_REQUESTS: usize = 2048;
 /// A lane takes no more records while this much of it is uncommitted, or not yet on this disk.
@@ -42,57 +40,9 @@ const NOT_LEADING: &str = "the server does not lead that lane";
 type Answer = Result<Response, String>;
 type Answers = mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>;
 
-/// Runs on the heartbeats' thread, and passes all other connections to the main runtime.
-pub(super) async fn listen(shared: Arc<Shared>, listener: std::net::TcpListener) {
-    let listener = match TcpListener::from_std(listener) {
-        Ok(listener) => listener,
-        Err(cause) => return shared.fail(Error::Unavailable(format!("cannot listen: {cause}"))),
-    };
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let (mut stream, from) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}; check the limit on files");
-                sleep(Duration::from_millis(100)).await;
-                continue;
-            }
-        };
-        let shared = shared.clone();
-        tokio::spawn(async move {
-            let purpose = timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await;
-            let (Ok(Ok(purpose)), Ok(stream)) = (purpose, stream.into_std()) else { return };
-            let server = shared.clone();
-            let connection = async move {
-                if let Err(error) = converse(&server, stream, purpose).await {
-                    tracing::debug!("the connection from {from} ended: {error}");
-                }
-                drop(place);
-            };
-            match purpose {
-                FOR_HEARTBEATS => connection.await,
-                FOR_REQUESTS => shared.spawn(connection),
-                _ => {}
-            }
-        });
-    }
-}
-
-async fn converse(
-    shared: &Arc<Shared>,
-    stream: std::net::TcpStream,
-    purpose: u8,
-) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    // Without this, a connection from a machine that lost power would hold its place for ever.
-    rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-    let config = &shared.config;
-    let greet = async {
-        let mut socket = config.tls.acceptor.secure(TcpStream::from_std(stream)?).await?;
-        handshake::admit(&mut socket, config.ledger, &config.name, shared.process).await?;
-        io::Result::Ok(socket)
-    };
-    let (reader, mut writer) = split(timeout(HANDSHAKE_TIMEOUT, greet).await??);
+/// Serves a connection that has been admitted.
+pub(super) async fn converse(shared: &Arc<Shared>, socket: Socket, purpose: u8) -> io::Result<()> {
+    let (reader, mut writer) = split(socket);
     let mut reader = BufReader::new(reader);
     if purpose == FOR_HEARTBEATS {
         while let (number, Request::Heartbeat) = frame::read::<(u64, Request)>(&mut reader).await? {

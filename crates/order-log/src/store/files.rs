@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use ledgerline_security::resources::is_shortage;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
 use raft_log::{RaftLog, RaftLogRecord};
@@ -111,10 +112,15 @@ pub(super) fn sync(wal: &mut Wal) -> io::Result<impl FnOnce() -> io::Result<()> 
     Ok(move || result.recv().unwrap_or(Err(io::ErrorKind::BrokenPipe.into())))
 }
 
-/// The number that names this copy. It is drawn anew if it is missing, or the copy is empty.
+/// The number that names this copy. It is drawn anew if it is missing or garbled, or the copy is
+/// empty. A new one says that the copy may have lost entries, so a failed read must not draw one.
 pub(super) fn disk_id(dir: &Path, is_empty: bool) -> io::Result<u64> {
     let path = dir.join(DISK_ID);
-    let found = fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok());
+    let found = match fs::read(&path) {
+        Ok(bytes) => String::from_utf8_lossy(&bytes).trim().parse().ok(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        Err(error) => return Err(error),
+    };
     if let Some(id) = found.filter(|_| !is_empty) {
         return Ok(id);
     }
@@ -133,6 +139,7 @@ pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, Other, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | Other | UnexpectedEof)
+        && !is_shortage(error)
 }
 
 /// Cuts the log off before its first bad record. Says whether that was only a torn write.

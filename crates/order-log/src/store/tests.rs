@@ -50,6 +50,20 @@ fn reopened(dir: &Path) -> (u64, u64) {
     (store.disk, entries.len() as u64)
 }
 
+#[test]
+fn a_shortage_is_taken_neither_for_damage_nor_for_a_bad_disk() {
+    use rustix::io::Errno;
+    for code in [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN] {
+        // That is how raft-log passes some errors on.
+        let wrapped = io::Error::other(format!("{}; when:(open)", io::Error::from(code)));
+        for error in [code.into(), wrapped] {
+            assert!(!files::is_damage(&error));
+            let advice = crate::Error::of_folder(Path::new("lanes"), error).to_string();
+            assert!(advice.contains("ulimit") && !advice.contains("empty folder"), "{advice}");
+        }
+    }
+}
+
 fn cases() -> ProptestConfig {
     // Each case makes a dozen fsyncs.
     ProptestConfig::with_cases(ProptestConfig::default().cases / 8)

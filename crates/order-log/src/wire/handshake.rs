@@ -1,8 +1,8 @@
 //! The first bytes on a connection.
 //!
-//! The dialler sends one plain byte that says whether the connection is for heartbeats, because
-//! the server must choose a thread for it before TLS begins. Under TLS it then says whom it
-//! expects, and the server gives a verdict. A refusal reveals nothing about the server.
+//! The dialler sends one plain byte that says whether the connection is for heartbeats, which
+//! have a thread of their own. Under TLS it then says whom it expects, and the server gives a
+//! verdict. A refusal reveals nothing about the server.
 
 use std::io;
 use std::time::Duration;

@@ -14,3 +14,4 @@ mod old_disks;
 mod restarts;
 mod seeded;
 mod speed;
+mod strangers;

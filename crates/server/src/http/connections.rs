@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use ledgerline_runtime::gateway::Moment;
 use ledgerline_security::Acceptor;
+use ledgerline_security::resources::share_of_files;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -22,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::arrivals::Watched;
 use super::pauses::{Connection, HEARTBEAT, Pauses};
+use crate::server::BACKLOG;
 
 /// Further clients wait in the kernel's backlog.
 const MAX_CONNECTIONS: u64 = 8192;
@@ -71,15 +73,42 @@ impl Use {
     }
 }
 
+/// How many connections a port takes.
+#[derive(Clone, Copy)]
+pub(super) struct Places {
+    most: usize,
+    /// The backlog is emptied after a pause. Connections beyond this many are then closed unread.
+    most_after_a_pause: usize,
+}
+
+impl Places {
+    /// RocksDB may take half of a node's files, and the rest of the node needs some too.
+    pub fn of_node(memory_bytes: u64) -> Places {
+        let most = memory_bytes / MEMORY_BYTES_PER_CONNECTION;
+        Places::within(most.clamp(MIN_CONNECTIONS, MAX_CONNECTIONS), share_of_files(4))
+    }
+
+    /// Only probes and operators use a log server's HTTP port.
+    pub fn of_log_server() -> Places {
+        Places::within(MIN_CONNECTIONS, share_of_files(16))
+    }
+
+    fn within(most: u64, files: usize) -> Places {
+        Places {
+            most: files.min(most as usize),
+            most_after_a_pause: files.saturating_add(files / 2),
+        }
+    }
+}
+
 /// Serves until `closing`, and then until the requests in progress are answered.
 pub(super) async fn serve(
     listener: TcpListener,
     acceptor: Acceptor,
     router: Router,
-    memory_bytes: u64,
+    Places { most, most_after_a_pause }: Places,
     closing: CancellationToken,
 ) {
-    let most = (memory_bytes / MEMORY_BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
     let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -99,14 +128,22 @@ pub(super) async fn serve(
             tracing::warn!(
                 "the process was paused; dropping the events that were posted meanwhile"
             );
-            for socket in
-                std::iter::from_fn(|| next.take().or_else(|| accept_waiting(&listener).ok()))
-            {
-                connections.spawn(start(socket, made_after, waiting_since));
+            let failure = (0..2 * BACKLOG).find_map(|_| {
+                match next.take().map_or_else(|| accept_waiting(&listener), Ok) {
+                    Ok(socket) if connections.len() < most_after_a_pause => {
+                        connections.spawn(start(socket, made_after, waiting_since));
+                    }
+                    Ok(_closed_unread) => {}
+                    Err(error) => return Some(error),
+                }
+                None
+            });
+            // A backlog that could not be emptied still holds connections from before the pause.
+            if failure.is_none_or(|error| error.kind() == ErrorKind::WouldBlock) {
+                made_after = count;
             }
-            made_after = count;
         }
-        if let Some(socket) = next.take_if(|_| connections.len() < most as usize) {
+        if let Some(socket) = next.take_if(|_| connections.len() < most) {
             connections.spawn(start(socket, made_after, waiting_since));
         }
         if next.is_some() {
@@ -121,7 +158,8 @@ pub(super) async fn serve(
                 Err(_) => {}
             }
         }
-        if connections.len() >= most as usize && swept_at.elapsed() >= SWEEP_INTERVAL {
+        let is_crowded = connections.len() >= most || waiting_since.is_some();
+        if is_crowded && swept_at.elapsed() >= SWEEP_INTERVAL {
             swept_at = Instant::now();
             sweeps.notify_waiters();
         }

@@ -38,6 +38,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::admission::{Admission, Room};
+use self::connections::Places;
 use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
@@ -73,7 +74,8 @@ pub(crate) fn serve(
     let reads = admission.for_reads();
     let api = Arc::new(Api { gateway, admission, reads, survey: Survey::new(config) });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
-    accept(listener, router(api, config)?.layer(probed), config, closing)
+    let places = Places::of_node(config.memory_bytes());
+    accept(listener, router(api, config)?.layer(probed), config, places, closing)
 }
 
 /// Serves other routes than a node's, with the same TLS and tokens.
@@ -83,20 +85,21 @@ pub(crate) fn serve_routes(
     config: &Config,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    accept(listener, guard(routes, config)?, config, closing)
+    accept(listener, guard(routes, config)?, config, Places::of_log_server(), closing)
 }
 
 fn accept(
     listener: TcpListener,
     router: Router,
     config: &Config,
+    places: Places,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let security = &config.security;
     security.check_http(listener.local_addr()?)?;
     let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
     let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
-    Ok(connections::serve(listener, acceptor, router, config.memory_bytes(), closing))
+    Ok(connections::serve(listener, acceptor, router, places, closing))
 }
 
 /// Lets only those with a token use the routes. Without tokens, it keeps out web pages.

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
-use crate::support::{PATIENCE, Site, TRANSFER, TRANSFERS, transfer};
+use crate::support::{PATIENCE, Site, TRANSFER, TRANSFERS, transfer, with_few_files};
 
 const GARBLED_REQUESTS: u64 = 3000;
 
@@ -268,4 +268,20 @@ fn strangers_give_up_their_places_whether_they_dawdle_or_keep_asking() {
         });
         assert!(is_answered, "after {}", first.escape_ascii());
     }
+}
+
+#[test]
+fn silent_strangers_leave_the_ledger_its_files() {
+    const MOST_FILES: u32 = 512;
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    let server = Site::serve_by(with_few_files(MOST_FILES, &site.serve_command()));
+    let address = &server.client.address;
+    let _held = Vec::from_iter((0..MOST_FILES).map(|_| send(address, b"")));
+    // It is answered only after all before it were accepted, and a checkpoint needs new files.
+    let waiting = send(address, &request("POST", b"/v1/checkpoints", "", b""));
+    // A silent connection would time out by itself after twice as long.
+    waiting.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(status_of(waiting), Some(200));
 }

@@ -26,6 +26,14 @@ pub fn ledgerline() -> Command {
     command
 }
 
+/// The same command, with a limit on open files that it cannot raise.
+pub fn with_few_files(most: u32, command: &Command) -> Command {
+    let mut limited = Command::new("prlimit");
+    limited.arg(format!("--nofile={most}")).arg(command.get_program()).args(command.get_args());
+    limited.env_remove("LEDGERLINE_LOG");
+    limited
+}
+
 /// Polls until `look` finds something.
 pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + PATIENCE;
@@ -109,7 +117,12 @@ impl Site {
 
     /// Starts the ledger, and waits until it is ready.
     pub fn serve(&self) -> Server {
-        let mut process = Process(self.serve_command().stderr(Stdio::piped()).spawn().unwrap());
+        Site::serve_by(self.serve_command())
+    }
+
+    /// The same, with a command that ends up as [`Site::serve_command`].
+    pub fn serve_by(mut command: Command) -> Server {
+        let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
         let log = BufReader::new(process.0.stderr.take().unwrap());
         let (announce, announced) = mpsc::channel();
         std::thread::spawn(move || {

@@ -10,12 +10,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use libc::{c_int, iovec, ssize_t};
+use libc::{c_int, c_void, iovec, ssize_t};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 pub static SYNC_MILLIS: AtomicU64 = AtomicU64::new(0);
 pub static IS_FULL: AtomicBool = AtomicBool::new(false);
+/// The next read of a copy's identity fails for want of memory.
+pub static FAILS_TO_READ_ID: AtomicBool = AtomicBool::new(false);
 /// Only a measurement needs the machine's own disk to do the work.
 pub static REALLY_SYNCS: AtomicBool = AtomicBool::new(false);
 
@@ -61,6 +63,18 @@ unsafe extern "C" fn writev(fd: c_int, parts: *const iovec, count: c_int) -> ssi
         return -1;
     }
     unsafe { libc::syscall(libc::SYS_writev, fd, parts, count) as ssize_t }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(fd: c_int, buffer: *mut c_void, bytes: usize) -> ssize_t {
+    let is_id =
+        || fs::read_link(format!("/proc/self/fd/{fd}")).is_ok_and(|it| it.ends_with("disk-id"));
+    if FAILS_TO_READ_ID.load(Relaxed) && is_id() {
+        FAILS_TO_READ_ID.store(false, Relaxed);
+        unsafe { *libc::__errno_location() = libc::ENOMEM };
+        return -1;
+    }
+    unsafe { libc::syscall(libc::SYS_read, fd, buffer, bytes) as ssize_t }
 }
 
 /// The segments of every lane in a server's folder, in order.

@@ -43,8 +43,9 @@ pub struct Cluster {
     pub sync_millis: u64,
     /// The servers whose files have been damaged on purpose.
     pub damaged: Vec<usize>,
+    /// Where the servers themselves listen, behind their proxies.
+    pub addresses: Vec<SocketAddrV4>,
     settings: Settings,
-    addresses: Vec<SocketAddrV4>,
     processes: Vec<Option<Child>>,
     conditions: watch::Sender<Conditions>,
     dir: TempDir,
@@ -107,6 +108,11 @@ impl Cluster {
 
     pub fn folder(&self, server: usize) -> PathBuf {
         self.dir.path().join(&self.members[server].name)
+    }
+
+    /// All that the server has logged.
+    pub fn log(&self, server: usize) -> String {
+        fs::read_to_string(self.folder(server).with_extension("log")).unwrap_or_default()
     }
 
     pub fn pid(&self, server: usize) -> Option<u32> {
@@ -305,8 +311,7 @@ impl Drop for Cluster {
             _ = child.kill();
             _ = child.wait();
         }
-        let log_of = |server| fs::read_to_string(self.folder(server).with_extension("log"));
-        let logs: Vec<_> = (0..self.members.len()).map(|s| log_of(s).unwrap_or_default()).collect();
+        let logs: Vec<_> = (0..self.members.len()).map(|server| self.log(server)).collect();
         // A server gets over these by filling the copy again, which must not hide a bug.
         let is_unexplained = |server: usize, line: &str| {
             line.contains("panicked")

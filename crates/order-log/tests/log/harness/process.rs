@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_order_log::{Member, Server, ServerConfig, Tls, Tuning};
+use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
@@ -20,6 +21,10 @@ pub struct Settings {
     pub election_timeout: Duration,
     pub max_bytes: Option<u64>,
     pub segment_bytes: usize,
+    /// The limit on open files, if it is not this machine's.
+    pub most_files: Option<u64>,
+    /// Whether a process's first read of a `disk-id` fails.
+    pub fails_to_read_id: bool,
     /// No proxies, and real fsyncs.
     pub is_bare: bool,
 }
@@ -27,7 +32,14 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Settings {
         let election_timeout = Tuning::default().election_timeout;
-        Settings { election_timeout, max_bytes: None, segment_bytes: 256 << 10, is_bare: false }
+        Settings {
+            election_timeout,
+            max_bytes: None,
+            segment_bytes: 256 << 10,
+            most_files: None,
+            fails_to_read_id: false,
+            is_bare: false,
+        }
     }
 }
 
@@ -57,8 +69,13 @@ fn server() {
     let filter = std::env::var("RUST_LOG").unwrap_or("ledgerline_order_log=info".to_owned());
     let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
     log.with_ansi(false).with_target(false).init();
+    if let Some(most) = settings.most_files {
+        let limit = Rlimit { current: Some(most), maximum: Some(most) };
+        setrlimit(Resource::Nofile, limit).unwrap();
+    }
     network::OWN_ADDRESS.set(*listen.ip()).unwrap();
     disk::SYNC_MILLIS.store(sync_millis, Relaxed);
+    disk::FAILS_TO_READ_ID.store(settings.fails_to_read_id, Relaxed);
     disk::REALLY_SYNCS.store(settings.is_bare, Relaxed);
 
     let (stop, stopping) = tokio::sync::oneshot::channel();

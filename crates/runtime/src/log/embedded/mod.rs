@@ -28,7 +28,7 @@ impl EmbeddedLog {
     /// Opens the order log in `folder`. This blocks.
     pub fn start(folder: &Path, ledger: u64, inputs: &Inputs) -> anyhow::Result<Self> {
         let mut end = SyncedEnd::new(folder, ledger);
-        let segments = Segments::open_reaching(folder, ledger, end.read())?;
+        let segments = Segments::open_reaching(folder, ledger, end.read()?)?;
         // A batch that was never synced before is durable now, and will be answered.
         end.write(segments.end_offset());
         Ok(Self { order_log: OrderLog::start(segments, end, inputs)? })

@@ -153,8 +153,13 @@ impl Worker {
         let size = |all: &[Bytes]| all.iter().map(|it| it.len() as u64).sum::<u64>();
         match self.segments.append(&records) {
             Ok(()) => self.segments.saved_bytes += size(&batches).saturating_sub(size(&records)),
-            Err(full @ AppendError::NoSpace(_)) => {
-                let problem = format!("{full}. Results resume once the disk has room");
+            Err(lack @ (AppendError::NoSpace(_) | AppendError::Shortage(_))) => {
+                let problem = match lack {
+                    AppendError::NoSpace(_) => {
+                        format!("{lack}. Results resume once the disk has room")
+                    }
+                    _ => lack.to_string(),
+                };
                 if self.shared.problem.lock().replace(problem.clone()).is_none() {
                     tracing::error!("{problem}");
                 }

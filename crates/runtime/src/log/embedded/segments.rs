@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use ledgerline_security::resources::{SHORTAGE_ADVICE, is_shortage};
 
 use super::frame::{self, Contents, HEADER_BYTES, LABEL_BYTES, Salt};
 use super::synced_end;
@@ -28,6 +29,9 @@ pub enum AppendError {
     /// Nothing was appended and nothing was harmed. The same append may be tried again.
     #[error("there is no space for the order log: {0}")]
     NoSpace(io::Error),
+    /// No segment could be begun, and nothing was harmed. The same append may be tried again.
+    #[error("the order log cannot begin a segment: {0}. {SHORTAGE_ADVICE}")]
+    Shortage(io::Error),
     /// The disk can't be trusted. The log must be opened again before any further use.
     #[error("could not write the order log: {0}. Check the disk, then start the ledger again")]
     Disk(io::Error),
@@ -74,7 +78,10 @@ impl Segments {
             let metadata = fs::metadata(segment_path(folder, first_offset));
             first_offset == 0 && metadata.is_ok_and(|file| file.len() <= LABEL_BYTES as u64)
         };
-        list(folder).is_ok_and(|first_offsets| !first_offsets.into_iter().all(is_new))
+        match list(folder) {
+            Ok(first_offsets) => !first_offsets.into_iter().all(is_new),
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        }
     }
 
     /// Opens the log of `ledger`, drops a torn tail, and makes all that remains durable.
@@ -85,7 +92,10 @@ impl Segments {
     /// The same, for a log that is known to have been synced up to the offset `synced_end`.
     pub(super) fn open_reaching(folder: &Path, ledger: u64, synced_end: u64) -> Result<Self> {
         let missing = || format!("the order log {} is missing. {DAMAGE_ADVICE}", folder.display());
-        let first_offsets = list(folder).with_context(missing)?;
+        let first_offsets = match list(folder) {
+            Err(error) if is_shortage(&error) => Err(error).context(SHORTAGE_ADVICE)?,
+            listed => listed.with_context(missing)?,
+        };
         let first_offset = *first_offsets.back().with_context(missing)?;
         let path = segment_path(folder, first_offset);
         let (bytes, contents) = read(&path, Salt::new(ledger, first_offset))?;
@@ -161,7 +171,10 @@ impl Segments {
     /// Appends all of `batches` with one fsync, or none of them.
     pub fn append(&mut self, batches: &[Bytes]) -> Result<(), AppendError> {
         if self.synced_bytes + self.saved_bytes >= SEGMENT_BYTES {
-            self.newest = create_segment(&self.folder, self.ledger, self.end_offset)?;
+            self.newest = match create_segment(&self.folder, self.ledger, self.end_offset) {
+                Err(error) if is_shortage(&error) => return Err(AppendError::Shortage(error)),
+                created => created?,
+            };
             self.first_offsets.push_back(self.end_offset);
             (self.synced_bytes, self.saved_bytes) = (LABEL_BYTES as u64, 0);
         }

@@ -4,11 +4,12 @@
 //! The note is written after each sync and before any result, so it never claims too much. It is
 //! synced only when the log closes; a power cut may leave an older one, or none.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use ledgerline_security::resources::read_unless_lost;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) struct SyncedEnd {
@@ -29,10 +30,10 @@ impl SyncedEnd {
     }
 
     /// The log must reach this offset. It is 0 if the note is missing, damaged or another ledger's.
-    pub fn read(&self) -> u64 {
-        let bytes = fs::read(&self.path).unwrap_or_default();
+    pub fn read(&self) -> io::Result<u64> {
+        let bytes = read_unless_lost(&self.path)?;
         let offset = bytes.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
-        if bytes.starts_with(&self.encode(offset)) { offset } else { 0 }
+        Ok(if bytes.starts_with(&self.encode(offset)) { offset } else { 0 })
     }
 
     /// The log is durable without the note, so failing to write it holds nothing back.

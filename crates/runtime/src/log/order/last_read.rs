@@ -4,14 +4,15 @@
 //! Nothing waits for it. An entry that is old is still true, and one that is torn, missing, of
 //! another ledger or from before a loss that an operator accepted fails its checksum, and says nothing.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ledgerline_engine::{LaneId, LogPosition};
 use ledgerline_kafka_connector::Provenance;
+use ledgerline_security::resources::read_unless_lost;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -44,7 +45,8 @@ impl LastRead {
 
     pub async fn load(&self) -> Result<Vec<LogPosition>> {
         let path = self.path.clone();
-        let bytes = spawn_blocking(|| fs::read(path)).await?.unwrap_or_default();
+        let bytes = spawn_blocking(move || read_unless_lost(&path)).await?;
+        let bytes = bytes.with_context(|| format!("cannot read {}", self.path.display()))?;
         let entries = bytes.as_chunks::<8>().0.as_chunks::<5>().0.iter().filter_map(|entry| {
             let [lane, timeline, leader, offset, _] = entry.map(u64::from_le_bytes);
             let position =

@@ -3,10 +3,13 @@
 // S3Proxy itself never syncs. Here it writes each upload into a bucket of its own. The file is
 // synced there, then linked or renamed to its key in one step, and the folders above it are synced.
 // Only then is the upload answered, and any other request that may have seen it.
+//
+// It has no credentials, so it also keeps out the web pages that a browser on this machine shows.
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.*;
 import java.util.*;
@@ -16,6 +19,11 @@ import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.blobstore.ForwardingBlobStore;
 import org.gaul.s3proxy.blobstore.domain.MultipartUpload;
 import org.gaul.s3proxy.nio2blob.FilesystemNio2BlobStore;
+import org.gaul.shaded.org.eclipse.jetty.server.Handler;
+import org.gaul.shaded.org.eclipse.jetty.server.Request;
+import org.gaul.shaded.org.eclipse.jetty.server.Response;
+import org.gaul.shaded.org.eclipse.jetty.server.Server;
+import org.gaul.shaded.org.eclipse.jetty.util.Callback;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.*;
@@ -34,7 +42,43 @@ public final class SyncedS3Proxy extends ForwardingBlobStore {
             properties.load(file);
         }
         var store = new SyncedS3Proxy(Path.of(properties.getProperty("jclouds.filesystem.basedir")));
-        S3Proxy.Builder.fromProperties(properties).blobStore(store).build().start();
+        var proxy = S3Proxy.Builder.fromProperties(properties).blobStore(store).build();
+        // S3Proxy offers no other way to see a request's headers.
+        var field = S3Proxy.class.getDeclaredField("server");
+        field.setAccessible(true);
+        var server = (Server) field.get(proxy);
+        var host = URI.create(properties.getProperty("s3proxy.endpoint")).getHost();
+        server.setHandler(new NoWebPages(server.getHandler(), host.equals("127.0.0.1")));
+        proxy.start();
+    }
+
+    /**
+     * A browser names the page in `Origin` with every request that can change anything. A page that
+     * points its own name at loopback can read without one, but that name is then the `Host`.
+     */
+    private static final class NoWebPages extends Handler.Wrapper {
+        /** An IP address, or a name that no public web site can have. */
+        private static final String LOCAL_HOST =
+                "(?i)(\\[[0-9a-f:.]+]|[0-9.]+|[^.:]*|.*\\.localhost)(:[0-9]*)?";
+
+        /** Otherwise it trusts a network, whose names for it are unknown. */
+        private final boolean isOnLoopback;
+
+        NoWebPages(Handler s3, boolean isOnLoopback) {
+            super(s3);
+            this.isOnLoopback = isOnLoopback;
+        }
+
+        @Override
+        public boolean handle(Request request, Response response, Callback done) throws Exception {
+            var host = request.getHeaders().get("Host");
+            var isStrangeHost = isOnLoopback && host != null && !host.matches(LOCAL_HOST);
+            if (!isStrangeHost && !request.getHeaders().contains("Origin")) {
+                return super.handle(request, response, done);
+            }
+            Response.writeError(request, response, done, 403, "This S3 server does not serve web pages.");
+            return true;
+        }
     }
 
     private SyncedS3Proxy(Path root) throws IOException {

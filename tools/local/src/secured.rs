@@ -37,10 +37,11 @@ pub(crate) fn broker_properties(files: &TestFiles) -> Result<String> {
 const MODULES: &str = "org.apache.kafka.common.security";
 
 /// SCRAM users live in the cluster's metadata, so they are added when a controller is formatted.
-pub(crate) fn format_arguments(files: &TestFiles) -> Result<[String; 2]> {
+/// These are lines for a file of Java's arguments, as every user can read a command line.
+pub(crate) fn format_arguments(files: &TestFiles) -> Result<String> {
     let password = files.kafka_password().read()?;
     let user = format!("[name={KAFKA_USER},password={}]", password.expose());
-    Ok([256, 512].map(|bits| format!("--add-scram=SCRAM-SHA-{bits}={user}")))
+    Ok([256, 512].map(|bits| format!("\"--add-scram=SCRAM-SHA-{bits}={user}\"\n")).concat())
 }
 
 /// The bodies of the two requests that log in with PLAIN.

@@ -28,6 +28,8 @@ pub const BUCKET: &str = "ledgerline";
 const KAFKA_CLUSTER_ID: &str = "bGVkZ2VybGluZS1sb2NhbA";
 /// Java compiles this as it starts, so a machine needs nothing beside Java and the jars.
 const S3_LAUNCHER: &str = "SyncedS3Proxy.java";
+/// In the server's folder, while Kafka formats its data folder.
+const FORMAT_ARGUMENTS: &str = "format.arguments";
 /// In the data folder, beside Kafka's own files. It names the version that formatted the folder.
 const VERSION_FILE: &str = "ledgerline-kafka-version";
 pub(crate) const LOOPBACK: &str = "127.0.0.1";
@@ -162,15 +164,19 @@ impl Server {
         }
         fs::write(data.join(VERSION_FILE), self.kafka_version())?;
         let users = self.secured.as_ref().filter(|_| matches!(self.role, Role::Controller { .. }));
+        let users = users.map(secured::format_arguments).transpose()?.unwrap_or_default();
+        // Java expands such a file only up to the main class, so that has to be in it.
+        let arguments = self.dir.join(FORMAT_ARGUMENTS);
+        write_privately(&arguments, &format!("kafka.tools.StorageTool format\n{users}"))?;
         let mut command = self.java()?;
         command
-            .args(["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "kafka.tools.StorageTool"])
-            .args(["format", "--cluster-id", KAFKA_CLUSTER_ID, "--config"])
+            .args(["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", &format!("@{FORMAT_ARGUMENTS}")])
+            .args(["--cluster-id", KAFKA_CLUSTER_ID, "--config"])
             .arg(self.properties_file())
-            .args(users.map(secured::format_arguments).transpose()?.into_iter().flatten())
             .stdin(Stdio::null());
-        let output = Child::output(&mut command)
-            .context("can't run `java`; Kafka needs Java 17 or newer")?;
+        let output = Child::output(&mut command);
+        fs::remove_file(arguments)?;
+        let output = output.context("can't run `java`; Kafka needs Java 17 or newer")?;
         ensure!(
             output.status.success(),
             "Kafka could not format {}:\n{}{}",
@@ -216,6 +222,12 @@ impl Server {
     }
 }
 
+fn write_privately(path: &Path, text: &str) -> Result<()> {
+    let mut private = fs::File::options();
+    private.write(true).create(true).truncate(true).mode(0o600);
+    Ok(private.open(path)?.write_all(text.as_bytes())?)
+}
+
 fn exchange(socket: &mut Box<dyn Blocking>, request: &[u8]) -> Result<Vec<u8>> {
     socket.write_all(request)?;
     let (mut length, mut answer) = ([0; 4], Vec::new());
@@ -257,9 +269,7 @@ impl Service for Server {
     }
 
     fn prepare(&self) -> Result<Command> {
-        let mut private = fs::File::options();
-        private.write(true).create(true).truncate(true).mode(0o600);
-        private.open(self.properties_file())?.write_all(settings::properties(self)?.as_bytes())?;
+        write_privately(&self.properties_file(), &settings::properties(self)?)?;
         match self.role {
             Role::S3 => fs::create_dir_all(self.data_dir().join(BUCKET))?,
             _ if self.is_empty() => self.format()?,

@@ -7,10 +7,12 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use ledgerline_local::{
     BUCKET, Jars, Ports, Reaper, Servers, Service, Size, TestCluster, find, mend_kafka,
 };
+use ledgerline_security::TestFiles;
 use tempfile::TempDir;
 
 #[test]
@@ -133,6 +135,44 @@ fn ask_s3(cluster: &TestCluster, method: &str, header: &str, body: &str) -> Stri
     let mut answer = String::new();
     socket.read_to_string(&mut answer).unwrap();
     answer
+}
+
+#[test]
+fn s3_serves_no_web_page() {
+    let cluster = TestCluster::s3();
+    let status = |method, header: &str| {
+        let answer = ask_s3(&cluster, method, &format!("{header}\r\n"), "");
+        answer.split(' ').nth(1).unwrap().to_owned()
+    };
+    ask_s3(&cluster, "PUT", "", "some rows");
+    let hosts = ["stranger.example:80", "localhost.stranger.example", "127.0.0.1.example"];
+    let pages = hosts.map(|host| format!("Host: {host}"));
+    for page in pages.iter().map(String::as_str).chain(["Origin: null"]) {
+        for method in ["GET", "PUT", "POST", "DELETE", "OPTIONS"] {
+            assert_eq!(status(method, page), "403", "{method} with {page}");
+        }
+    }
+    for host in ["localhost:1", "127.0.0.1:1", "[::1]:1"] {
+        assert_eq!(status("GET", &format!("Host: {host}")), "200", "{host}");
+    }
+    assert!(ask_s3(&cluster, "GET", "", "").ends_with("some rows"));
+}
+
+#[test]
+fn no_command_line_shows_the_password_of_a_secured_kafka() {
+    let folder = TempDir::new().unwrap();
+    let files = TestFiles::create(folder.path(), &["127.0.0.1".into()]).unwrap();
+    let password = files.kafka_password().read().unwrap();
+    thread::scope(|scope| {
+        let starting = scope.spawn(|| TestCluster::builder().brokers(1).secured(&files).start());
+        while !starting.is_finished() {
+            for process in fs::read_dir("/proc").unwrap().flatten() {
+                let line = fs::read(process.path().join("cmdline")).unwrap_or_default();
+                assert!(!String::from_utf8_lossy(&line).contains(password.expose()));
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
 }
 
 #[test]

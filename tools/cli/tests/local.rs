@@ -146,6 +146,41 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
 }
 
 #[test]
+fn down_and_up_find_the_processes_of_a_moved_folder_and_spare_those_of_a_copied_one() {
+    let folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    let at = |name: &str| folder.root.path().join(name);
+    let local = |command: &str, name: &str| {
+        Command::new(LEDGERLINE).args(["local", command, "--dir"]).arg(at(name)).output().unwrap()
+    };
+    let flags = "--shards 1 --replicas 1 --brokers 0 --from tables --port-base";
+    assert_succeeds(folder.local("up", &format!("{flags} {}", folder.ports.base())));
+    fs::create_dir(at("copy")).unwrap();
+    for file in ["local.json", "cluster.json"] {
+        fs::copy(folder.dir().join(file), at("copy").join(file)).unwrap();
+    }
+    assert_succeeds(local("down", "copy"));
+    assert!(!folder.nothing_listens());
+
+    // The folder is moved back before any assertion, so that a failure leaves no process behind.
+    let while_moved = |command| {
+        fs::rename(folder.dir(), at("moved")).unwrap();
+        let outcome = (local(command, "moved"), folder.nothing_listens());
+        // A process that was still running may have made some of its folders again.
+        let _ = fs::remove_dir_all(folder.dir());
+        fs::rename(at("moved"), folder.dir()).unwrap();
+        outcome
+    };
+    let (down, is_down) = while_moved("down");
+    assert_succeeds(down);
+    assert!(is_down);
+
+    assert_succeeds(while_moved("up").0);
+    assert_succeeds(folder.local("up", ""));
+    assert_succeeds(folder.local("down", ""));
+    assert!(folder.nothing_listens());
+}
+
+#[test]
 fn up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder() {
     let mut folder = Folder::new("1,USD,1000\n2,USD,0\n");
     folder.ports = Ports::reserve(Servers::port_count(3) + 8).unwrap();

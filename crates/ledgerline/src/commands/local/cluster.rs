@@ -1,7 +1,7 @@
 //! A local cluster's folder, and the processes that belong to it.
 //!
 //! Everything follows from the folder's path and its [`Shape`]. `cluster.json` is written for
-//! other programs, and is never read back.
+//! other programs, and is read back only to learn whether the folder has moved.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -110,6 +110,22 @@ impl Cluster {
             dir,
             shape.with_context(|| format!("can't read {}", path.display()))?,
         )))
+    }
+
+    /// The same cluster at the path where it was last started, if its folder has moved since.
+    /// Processes are known by that path. A copy's original is still there, and is left alone.
+    pub fn before_its_move(&self) -> Result<Option<Cluster>> {
+        let path = self.dir.join(LISTING_FILE);
+        let listing = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.with_context(|| format!("can't read {}", path.display()))?,
+        };
+        let listing: Value = serde_json::from_slice(&listing).unwrap_or_default();
+        let former = listing["processes"][0]["dir"].as_str().and_then(|it| Path::new(it).parent());
+        let Some(former) = former.filter(|&it| it != self.dir) else { return Ok(None) };
+        let is_link_to_here = former.canonicalize().is_ok_and(|it| it == self.dir);
+        let has_moved = is_link_to_here || former.join(SHAPE_FILE).try_exists().is_ok_and(|it| !it);
+        Ok(has_moved.then(|| Cluster::new(former, self.shape.clone())))
     }
 
     pub fn config_file(&self) -> PathBuf {

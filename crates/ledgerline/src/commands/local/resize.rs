@@ -6,7 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::Config;
 use ledgerline_local::{Lifetime, bring_up, shut_down};
@@ -38,6 +38,11 @@ impl Resize {
         let (dir, _lock) = lock(&self.dir)?;
         let created = Cluster::open(&dir)?.filter(|it| it.shape.created);
         let mut cluster = created.ok_or_else(|| no_cluster_in(&dir))?;
+        ensure!(
+            cluster.before_its_move()?.is_none(),
+            "{} has moved since its cluster was started; run `local up` first",
+            dir.display()
+        );
         cluster.start_servers()?;
         let aim = cluster.shape.next.as_deref().unwrap_or(&cluster.shape);
         let (shards, replicas, lanes) = (self.shards, self.replicas, self.lanes);

@@ -60,7 +60,12 @@ impl Up {
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
         let (dir, _lock) = lock(&self.dir)?;
-        let cluster = match Cluster::open(&dir)? {
+        let found = Cluster::open(&dir)?;
+        if let Some(former) = found.as_ref().map_or(Ok(None), Cluster::before_its_move)? {
+            // Whatever still runs holds the ports, and looks for its files at the old path.
+            former.stop(STOP_PATIENCE);
+        }
+        let cluster = match found {
             Some(cluster) if cluster.shape.created => self.repair(cluster, tuning, application)?,
             Some(interrupted) => {
                 interrupted.remove()?;
@@ -181,6 +186,7 @@ fn give_up_lost_disks(cluster: &Cluster) -> Result<()> {
 pub fn down(dir: &Path) -> Result<()> {
     let (dir, _lock) = lock(dir)?;
     let cluster = Cluster::open(&dir)?.ok_or_else(|| no_cluster_in(&dir))?;
+    cluster.before_its_move()?.inspect(|former| former.stop(STOP_PATIENCE));
     cluster.stop(STOP_PATIENCE);
     // Clear the pids in `cluster.json`, which the system may soon give to other processes. A
     // failure, as on a full disk, does not fail the command.

@@ -201,7 +201,8 @@ impl Destination {
         if urls.is_empty() {
             urls.extend(nodes.iter().map(|node| security.url(&node.http)));
         }
-        let client = security.client(Role::Write)?.build()?;
+        let most_idle = HttpTarget::most_connections().div_ceil(urls.len().max(1));
+        let client = security.client(Role::Write)?.pool_max_idle_per_host(most_idle).build()?;
         let hedge_after = (self.hedge_ms > 0).then(|| Duration::from_millis(self.hedge_ms));
         let (keeps_budget, clients) = (!self.no_budget, self.clients.get());
         let recording = self.record.clone();

@@ -6,7 +6,7 @@ use std::process::Command;
 use ledgerline_trials::Stream;
 use ledgerline_trials::verify::recording::Recorder;
 
-use crate::support::{Server, Site, fails, json, ledgerline, succeeds};
+use crate::support::{Server, Site, fails, json, ledgerline, succeeds, with_few_files};
 
 fn generated_site() -> Site {
     let site = Site::new();
@@ -50,6 +50,20 @@ fn recorded_runs_verify_until_an_event_is_missing_from_the_recording() {
     succeeds(&mut bench(&server, "1000"));
     let error = fails(&mut verify);
     assert!(error.contains("the contract is broken"), "{error}");
+}
+
+#[test]
+fn bench_keeps_its_batches_and_their_copies_within_its_limit_on_files() {
+    let (site, recording) = (generated_site(), tempfile::tempdir().unwrap());
+    drop(site.serve());
+    // With slow epochs, hundreds of batches are under way.
+    let tuning = "[tuning]\nepoch_interval_ms = 250";
+    let config = fs::read_to_string(site.config()).unwrap().replace("[tuning]", tuning);
+    fs::write(site.config(), config).unwrap();
+    let server = site.serve();
+    let (mut careless, url) = (bench(&server, "1000"), format!("http://{}", server.client.address));
+    careless.args(["--url", &url, "--url", &url, "--no-budget", "--clients", "2000"]);
+    succeeds(&mut with_few_files(256, careless.arg("--record").arg(recording.path())));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use super::HttpTarget;
@@ -30,7 +30,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Each batch adds this share of a copy to the budget, which holds at most `BUDGET_COPIES`.
 const BUDGET_SHARE: f64 = 0.2;
 const BUDGET_COPIES: f64 = 100.0;
-/// A copy that the budget cannot pay for looks again this often.
+/// A copy that the budget cannot pay for, or that has no connection, looks again this often.
 const BUDGET_POLL: Duration = Duration::from_millis(50);
 /// A copy is free this long after the last one, which is what the ledger's `Retry-After` asks for.
 const FREE_AFTER: Duration = Duration::from_secs(1);
@@ -39,6 +39,8 @@ const FREE_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Gateways {
     target: HttpTarget,
     state: Mutex<State>,
+    /// Each copy needs a connection, also after it has lost its race.
+    connections: Arc<Semaphore>,
     /// Hears of a broken promise, which a copy may find after its batch was answered.
     violations: mpsc::Sender<Violation>,
 }
@@ -89,7 +91,9 @@ impl Gateways {
         let nodes = vec![Node::default(); target.urls.len()];
         let median = Duration::from_millis(20);
         let state = Mutex::new(State { nodes, turn: 0, median, budget: BUDGET_COPIES });
-        Gateways { target, state, violations }
+        let connections =
+            Arc::new(Semaphore::new(HttpTarget::most_connections().min(Semaphore::MAX_PERMITS)));
+        Gateways { target, state, connections, violations }
     }
 
     /// Posts the lines until they are answered. After an error, they may have taken effect.
@@ -109,7 +113,7 @@ impl Gateways {
             let is_due = asked.len() < most_copies && next_copy <= now;
             if is_due && now < free_at && !self.spend() {
                 next_copy = free_at.min(now + BUDGET_POLL);
-            } else if is_due {
+            } else if is_due && let Ok(connection) = self.connections.clone().try_acquire_owned() {
                 was_hedged |= !asked.is_empty();
                 let node = self.choose(&asked);
                 asked.push(node);
@@ -117,8 +121,12 @@ impl Gateways {
                 free_at = now + FREE_AFTER;
                 let (gateways, batch, report) = (self.clone(), batch.clone(), report.clone());
                 tokio::spawn(async move {
-                    let _ = report.send((node, gateways.send_copy(node, &batch).await)).await;
+                    let fate = gateways.send_copy(node, &batch).await;
+                    drop(connection);
+                    let _ = report.send((node, fate)).await;
                 });
+            } else if is_due {
+                next_copy = now + BUDGET_POLL;
             }
             let (node, fate) = tokio::select! {
                 Some(ended) = fates.recv() => ended,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use ledgerline_security::resources::share_of_files;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -58,6 +59,12 @@ impl HttpTarget {
     /// behind. With fewer, they and not the ledger would limit the rate that can be held.
     pub const USUAL_CLIENTS: usize = 256;
 
+    /// How many connections may be in use, and how many more may be idle. A recording takes two
+    /// files for each batch under way, so together that leaves a fifth of the process's files free.
+    pub fn most_connections() -> usize {
+        share_of_files(5).max(Stream::ALL.len())
+    }
+
     /// One node that answers is enough, as a run may begin while a machine is down.
     pub(super) async fn connect(&self) -> Result<HttpLink> {
         let probe = |url: &String| self.client.get(url).timeout(Duration::from_secs(10)).send();
@@ -76,7 +83,14 @@ impl HttpTarget {
 impl HttpLink {
     pub fn start(self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) {
         let (violations, mut violated) = mpsc::channel(1);
-        let (recording, count) = (self.0.recording.clone(), self.0.clients);
+        let count = self.0.clients.min(HttpTarget::most_connections() / Stream::ALL.len());
+        if count < self.0.clients {
+            eprintln!(
+                "The limit on open files allows only {count} clients for each stream. For more, \
+                 raise `ulimit -Hn`."
+            );
+        }
+        let recording = self.0.recording.clone();
         let gateways = Arc::new(Gateways::new(self.0, violations));
         tasks.spawn(async move { violated.recv().await.map_or(Ok(()), |it| Err(it.into())) });
         for stream in Stream::ALL {

@@ -8,17 +8,22 @@ use futures::stream::FuturesUnordered;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Decision;
+use ledgerline_runtime::status::{accepted, addressed_to};
 
 /// Longer than a node takes to say that the ledger is stalled.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Returns once the decision is durable. Recording it twice changes nothing.
-pub(crate) async fn record(config: &Config, decision: &Decision) -> Result<()> {
+pub(crate) async fn record(
+    config: &Config,
+    ledger: Option<u64>,
+    decision: &Decision,
+) -> Result<()> {
     let client = &config.security.client(Role::Admin)?.timeout(PATIENCE).build()?;
     let ask = async |node: &NodeConfig| {
         let url = format!("{}/v1/decisions", config.security.url(&node.http));
-        let response = client.post(url).json(decision).send().await;
-        let answer = response.and_then(reqwest::Response::error_for_status);
+        let response = client.post(url).headers(addressed_to(ledger)).json(decision).send().await;
+        let answer = response.map_err(Into::into).and_then(accepted);
         answer.map_err(|error| format!("\n  {} at {}: {error}", node.name, node.http))
     };
     let mut answers: FuturesUnordered<_> = config.nodes.iter().map(ask).collect();

@@ -16,7 +16,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Epoch;
-use ledgerline_runtime::status::listening;
+use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot};
 use serde::Deserialize;
@@ -165,7 +165,7 @@ async fn open_after_checkpoint(
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
     let before = checkpoint_store.newest_manifest().await?.epoch();
-    let epoch = take_checkpoint(&identity.configure(config)).await?;
+    let epoch = take_checkpoint(&identity, config).await?;
     // The request goes through the order log, so even an idle ledger makes a new checkpoint.
     ensure!(
         before < epoch && epoch <= checkpoint_store.newest_manifest().await?.epoch(),
@@ -177,11 +177,14 @@ async fn open_after_checkpoint(
 }
 
 /// Returns a complete checkpoint that includes every result seen before the call.
-pub(crate) async fn take_checkpoint(config: &Config) -> Result<Epoch> {
-    timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await.with_context(|| {
-        let seconds = CHECKPOINT_TIMEOUT.as_secs();
-        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
-    })?
+pub(crate) async fn take_checkpoint(identity: &Identity, config: &Config) -> Result<Epoch> {
+    let config = identity.configure(config);
+    timeout(CHECKPOINT_TIMEOUT, request_checkpoint(&config, identity.ledger)).await.with_context(
+        || {
+            let seconds = CHECKPOINT_TIMEOUT.as_secs();
+            format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
+        },
+    )?
 }
 
 pub(crate) async fn open(
@@ -207,8 +210,8 @@ async fn write(
 }
 
 /// Asks every node at once and takes the first answer, so a dead or paused node delays nothing.
-async fn request_checkpoint(config: &Config) -> Result<Epoch> {
-    let client = config.security.client(Role::Admin)?;
+async fn request_checkpoint(config: &Config, ledger: u64) -> Result<Epoch> {
+    let client = config.security.client(Role::Admin)?.default_headers(addressed_to(ledger));
     let client = &client.connect_timeout(CONNECT_TIMEOUT).build()?;
     let requests = config
         .nodes
@@ -235,7 +238,7 @@ async fn ask(client: &reqwest::Client, url: &str) -> Result<Epoch> {
         let response = client.post(format!("{url}/v1/checkpoints")).send().await?;
         match response.status().as_u16() {
             429 | 503 | 504 => sleep(RETRY_INTERVAL).await,
-            _ => return Ok(response.error_for_status()?.json::<Answer>().await?.epoch),
+            _ => return Ok(accepted(response)?.json::<Answer>().await?.epoch),
         }
     }
 }

@@ -87,7 +87,8 @@ impl Results {
             );
         }
         let mark = hold.release(count);
-        decisions::record(&config, &Decision::ReleaseResults { partition, mark }).await?;
+        let decision = Decision::ReleaseResults { partition, mark };
+        decisions::record(&config, overview.ledger, &decision).await?;
         sleep(RETURN_TIME).await;
         let overview = Surveyor::survey_ledger(&config).await?;
         let statuses = overview.nodes.iter().flat_map(|it| &it.status);

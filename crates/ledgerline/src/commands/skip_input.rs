@@ -35,10 +35,8 @@ impl SkipInput {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
         let Self { partition: name, offsets, .. } = &self;
         let config = Config::load(&self.config)?;
-        let config = CheckpointStore::open(&config.checkpoints)?
-            .current_identity()
-            .await?
-            .configure(&config);
+        let identity = CheckpointStore::open(&config.checkpoints)?.current_identity().await?;
+        let config = identity.configure(&config);
         let kafka = config.kafka.as_ref().context("this ledger has no sources in Kafka")?;
         let names = TopicNames::new(kafka, application);
         let stream = names.streams().find(|stream| names.source(*stream) == &*name.topic);
@@ -72,7 +70,7 @@ impl SkipInput {
             offsets.end = end;
         }
         let decision = Decision::SkipInput { partition, offsets: offsets.clone(), leader_epoch };
-        decisions::record(&config, &decision).await?;
+        decisions::record(&config, Some(identity.ledger), &decision).await?;
         println!(
             "The order log now says to go on without the offsets in {offsets:?} of {name} that \
              cannot be read. Once `status` shows that the hold has ended, their events that have \

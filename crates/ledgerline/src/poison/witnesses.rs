@@ -12,6 +12,7 @@ use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{Epoch, NodeId};
 use ledgerline_kafka_connector::Published;
 use ledgerline_runtime::poison::{self, Exhibit, Reach, Testimony};
+use ledgerline_runtime::status::{accepted, addressed_to};
 
 use crate::Application;
 
@@ -55,11 +56,11 @@ impl<'a> Witnesses<'a> {
                 "the ledger has no node `{name}`"
             );
         }
-        let nodes = identity.configure(self.config).nodes;
+        let (nodes, ledger) = (identity.configure(self.config).nodes, identity.ledger);
         let members = identity.configuration.members.iter().map(|member| member.id).zip(&nodes);
         let present = members.filter(|(_, node)| !self.gone.contains(&node.name));
         let asks = present.map(async |(id, node)| {
-            let testimony = self.ask(node).await.map_err(|error| {
+            let testimony = self.ask(node, ledger).await.map_err(|error| {
                 let NodeConfig { name, http, .. } = node;
                 anyhow::anyhow!(
                     "{name} at {http} cannot be fenced ({}), and may yet give a result for the \
@@ -73,10 +74,10 @@ impl<'a> Witnesses<'a> {
         Ok(Heard { witnesses: self, identity, testimonies })
     }
 
-    async fn ask(&self, node: &NodeConfig) -> Result<Testimony> {
+    async fn ask(&self, node: &NodeConfig, ledger: u64) -> Result<Testimony> {
         let url = format!("{}/v1/poison/look", self.config.security.url(&node.http));
-        let answer: Testimony =
-            self.client.post(url).send().await?.error_for_status()?.json().await?;
+        let request = self.client.post(url).headers(addressed_to(ledger));
+        let answer: Testimony = accepted(request.send().await?)?.json().await?;
         ensure!(answer.name == node.name, "`{}` answers there instead", answer.name);
         Ok(answer)
     }

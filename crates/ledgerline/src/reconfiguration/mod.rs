@@ -19,7 +19,7 @@ use ledgerline_engine::{Epoch, Layout, StreamTopic};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
-use ledgerline_runtime::status::{Phase, Stage, Status};
+use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
 pub use self::layout::apply_layout;
@@ -112,7 +112,6 @@ pub async fn replace_topics(
         let reconfiguration = Reconfiguration::open(application, config).await?;
         let Reconfiguration { checkpoint_store, running, .. } = &reconfiguration;
         let (number, version) = (running.configuration.number, running.version_in(application)?);
-        let members = running.configure(config);
         if let Some(pending) = checkpoint_store.proposal_after(number).await? {
             let verdict = checkpoint_store.verdict(pending.configuration()).await?;
             if verdict.is_none() && pending.replacements.is_empty() {
@@ -126,7 +125,7 @@ pub async fn replace_topics(
             continue;
         }
         // This shows that the ledger runs, and brings the list of its partitions up to date.
-        snapshot::take_checkpoint(&members).await?;
+        snapshot::take_checkpoint(running, config).await?;
         let new = NewTopics::prepare(brokers, version, running, checkpoint_store, topics).await?;
         if new.replacements.is_empty() {
             return Ok(());
@@ -214,7 +213,8 @@ impl<'a> Reconfiguration<'a> {
         let running = checkpoint_store.current_identity().await?;
         running.check(application, config)?;
         running.check_not_ended()?;
-        let client = config.security.client(Role::Admin)?;
+        let client =
+            config.security.client(Role::Admin)?.default_headers(addressed_to(running.ledger));
         Ok(Reconfiguration {
             config,
             checkpoint_store,
@@ -354,7 +354,7 @@ impl<'a> Reconfiguration<'a> {
                 break;
             }
             progress(&format!("taking checkpoint {}", rounds.len() + 1));
-            let taken = snapshot::take_checkpoint(&self.running.configure(self.config)).await?;
+            let taken = snapshot::take_checkpoint(&self.running, self.config).await?;
             previous = std::mem::replace(&mut newest, taken);
         }
         Ok(())
@@ -383,7 +383,7 @@ impl<'a> Reconfiguration<'a> {
                 let request = self
                     .client
                     .post(format!("{}/v1/changes/look", self.config.security.url(&http)));
-                let status: Status = request.send().await?.error_for_status()?.json().await?;
+                let status: Status = accepted(request.send().await?)?.json().await?;
                 ensure!(status.name == name, "`{}` answers there instead", status.name);
                 Ok(status)
             };

@@ -11,8 +11,8 @@ mod stored;
 mod tickets;
 mod window;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -116,6 +116,8 @@ pub struct Gateway {
     pub metrics: Metrics,
     /// What the node knows of events that hang or crash the application.
     pub quarantine: Arc<Quarantine>,
+    /// The ledger's id, once the node has read it from the checkpoint store.
+    pub ledger: Arc<OnceLock<u64>>,
     name: String,
     /// Its part according to the configuration file, which is shown while it has no replica.
     node: NodeId,
@@ -145,6 +147,7 @@ impl Gateway {
             has_caught_up: watch::Sender::new(false),
             metrics: Metrics::new(),
             quarantine: Arc::default(),
+            ledger: Arc::default(),
             name: name.into(),
             node,
             started: Instant::now(),

@@ -163,6 +163,7 @@ impl Node {
         let checkpoint_store = CheckpointStore::open(&self.config.checkpoints)?;
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
+        self.gateway.ledger.get_or_init(|| first.ledger);
         let first_slots = first.slots_of(&self.own.name);
         // A replay for an export borrows a node's name, and so cannot claim anything under it.
         if !self.only_replays {

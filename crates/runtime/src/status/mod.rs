@@ -1,6 +1,7 @@
 //! What a node says about itself at `GET /v1/status`, and all nodes together at `/v1/overview`.
 
 mod activity;
+mod addressee;
 mod diagnosis;
 mod order_log;
 mod overview;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::activity::{Activity, HotKey, RecentEpochs};
+pub use self::addressee::{LEDGER_HEADER, accepted, addressed_to};
 pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
 pub use self::order_log::log_server_trouble;

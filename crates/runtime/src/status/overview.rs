@@ -1,5 +1,7 @@
 //! The whole ledger, as each of its nodes tells it.
 
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -16,7 +18,7 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::diagnosis::findings;
-use super::{LaneOverview, LogServerOverview, Status, order_log};
+use super::{LaneOverview, LogServerOverview, Status, accepted, addressed_to, order_log};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
@@ -24,6 +26,9 @@ const STORE_PATIENCE: Duration = Duration::from_secs(1);
 /// Every node's state at about one moment.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Overview {
+    /// The id of the ledger that was asked for, if the checkpoint store could say.
+    #[serde(skip)]
+    pub ledger: Option<u64>,
     /// Whether every node and log server is ready.
     pub healthy: bool,
     /// Whether every shard has a node that is, and every lane a majority.
@@ -67,6 +72,8 @@ pub struct NodeOverview {
 pub struct Surveyor {
     security: SecurityConfig,
     client: reqwest::Client,
+    /// The ledger's id. Until it is known, whoever answers under the right name is believed.
+    ledger: Arc<OnceLock<u64>>,
     log_servers: Vec<LogServerConfig>,
     /// It knows of log servers that are newer than the file, and of a halt.
     checkpoint_store: Option<CheckpointStore>,
@@ -84,17 +91,29 @@ impl Surveyor {
         let checkpoint_store = (lanes > 0).then(|| CheckpointStore::open(&config.checkpoints));
         let (checkpoint_store, replication) =
             (checkpoint_store.and_then(Result::ok), config.log_replication());
-        Ok(Surveyor { security, client, log_servers, checkpoint_store, lanes, replication })
+        let ledger = Arc::default();
+        Ok(Surveyor { security, client, ledger, log_servers, checkpoint_store, lanes, replication })
+    }
+
+    /// This surveyor, which takes no process of another ledger for one of this.
+    pub fn of_ledger(self, ledger: Arc<OnceLock<u64>>) -> Surveyor {
+        Surveyor { ledger, ..self }
     }
 
     /// Asks the nodes that the ledger has now, since `config` may be older or newer than that.
     pub async fn survey_ledger(config: &Config) -> anyhow::Result<Overview> {
         let surveyor = Surveyor::new(config)?;
-        let current = async {
-            let identity = surveyor.checkpoint_store.as_ref()?.current_identity();
-            Some(timeout(STORE_PATIENCE, identity).await.ok()?.ok()?.configure(config))
-        };
-        Ok(surveyor.survey(&current.await.as_ref().unwrap_or(config).nodes).await)
+        // Opening a folder that is missing would create it.
+        let url = &config.checkpoints.url;
+        let embedded =
+            || Path::new(url).is_dir().then(|| CheckpointStore::open(&config.checkpoints));
+        let store = surveyor.checkpoint_store.clone().or_else(|| embedded()?.ok());
+        let identity =
+            async { timeout(STORE_PATIENCE, store?.current_identity()).await.ok()?.ok() };
+        let identity = identity.await;
+        identity.as_ref().inspect(|it| _ = surveyor.ledger.set(it.ledger));
+        let current = identity.filter(|_| config.is_cluster()).map(|it| it.configure(config));
+        Ok(surveyor.survey(&current.as_ref().unwrap_or(config).nodes).await)
     }
 
     /// Takes a few seconds at most, whichever nodes are down.
@@ -112,6 +131,7 @@ impl Surveyor {
         let lanes = copies.map(|copy| copy.lanes).max().unwrap_or(self.lanes);
         let mut overview = Overview::of(nodes, servers, lanes, self.replication.max(replication));
         overview.findings.splice(..0, halt);
+        overview.ledger = self.ledger.get().copied();
         overview
     }
 
@@ -148,9 +168,10 @@ impl Surveyor {
         Ok(status)
     }
 
-    async fn status_at<T: DeserializeOwned>(&self, address: &str) -> reqwest::Result<T> {
+    async fn status_at<T: DeserializeOwned>(&self, address: &str) -> anyhow::Result<T> {
         let url = format!("{}/v1/status", self.security.url(address));
-        self.client.get(url).send().await?.error_for_status()?.json().await
+        let request = self.client.get(url).headers(addressed_to(self.ledger.get().copied()));
+        Ok(accepted(request.send().await?)?.json().await?)
     }
 }
 
@@ -195,6 +216,7 @@ impl Overview {
         let is_log_whole = log_servers.iter().all(|it| it.ready)
             && lanes.iter().all(|lane| lane.is_whole() && lane.assigned >= replication);
         Overview {
+            ledger: None,
             healthy: nodes.iter().all(|node| node.ready) && is_log_whole,
             serving: nodes.iter().all(|node| is_served(node.shard))
                 && lanes.iter().all(LaneOverview::has_majority),

@@ -15,6 +15,14 @@ pub(super) const CHECKPOINTS_FOLDER: &str = "checkpoints";
 pub(super) const LOADING_FILE: &str = "loading";
 const CONFIG_FILE: &str = "ledgerline.toml";
 const NEXT_CONFIG_FILE: &str = "ledgerline.toml.next";
+const LEAST_CONFIG: &str = r#"[checkpoints]
+url = "checkpoints"
+
+[[nodes]]
+name = "embedded"
+shard = 0
+dir = "."
+http = "127.0.0.1:7070""#;
 
 pub(super) struct Folder {
     path: PathBuf,
@@ -38,6 +46,12 @@ impl Folder {
         }
         let held_a_config = path.join(CONFIG_FILE).exists();
         if !held_a_config {
+            // The lost file may have had tokens, so writing a new one is left to the operator.
+            ensure!(
+                !path.join(ORDER_LOG_FOLDER).is_dir(),
+                "{shown} holds a ledger's order log, and no {CONFIG_FILE}. Write that file again \
+                 with these lines, and with any [security] and [tuning] that it had:\n\n{LEAST_CONFIG}"
+            );
             let entries = fs::read_dir(path).with_context(|| format!("cannot list {shown}"))?;
             let mut names = entries.flatten().map(|entry| entry.file_name());
             if let Some(name) = names.find(|name| !is_harmless(&name.to_string_lossy())) {

@@ -121,11 +121,22 @@ impl EmbeddedLedger {
             folder.write_config(&wanted)?;
         }
 
-        let config = Config::load(&folder.config_file())?;
+        let mut config = Config::load(&folder.config_file())?;
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+        let identity = checkpoint_store.identity().await?;
+        // A file that was written again may name the only node differently. It would stand by.
+        if let Some(identity) = identity.as_ref().filter(|it| !it.is_cluster())
+            && let [member] = &identity.configuration.members[..]
+            && member.name != config.nodes[0].name
+        {
+            tracing::warn!("the ledger's node is `{}`; naming it so in the file", member.name);
+            wanted.nodes[0].name.clone_from(&member.name);
+            folder.write_config(&wanted)?;
+            config = Config::load(&folder.config_file())?;
+        }
         let node =
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
-        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
-        if checkpoint_store.identity().await?.is_none() {
+        if identity.is_none() {
             create(application, &config, checkpoint_store, options.from.clone()).await?;
         } else if let Some(from) = &options.from {
             // A restart repeats the first command, whatever has become of its tables since. So only

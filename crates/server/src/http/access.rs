@@ -1,6 +1,6 @@
 //! Which role may use which route. By default, any request but a read needs the strongest role.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::{MatchedPath, Request, State};
@@ -9,6 +9,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use ledgerline_config::security::Role;
+use ledgerline_runtime::status::LEDGER_HEADER;
 use ledgerline_security::Secret;
 use tokio::time::timeout;
 
@@ -60,6 +61,21 @@ pub(super) async fn check(
         (None, _) => return next.run(request).await,
     };
     ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
+}
+
+/// Turns away a command that is meant for another ledger, before it can do or learn anything.
+pub(super) async fn check_ledger(
+    State(ledger): State<Arc<OnceLock<u64>>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match request.headers().get(LEDGER_HEADER).zip(ledger.get()) {
+        Some((meant, own)) if *meant != own.to_string() => {
+            let advice = "another ledger runs at this address; stop it, or correct the file";
+            refuse(request, Kind::OtherLedger.because(advice)).await
+        }
+        _ => next.run(request).await,
+    }
 }
 
 pub(super) async fn refuse(request: Request, refusal: Error) -> Response {

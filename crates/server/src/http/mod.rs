@@ -17,7 +17,7 @@ pub(crate) mod probe;
 mod rows;
 mod web_pages;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -72,29 +72,32 @@ pub(crate) fn serve(
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let admission = Admission::new(config.request_memory_bytes());
     let reads = admission.for_reads();
-    let api = Arc::new(Api { gateway, admission, reads, survey: Survey::new(config) });
+    let ledger = gateway.ledger.clone();
+    let survey = Survey::new(config, ledger.clone());
+    let api = Arc::new(Api { gateway, admission, reads, survey });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     let places = Places::of_node(config.memory_bytes());
-    accept(listener, router(api, config)?.layer(probed), config, places, closing)
+    accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)
 }
 
 /// Serves other routes than a node's, with the same TLS and tokens.
 pub(crate) fn serve_routes(
     listener: TcpListener,
     routes: Router,
-    config: &Config,
+    (config, ledger): (&Config, Arc<OnceLock<u64>>),
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    accept(listener, guard(routes, config)?, config, Places::of_log_server(), closing)
+    accept(listener, guard(routes, config)?, (config, ledger), Places::of_log_server(), closing)
 }
 
 fn accept(
     listener: TcpListener,
     router: Router,
-    config: &Config,
+    (config, ledger): (&Config, Arc<OnceLock<u64>>),
     places: Places,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let router = router.layer(middleware::from_fn_with_state(ledger, access::check_ledger));
     let security = &config.security;
     security.check_http(listener.local_addr()?)?;
     let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();

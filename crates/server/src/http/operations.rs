@@ -1,5 +1,6 @@
 //! The routes for operators and their tools.
 
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -29,18 +30,20 @@ const OVERVIEW_LIFETIME: Duration = Duration::from_millis(500);
 /// Asks the other nodes on behalf of clients.
 pub(super) struct Survey {
     config: Config,
+    ledger: Arc<OnceLock<u64>>,
     /// Made at the first use, as it may need files that nothing else on this machine does.
     surveyor: OnceCell<Surveyor>,
     last: Mutex<Option<(Instant, Overview)>>,
 }
 
 impl Survey {
-    pub fn new(config: &Config) -> Survey {
-        Survey { config: config.clone(), surveyor: OnceCell::new(), last: Mutex::default() }
+    pub fn new(config: &Config, ledger: Arc<OnceLock<u64>>) -> Survey {
+        Survey { config: config.clone(), ledger, surveyor: OnceCell::new(), last: Mutex::default() }
     }
 
     async fn overview(&self, nodes: &[NodeConfig]) -> anyhow::Result<Overview> {
-        let surveyor = self.surveyor.get_or_try_init(async || Surveyor::new(&self.config)).await?;
+        let new = async || Surveyor::new(&self.config).map(|it| it.of_ledger(self.ledger.clone()));
+        let surveyor = self.surveyor.get_or_try_init(new).await?;
         Ok(match &mut *self.last.lock().await {
             Some((at, overview)) if at.elapsed() < OVERVIEW_LIFETIME => overview.clone(),
             last => {

@@ -47,7 +47,13 @@ pub async fn run(
     })?;
     let (started, is_log_new) = (Arc::new(OnceLock::new()), Arc::<AtomicBool>::default());
     let router = routes::router(own, started.clone(), is_log_new.clone());
-    let serve = http::serve_routes(listener, router, config, CancellationToken::new())?;
+    let known_ledger = Arc::new(OnceLock::new());
+    let serve = http::serve_routes(
+        listener,
+        router,
+        (config, known_ledger.clone()),
+        CancellationToken::new(),
+    )?;
     let _http = AbortOnDropHandle::new(tokio::spawn(serve));
 
     let mut shutdown = std::pin::pin!(shutdown);
@@ -56,6 +62,7 @@ pub async fn run(
         ledger = find_ledger(&checkpoint_store, own) => ledger?,
         () = &mut shutdown => return Ok(()),
     };
+    known_ledger.get_or_init(|| ledger);
     let server = Server::start(ServerConfig {
         ledger,
         name: name.into(),

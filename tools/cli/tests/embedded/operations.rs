@@ -116,3 +116,38 @@ fn another_ledger_at_a_stopped_ledgers_address_cannot_vouch_for_its_export() {
     let refusal = fails(export.arg("--out").arg(stopped.tables()));
     assert!(refusal.contains("another ledger"), "{refusal}");
 }
+
+#[test]
+fn another_ledger_at_a_stopped_ledgers_address_passes_for_it_with_no_command() {
+    let (stopped, other) = (Site::with_vectors(), Site::new());
+    drop(stopped.serve());
+    let running = other.serve();
+    fs::copy(other.config(), stopped.config()).unwrap();
+    for (command, complaint) in [("status", "no node"), ("doctor", "not ready")] {
+        let output = ledgerline().args([command, "--config"]).arg(stopped.config()).output();
+        let output = output.unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success(), "{said}");
+        assert!(said.contains(complaint) && said.contains("another ledger"), "{said}");
+    }
+    succeeds(ledgerline().args(["status", "--config"]).arg(other.config()));
+    for route in ["/v1/decisions", "/v1/checkpoints", "/v1/changes/look", "/v1/poison/look"] {
+        let (status, _) = running.client.post_with(route, &[("ledgerline-ledger", "1")], "");
+        assert_eq!(status, StatusCode::MISDIRECTED_REQUEST, "{route}");
+    }
+}
+
+#[test]
+fn a_lost_configuration_file_can_be_written_again_as_the_error_says_or_with_any_name() {
+    let site = Site::with_vectors();
+    site.serve().client.post(TRANSFERS, transfer("a", 1, 2, 10));
+    fs::remove_file(site.config()).unwrap();
+    let error = fails(&mut site.serve_command());
+    let (_, lines) = error.split_once("\n\n").unwrap_or_else(|| panic!("{error}"));
+    for name in ["embedded", "any"] {
+        fs::write(site.config(), lines.replace("embedded", name)).unwrap();
+        let server = site.serve();
+        assert_eq!(server.client.balance(1), 9_990);
+        succeeds(ledgerline().args(["status", "--config"]).arg(site.config()));
+    }
+}

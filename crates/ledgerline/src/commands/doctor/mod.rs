@@ -91,6 +91,7 @@ impl Exam {
         self.check_configuration();
         let identity = patiently(stores::identity(self, application)).await;
         let identity = identity.inspect_err(|error| self.fail("the checkpoint store", error));
+        let ledger = identity.as_ref().ok().and_then(|it| Some(it.as_ref()?.ledger));
         let kafka = async {
             let Some(kafka) = &self.config.kafka else { return Ok(()) };
             brokers::check(self, kafka, application, identity.as_ref().ok()).await
@@ -100,7 +101,7 @@ impl Exam {
         let stores = stores.skip(usize::from(identity.is_err()));
         tokio::join!(
             self.attempt("Kafka", kafka),
-            self.attempt("a node or log server", processes::check(self).map(Ok)),
+            self.attempt("a node or log server", processes::check(self, ledger).map(Ok)),
             join_all(stores.map(|check| self.attempt("the checkpoint store", check))),
         );
     }

@@ -5,20 +5,20 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use ledgerline_config::security::Role;
-use ledgerline_runtime::status::listening;
+use ledgerline_runtime::status::{addressed_to, listening};
 use ledgerline_server::Probe;
 use ledgerline_support::folders::time_fsync;
 
 use super::report::{Kind, Server, Severity, Timing};
 use super::{Exam, PATIENCE, sample};
 
-pub(super) async fn check(exam: &Exam) {
+pub(super) async fn check(exam: &Exam, ledger: Option<u64>) {
     let config = &exam.config;
     let nodes = config.nodes.iter().map(|it| (&it.name, &it.http, it.mesh.as_ref()));
     let servers = config.log_servers.iter().map(|it| (&it.name, &it.http, Some(&it.address)));
     let (are_nodes_up, are_servers_up) = tokio::join!(
-        check_peers(exam, Kind::Node, nodes.collect()),
-        check_peers(exam, Kind::LogServer, servers.collect()),
+        check_peers(exam, ledger, Kind::Node, nodes.collect()),
+        check_peers(exam, ledger, Kind::LogServer, servers.collect()),
     );
     if are_nodes_up && !are_servers_up && config.is_cluster() {
         exam.find(Severity::Problem, "nodes run without log servers. Fix: start the log servers");
@@ -38,6 +38,7 @@ pub(super) async fn check(exam: &Exam) {
 /// Takes each process's name, HTTP address and address for peers. Returns whether any runs.
 async fn check_peers(
     exam: &Exam,
+    ledger: Option<u64>,
     kind: Kind,
     peers: Vec<(&String, &String, Option<&String>)>,
 ) -> bool {
@@ -52,7 +53,8 @@ async fn check_peers(
         }
         return false;
     }
-    let client = match exam.config.security.client(Role::Admin).and_then(|it| Ok(it.build()?)) {
+    let client = exam.config.security.client(Role::Admin);
+    let client = match client.and_then(|it| Ok(it.default_headers(addressed_to(ledger)).build()?)) {
         Ok(client) => client,
         Err(error) => {
             exam.find(Severity::Warning, format!("no {kind} was measured: {error:#}"));

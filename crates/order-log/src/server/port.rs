@@ -22,7 +22,7 @@ use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEO
 
 /// They also get no more than half of the process's files.
 const MAX_CONNECTIONS: usize = 16_384;
-/// They also get no more than an eighth of the files. Each can hold about 128 KiB.
+/// They also get no more than an eighth of the files. Each can hold about 180 KiB.
 const MAX_STRANGERS: usize = 512;
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 

@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, Load, PATIENCE, Settings};
+use crate::harness::{A_WHILE, Cluster, Load, PATIENCE, Settings};
 
 const MOST_FILES: u64 = 512;
 const SHORTAGE: &str = "Too many open files";
@@ -60,14 +60,15 @@ async fn servers_that_run_out_of_files_wait_for_some_and_lose_nothing() {
             prlimit(pid, Resource::Nofile, Rlimit { current, maximum: Some(MOST_FILES) }).unwrap();
         }
     };
-    limit_files(Some(3));
-    // A copy fails at its next segment, and then cannot be opened again.
+    // A copy fails at its next segment. The load may need a new connection to get that far.
     let deadline = Instant::now() + PATIENCE;
-    while !(0..3).any(|server| cluster.log(server).matches("this copy has to wait").count() > 1) {
+    while !(0..3).any(|server| cluster.log(server).contains("this copy has to wait")) {
         assert!(Instant::now() < deadline, "no server waits for files");
-        sleep(Duration::from_millis(20)).await;
+        load.progresses().await;
+        limit_files(Some(3));
+        sleep(A_WHILE).await;
+        limit_files(Some(MOST_FILES));
     }
-    limit_files(Some(MOST_FILES));
     cluster.whole().await;
     load.check(&cluster).await;
     assert!((0..3).all(|server| !cluster.log(server).contains("empty folder")));

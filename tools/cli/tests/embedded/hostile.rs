@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -280,8 +280,15 @@ fn silent_strangers_leave_the_ledger_its_files() {
     let address = &server.client.address;
     let _held = Vec::from_iter((0..MOST_FILES).map(|_| send(address, b"")));
     // It is answered only after all before it were accepted, and a checkpoint needs new files.
-    let waiting = send(address, &request("POST", b"/v1/checkpoints", "", b""));
     // A silent connection would time out by itself after twice as long.
-    waiting.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    assert_eq!(status_of(waiting), Some(200));
+    let (began, patience) = (Instant::now(), Duration::from_secs(60));
+    loop {
+        let waiting = send(address, &request("POST", b"/v1/checkpoints", "", b""));
+        waiting.set_read_timeout(Some(patience)).unwrap();
+        // A ledger that finds that it was paused closes what is in its backlog.
+        match status_of(waiting) {
+            Some(200) => break,
+            other => assert!(began.elapsed() < patience, "the answer is {other:?}"),
+        }
+    }
 }

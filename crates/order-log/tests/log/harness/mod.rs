@@ -152,7 +152,7 @@ impl Cluster {
 
     pub fn kill(&mut self, server: usize) {
         if let Some(mut child) = self.processes[server].take() {
-            assert!(child.try_wait().unwrap().is_none(), "log-{server} ended by itself");
+            assert_eq!(child.try_wait().unwrap(), None, "log-{server} ended by itself");
             child.kill().unwrap();
             child.wait().unwrap();
         }

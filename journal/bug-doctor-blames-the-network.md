@@ -8,7 +8,8 @@ Stalls were measured against that same raised median, and compared only by their
 
 **The fix.** The network is named only if even the quickest answer is slow. Stalls are measured against the quickest answer. They are also compared by the wait that they cause a request
 which comes at any moment, with the same rule as every other outlier: twice the peers', and 5 ms more. The fitted threshold is gone. Of several signs the one that costs the most is named, and the slowest broker comes first.
+Beside stalls, a slow median of fsyncs or round trips is named only if the quickest is slow too, since on a busy disk most of the few samples can meet a stall. That case was reasoned, and not seen.
 
 **What it costs.** `stalled_percent` in `doctor --json` can be higher than before.
 
-**The test.** The three tests in `crates/ledgerline/src/commands/doctor/judge.rs` give the judge such samples, and each fails without the fix. The test on real brokers is unchanged.
+**The test.** The four tests in `crates/ledgerline/src/commands/doctor/judge.rs` give the judge such samples, and each fails without the fix. The test on real brokers had [a race of its own](bug-doctors-test-outruns-a-slow-broker.md).

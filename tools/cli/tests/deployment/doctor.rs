@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 
-use ledgerline_kafka::{Client, OffsetOf};
+use ledgerline_kafka::{Client, Connection, OffsetOf};
 use ledgerline_local::{BUCKET, build_preload_library};
 
 use super::*;
@@ -94,9 +94,22 @@ fn ask<T>(kafka: &TestCluster, question: impl AsyncFnOnce(Client) -> T) -> T {
     runtime.block_on(async { question(Client::new([kafka.bootstrap()])).await })
 }
 
+/// Whether it holds for any broker. One whose disk was slow learns of a change long after the others.
+fn any_broker(kafka: &TestCluster, holds: impl AsyncFn(Connection) -> bool) -> bool {
+    ask(kafka, async |client| {
+        for (id, _) in client.describe(&[""; 0]).await.unwrap().brokers() {
+            if holds(client.connect(id).unwrap()).await {
+                return true;
+            }
+        }
+        false
+    })
+}
+
 fn has_scratch_topic(kafka: &TestCluster) -> bool {
-    let names = ask(kafka, async |client| client.topic_names().await.unwrap());
-    names.iter().any(|it| it.contains("doctor"))
+    any_broker(kafka, async |broker| {
+        broker.metadata(None).await.unwrap().topic_names().any(|it| it.contains("doctor"))
+    })
 }
 
 /// Each topic's id, settings and ends, and every object.
@@ -165,7 +178,11 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
 
     let unsafe_setting = [("min.insync.replicas".into(), "1".into())];
     ask(&kafka, async |client| client.alter_topic("refunds", &unsafe_setting).await.unwrap());
-    wait_until(|| contents(&kafka) != before);
+    let has_not_heard = async |broker: Connection| {
+        let settings = broker.topic_settings(&["refunds"], &[]).await.unwrap();
+        settings["refunds"].as_ref().unwrap()["min.insync.replicas"] != "1"
+    };
+    wait_until(|| !any_broker(&kafka, has_not_heard));
     site.configure(&(s3_section(&kafka.s3_endpoint()) + &brokers + "\ndedicated = true"));
     let unfit = site.doctor();
     unfit.assert_finds("problem", "--topic refunds --add-config min.insync.replicas=2");

@@ -1,17 +1,18 @@
 //! The simplest ledger that keeps the contract: the serial model between a consumer and a producer.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use ledgerline_kafka::{Client, NewTopic, TopicPartition};
+use ledgerline_kafka::{
+    Client, Consumer, ConsumerOptions, Content, Delivery, NewTopic, Position, Record, Scratch,
+    TopicPartition,
+};
 use ledgerline_trials::Stream;
 use ledgerline_trials::bench::QueuedProducer;
 use ledgerline_trials::model::Model;
-use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::message::BorrowedMessage;
-use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use rdkafka::ClientConfig;
+use tokio::runtime::Builder;
+use tokio_util::sync::CancellationToken;
 
 pub async fn create_topics(brokers: &str, replicas: i16) {
     let client = Client::new([brokers]);
@@ -39,53 +40,66 @@ pub fn stock_config(brokers: &str) -> ClientConfig {
     config
 }
 
-/// Runs until it is dropped.
+/// Runs until it is dropped. It uses no librdkafka, whose consumer can stick when brokers fail, and
+/// then never closes.
 pub struct SerialLedger {
-    stop: Arc<AtomicBool>,
+    stop: CancellationToken,
     thread: Option<JoinHandle<()>>,
 }
 
 impl SerialLedger {
-    pub fn start(brokers: &str, mut model: Model) -> SerialLedger {
-        let consumer: BaseConsumer =
-            stock_config(brokers).set("group.id", "serial").create().unwrap();
-        let mut partitions = TopicPartitionList::new();
-        for stream in Stream::ALL {
-            for index in 0..stream.partitions() as i32 {
-                partitions.add_partition_offset(stream.name(), index, Offset::Beginning).unwrap();
-            }
-        }
-        consumer.assign(&partitions).unwrap();
-        let stop = Arc::new(AtomicBool::new(false));
+    pub fn start(brokers: &str, model: Model) -> SerialLedger {
+        let stop = CancellationToken::new();
         let (stopped, brokers) = (stop.clone(), brokers.to_owned());
         let thread = std::thread::spawn(move || {
             let results = partitions_of(Stream::results_topic);
-            let (producer, mut position) = (QueuedProducer::start(&brokers, results).unwrap(), 0);
-            while !stopped.load(Ordering::Relaxed) {
-                if let Some(Ok(input)) = consumer.poll(Duration::from_millis(50)) {
-                    answer(&mut model, &input, position, &producer);
-                    position += 1;
-                }
+            let producer = QueuedProducer::start(&brokers, results).unwrap();
+            let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(stopped.run_until_cancelled(serve(&brokers, model, &producer)));
+            if let Err(error) = producer.finish(Duration::ZERO) {
+                eprintln!("The serial ledger left results unwritten: {error:#}");
             }
         });
         SerialLedger { stop, thread: Some(thread) }
     }
 }
 
-fn answer(model: &mut Model, input: &BorrowedMessage, position: u64, producer: &QueuedProducer) {
-    let (stream, value) = (Stream::named(input.topic()).unwrap(), input.payload().unwrap());
+async fn serve(brokers: &str, mut model: Model, producer: &QueuedProducer) {
+    let client = Client::new([brokers]);
+    let (consumer, mut deliveries) = Consumer::start(&client, ConsumerOptions::default());
+    partitions_of(Stream::name).iter().for_each(|it| consumer.assign(it, Position::at(0)));
+    let (mut scratch, mut position) = (Scratch::default(), 0);
+    loop {
+        let Delivery { partition, content, .. } = deliveries.next().await;
+        let Content::Records(fetched) = content else { panic!("{partition}: {content:?}") };
+        let answer_next = |input: Record| {
+            answer(&mut model, &partition, &input, position, producer);
+            position += 1;
+        };
+        fetched.for_each(&mut scratch, answer_next).unwrap();
+    }
+}
+
+fn answer(
+    model: &mut Model,
+    source: &TopicPartition,
+    input: &Record,
+    position: u64,
+    producer: &QueuedProducer,
+) {
+    let (stream, value) = (Stream::named(&source.topic).unwrap(), input.value.unwrap());
     let event: serde_json::Value = serde_json::from_slice(value).unwrap();
-    let (offset, id) = (input.offset(), event["id"].as_str().unwrap());
+    let (offset, id) = (input.offset, event["id"].as_str().unwrap());
     let outcome = model.run(stream, value);
     let result =
         format!(r#"{{"offset":{offset},"epoch":1,"position":{position},"id":"{id}",{outcome}}}"#);
-    let partition = TopicPartition::new(stream.results_topic(), input.partition());
+    let partition = TopicPartition::new(stream.results_topic(), source.index);
     producer.send(&partition, Some(id.as_bytes()), result.as_bytes());
 }
 
 impl Drop for SerialLedger {
     fn drop(&mut self) {
-        self.stop.store(true, Ordering::Relaxed);
+        self.stop.cancel();
         // If the thread panicked, results are missing, and the test says so.
         let _ = self.thread.take().map(JoinHandle::join);
     }

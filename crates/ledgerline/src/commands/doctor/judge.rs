@@ -88,6 +88,7 @@ fn slowness(report: &Report, server: &Server) -> Option<Slowness> {
     let trips = takes(ROUND_TRIP, "a round trip", cause);
     // No event waits for the disk of a cluster's node.
     let disk = takes(FSYNC, "an fsync", "disk").filter(|_| server.kind != Kind::Node);
+    let is_disk_always_slow = beyond_peers(FSYNC, |it| it.quickest_ms).is_some();
     // A large share cannot double, but the stalls can still be far longer than the peers'.
     let are_long = beyond_peers(ROUND_TRIP, |it| it.stall_wait_ms).is_some();
     let stalls = compared(ROUND_TRIP, |it| it.stalled_percent.into())
@@ -100,6 +101,9 @@ fn slowness(report: &Report, server: &Server) -> Option<Slowness> {
             how: format!("stalls for {own}% of the time, and its peers for {peers}%"),
             cause: "host's load",
         });
+    // A stall also delays whatever is being timed, and so may raise a median of few samples.
+    let trips = trips.filter(|_| stalls.is_none() || is_far);
+    let disk = disk.filter(|_| stalls.is_none() || is_disk_always_slow);
     [trips, disk, stalls].into_iter().flatten().max_by(|a, b| a.delay_ms.total_cmp(&b.delay_ms))
 }
 
@@ -206,16 +210,23 @@ fn rounded((low_ms, high_ms): (f64, f64)) -> Estimate {
 mod tests {
     use super::*;
 
-    /// The findings about three brokers, whose round trips took these times in turn.
-    fn findings(round_trips_ms: [&[f64]; 3]) -> Vec<String> {
+    /// Three brokers, whose round trips took these times in turn.
+    fn report(round_trips_ms: [&[f64]; 3]) -> Report {
         let broker = |(id, ms): (usize, &[f64])| Server {
             round_trip: Timing::of(ms.iter().copied()),
             ..Server::new(Kind::Broker, id)
         };
         let servers = round_trips_ms.into_iter().enumerate().map(broker).collect();
-        let mut report = Report { servers, ..Report::default() };
+        Report { servers, ..Report::default() }
+    }
+
+    fn messages(mut report: Report) -> Vec<String> {
         name_outliers(&mut report, Path::new("ledgerline.toml"));
         report.findings.into_iter().map(|it| it.message).collect()
+    }
+
+    fn findings(round_trips_ms: [&[f64]; 3]) -> Vec<String> {
+        messages(report(round_trips_ms))
     }
 
     const WELL: &[f64] = &[0.5, 1.0, 1.0, 2.0, 3.0];
@@ -235,6 +246,21 @@ mod tests {
         let frozen = &[&[[0.5, 1.0, 1.0].as_slice(); 20].concat(), [300.0; 2].as_slice()].concat();
         let found = findings([frozen, peer, peer]);
         assert!(found.len() == 1 && found[0].starts_with("broker 0 stalls for"), "{found:?}");
+    }
+
+    #[test]
+    fn a_host_that_stalls_is_not_taken_for_a_slow_disk() {
+        let frozen = &[&[[0.5, 1.0, 1.0].as_slice(); 20].concat(), [300.0; 2].as_slice()].concat();
+        let with_fsyncs = |own_ms: &[f64]| {
+            let mut report = report([frozen, WELL, WELL]);
+            for (server, ms) in report.servers.iter_mut().zip([own_ms, &[90.0], &[90.0]]) {
+                server.fsync = Timing::of(ms.iter().copied());
+            }
+            messages(report).remove(0)
+        };
+        // On a busy disk so few fsyncs fit between two stalls that most of them meet one.
+        assert!(with_fsyncs(&[90.0, 95.0, 390.0, 400.0, 410.0]).contains("stalls for"));
+        assert!(with_fsyncs(&[390.0, 400.0, 700.0]).contains("for an fsync"));
     }
 
     #[test]

@@ -15,5 +15,8 @@ If the broker has rebuilt its record, the hold can begin at a healthy batch befo
 
 **The attack.** It broke the way out. If a broker that had crashed rebuilt its record around a batch whose epoch was too high, the node ran that batch and was held at the next.
 On a healthy copy it then passed over the rest of the true epoch: 2 of 5 events never ran. Now a lone batch of a new epoch is held too if a lower epoch follows it, which can take one more fetch.
-`a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believes_it` failed before that. By reasoning, one case remains: if the rebuilt record believes a damaged batch that is the last of its partition,
-that batch can run a second time. With this change, two minutes of elections, restarts and trimming under load held nothing.
+`a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believes_it` failed before that. With this change, two minutes of elections, restarts and trimming under load held nothing.
+
+**The last batch.** If the rebuilt record believed a damaged batch that was the last of its partition, no later batch gave it away, and it ran a second time. A position now [names its newest batch](bug-restored-kafka-skipped-new-events.md),
+and a batch with that offset and checksum counts as read, whatever its epoch. `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` shows it. By reasoning, it can still run twice if one replica
+orders it from a healthy copy while the other, which has not heard of that yet, reads it from the damaged one.

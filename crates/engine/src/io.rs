@@ -153,7 +153,8 @@ pub enum Stop {
 #[derive(Clone, Debug)]
 pub enum LogCommand {
     /// Send [`Input::Source`] for this partition from this position on, until paused. A reader that
-    /// is already past `from` goes on from where it is. It is first said once the lane is at its end.
+    /// is already past `from` goes on from where it is, unless their trails contradict each other.
+    /// It is first said once the lane is at its end.
     Follow {
         /// The partition to read.
         partition: Partition,

@@ -72,6 +72,7 @@ pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
 pub use ledgerline_protocol::spilled;
+pub use ledgerline_protocol::trail::Trail;
 pub use part::Part;
 pub use replica::Replica;
 pub use report::{Awaited, Report, Trace, Wait};

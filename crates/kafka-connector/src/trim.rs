@@ -104,7 +104,7 @@ impl Trimmer {
     async fn trim(&self, partition: Partition, to: Position) -> kafka::Result<()> {
         let name = self.topics.names.source_partition(partition);
         // A restored source has unread records at the very positions that were ordered.
-        if self.landmarks.overwritten_by_store(&name).await?.is_some() {
+        if self.landmarks.overwritten_by_store(&name, to.trail).await?.is_some() {
             return Ok(());
         }
         let to = kafka::Position { offset: to.offset, leader_epoch: Some(to.leader_epoch) };

@@ -29,9 +29,33 @@ impl Landmark {
     /// The landmark for a batch, unless it is of a kind that compaction or an old format blurs.
     pub fn of(batch: &Batch) -> Option<Landmark> {
         let (leader_epoch, offset) = (batch.leader_epoch(), batch.base_offset());
-        let is_plain = leader_epoch >= 0 && !batch.is_control() && !batch.may_be_rewritten();
+        let is_plain = leader_epoch >= 0 && !batch.may_be_rewritten();
         Some(Landmark { leader_epoch, offset, checksum: batch.checksum().filter(|_| is_plain)? })
     }
+}
+
+impl From<(i32, i64, u32)> for Landmark {
+    fn from((leader_epoch, offset, checksum): (i32, i64, u32)) -> Landmark {
+        Landmark { leader_epoch, offset, checksum }
+    }
+}
+
+impl From<Landmark> for (i32, i64, u32) {
+    fn from(Landmark { leader_epoch, offset, checksum }: Landmark) -> (i32, i64, u32) {
+        (leader_epoch, offset, checksum)
+    }
+}
+
+/// What a log has in a landmark's place.
+enum Sight {
+    Same,
+    Other {
+        leader_epoch: i32,
+    },
+    Nothing,
+    Trimmed,
+    /// Damage, compaction and denials prove nothing, and the reader meets them by itself.
+    Unreadable,
 }
 
 impl Connection {
@@ -46,47 +70,103 @@ impl Connection {
         landmarks: &[Landmark],
         is_synced: bool,
     ) -> Result<Option<Landmark>> {
-        let leader = self.client.metadata().leader(partition);
-        let leaderless = || Error::refused(partition, ErrorCode::LeaderNotAvailable);
-        let current_leader_epoch = leader.ok_or_else(leaderless)?.epoch;
+        let current_leader_epoch = self.leader_epoch(partition)?;
         for &landmark in landmarks.iter().rev() {
-            let Landmark { leader_epoch, offset, checksum } = landmark;
-            let (partition, from) = (partition.clone(), Position::at(offset));
-            let asked = [FetchPartition { partition, topic_id, current_leader_epoch, from }];
-            let bytes = match self.fetch_uncommitted(&asked, ONE_BATCH).await?.swap_remove(0) {
-                Ok(FetchOutcome::Records(bytes)) => bytes,
-                Err(error) if error.is_retriable() => return Err(error),
-                Err(error) if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
-                    if offset < self.offset(&asked[0].partition, OffsetOf::Start).await? {
-                        return Ok(None);
-                    }
-                    Default::default()
-                }
-                // Damage and denials prove nothing, and the reader meets them by itself.
-                _ => continue,
-            };
-            // No leader loses what it has committed in its own term.
-            if bytes.is_empty() && current_leader_epoch <= leader_epoch {
-                return Ok(Some(landmark));
-            }
-            let batch = Batches::new(&bytes).next().and_then(Result::ok).filter(|batch| {
-                (batch.base_offset()..batch.end_offset()).contains(&offset)
-                    && batch.verify().is_ok()
-            });
-            match batch.as_ref().and_then(Landmark::of) {
-                Some(found) if found.checksum == checksum => return Ok(None),
-                Some(found) if found.leader_epoch == leader_epoch => return Ok(Some(landmark)),
-                Some(found) if found.leader_epoch < leader_epoch && is_synced => {
+            let found = match self.look_at((partition, topic_id), landmark).await? {
+                Sight::Same | Sight::Trimmed => return Ok(None),
+                Sight::Unreadable => continue,
+                // No leader loses what it has committed in its own term.
+                Sight::Nothing if current_leader_epoch <= landmark.leader_epoch => {
                     return Ok(Some(landmark));
                 }
-                _ => {}
+                Sight::Nothing => None,
+                Sight::Other { leader_epoch } => Some(leader_epoch),
+            };
+            let is_reused =
+                |it| it == landmark.leader_epoch || it < landmark.leader_epoch && is_synced;
+            if found.is_some_and(is_reused) {
+                return Ok(Some(landmark));
             }
             let newest = landmarks[landmarks.len() - 1];
-            if is_synced && self.begins_too_early(&asked[0].partition, landmark, newest).await? {
+            if is_synced && self.begins_too_early(partition, landmark, newest).await? {
                 return Ok(Some(newest));
             }
         }
         Ok(None)
+    }
+
+    /// Like [`overwritten`](Self::overwritten), for the `trail` of one log: the first batch of each
+    /// of its latest epochs, and then its newest batch. That shows exactly whether this leader has
+    /// records that were not read, and sort before some that were.
+    ///
+    /// If the logs part before the whole trail, nothing is known. `is_wary` says to assume the worst.
+    pub async fn strays_from(
+        &self,
+        (partition, topic_id): (&TopicPartition, TopicId),
+        trail: &[Landmark],
+        is_wary: bool,
+    ) -> Result<Option<Landmark>> {
+        let Some(&newest) = trail.last() else { return Ok(None) };
+        let sight = self.look_at((partition, topic_id), newest).await?;
+        if !matches!(sight, Sight::Nothing | Sight::Other { .. }) {
+            return Ok(None);
+        }
+        if self.leader_epoch(partition)? <= newest.leader_epoch {
+            return Ok(Some(newest));
+        }
+        // Whatever lies before this would pass for read.
+        let Some(end) = self.end_of_epoch(partition, newest.leader_epoch).await? else {
+            return Ok(None);
+        };
+        // The last shared batch may be under a new leader's high watermark only in a moment.
+        let unreplicated = || Error::refused(partition, ErrorCode::OffsetNotAvailable);
+        let Some(&shared) = trail.iter().rfind(|it| it.offset < end) else {
+            let is_unknown =
+                end < trail[0].offset && end > self.offset(partition, OffsetOf::Start).await?;
+            return Ok(Some(newest).filter(|_| is_unknown && is_wary));
+        };
+        let is_as_read = match self.look_at((partition, topic_id), shared).await? {
+            Sight::Nothing => return Err(unreplicated()),
+            Sight::Other { .. } => false,
+            Sight::Trimmed if end <= self.offset(partition, OffsetOf::Start).await? => true,
+            Sight::Same | Sight::Trimmed | Sight::Unreadable => {
+                self.end_of_epoch(partition, shared.leader_epoch).await?.is_none_or(|it| it >= end)
+            }
+        };
+        Ok(Some(newest).filter(|_| !is_as_read))
+    }
+
+    fn leader_epoch(&self, partition: &TopicPartition) -> Result<i32> {
+        let leader = self.client.metadata().leader(partition);
+        Ok(leader.ok_or_else(|| Error::refused(partition, ErrorCode::LeaderNotAvailable))?.epoch)
+    }
+
+    async fn look_at(
+        &self,
+        (partition, topic_id): (&TopicPartition, TopicId),
+        Landmark { offset, checksum, .. }: Landmark,
+    ) -> Result<Sight> {
+        let (current_leader_epoch, from) = (self.leader_epoch(partition)?, Position::at(offset));
+        let asked =
+            [FetchPartition { partition: partition.clone(), topic_id, current_leader_epoch, from }];
+        let bytes = match self.fetch_uncommitted(&asked, ONE_BATCH).await?.swap_remove(0) {
+            Ok(FetchOutcome::Records(bytes)) if bytes.is_empty() => return Ok(Sight::Nothing),
+            Ok(FetchOutcome::Records(bytes)) => bytes,
+            Err(error) if error.is_retriable() => return Err(error),
+            Err(error) if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
+                let is_trimmed = offset < self.offset(partition, OffsetOf::Start).await?;
+                return Ok(if is_trimmed { Sight::Trimmed } else { Sight::Nothing });
+            }
+            _ => return Ok(Sight::Unreadable),
+        };
+        let batch = Batches::new(&bytes).next().and_then(Result::ok).filter(|batch| {
+            (batch.base_offset()..batch.end_offset()).contains(&offset) && batch.verify().is_ok()
+        });
+        Ok(match batch.as_ref().and_then(Landmark::of) {
+            None => Sight::Unreadable,
+            Some(found) if found.checksum == checksum => Sight::Same,
+            Some(Landmark { leader_epoch, .. }) => Sight::Other { leader_epoch },
+        })
     }
 
     /// Whether this log has records at or before the place of `lost` whose epoch is later than its

@@ -12,10 +12,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
-use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
+use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read, Trail};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// Its runs have no landmarks.
+const OLDEST_VERSION: u8 = 2;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -64,7 +66,7 @@ pub struct Batch {
 pub struct Run {
     /// The partition that the events come from.
     pub partition: Partition,
-    /// The position after the last of them.
+    /// The position after the last of them. The record holds only what is new in its trail.
     pub to: Position,
     /// How many events there are.
     pub count: u32,
@@ -84,7 +86,7 @@ impl Batch {
     ) -> (Bytes, u64) {
         let record_bytes: usize = runs.iter().flatten().map(Chunk::bytes).sum();
         let mut out = Vec::with_capacity(
-            record_bytes + 64 + 40 * runs.len() + Piece::BYTES * posted.pieces.len(),
+            record_bytes + 64 + 56 * runs.len() + Piece::BYTES * posted.pieces.len(),
         );
         out.extend_from_slice(MAGIC);
         out.push(VERSION);
@@ -102,6 +104,12 @@ impl Batch {
             out.put_partition(last.partition);
             out.put_number(last.to.leader_epoch.cast_unsigned().into());
             out.put_number(last.to.offset.cast_unsigned());
+            let landmarks = last.to.trail.since(chunks[0].from.leader_epoch);
+            out.put_list(landmarks, |out, &(leader_epoch, offset, checksum)| {
+                out.put_number(leader_epoch.cast_unsigned().into());
+                out.put_number(offset.cast_unsigned());
+                out.put_number(checksum.into());
+            });
             out.put_count(chunks.iter().map(|chunk| chunk.count).sum());
             out.put_count(chunks.iter().map(Chunk::bytes).sum());
             chunks.iter().for_each(|chunk| out.extend_from_slice(&chunk.records));
@@ -127,7 +135,7 @@ impl Batch {
         if reader.fixed()? != ledger {
             return Ok(None);
         }
-        if version != VERSION {
+        if !(OLDEST_VERSION..=VERSION).contains(&version) {
             return Err(Malformed("it was written by another version of Ledgerline"));
         }
         let digest = reader.fixed()?;
@@ -147,7 +155,12 @@ impl Batch {
         let runs = reader.list(|reader| {
             let partition = reader.partition()?;
             let leader_epoch = reader.number::<u32>()?.cast_signed();
-            let to = Position { leader_epoch, offset: reader.number()? };
+            let mut to = Position::new(leader_epoch, reader.number()?);
+            if version > OLDEST_VERSION {
+                to.trail = Trail::from_iter(reader.list(|reader| {
+                    Ok((reader.number::<u32>()?.cast_signed(), reader.number()?, reader.number()?))
+                })?);
+            }
             let count = reader.number()?;
             Ok(Run { partition, to, count, records: bytes.slice_ref(reader.bytes()?) })
         })?;

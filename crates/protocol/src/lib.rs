@@ -23,6 +23,7 @@ pub mod results;
 pub mod settings;
 pub mod source;
 pub mod spilled;
+pub mod trail;
 
 pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};
@@ -40,3 +41,4 @@ pub use replacement::{Replacement, StreamTopic};
 pub use results::Results;
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
+pub use trail::Trail;

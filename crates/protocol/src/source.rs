@@ -1,29 +1,62 @@
 //! Input records on their way from a source partition into a batch.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{EventPayload, MAX_EVENT_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::Partition;
 use crate::codec::{Malformed, Put, Reader};
+use crate::{Partition, Trail};
 
 /// A point between two records of a source partition.
 ///
 /// A partition that loses its tail reuses offsets, but only under a higher leader epoch. So
 /// positions compare by leader epoch first, and then never step back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Position {
     /// The leader epoch of the record before this point, or -1 if there is none.
     pub leader_epoch: i32,
     /// The offset of the record before this point, plus one.
     pub offset: i64,
+    /// Batches of the log in which this point was reached. The newest may lie a little beyond it.
+    /// They play no part in comparing positions.
+    #[serde(default, skip_serializing_if = "Trail::is_unknown")]
+    pub trail: Trail,
 }
 
 impl Position {
     /// Before the first record that a partition ever held.
-    pub const START: Position = Position { leader_epoch: -1, offset: 0 };
+    pub const START: Position = Position::new(-1, 0);
+
+    /// A position with no trail.
+    pub const fn new(leader_epoch: i32, offset: i64) -> Position {
+        Position { leader_epoch, offset, trail: Trail::EMPTY }
+    }
+}
+
+impl Ord for Position {
+    #[inline]
+    fn cmp(&self, other: &Position) -> Ordering {
+        (self.leader_epoch, self.offset).cmp(&(other.leader_epoch, other.offset))
+    }
+}
+
+impl PartialOrd for Position {
+    #[inline]
+    fn partial_cmp(&self, other: &Position) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Eq for Position {}
+
+impl PartialEq for Position {
+    #[inline]
+    fn eq(&self, other: &Position) -> bool {
+        self.cmp(other).is_eq()
+    }
 }
 
 impl Default for Position {

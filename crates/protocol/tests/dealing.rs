@@ -50,7 +50,7 @@ fn an_inherited_key_keeps_the_rest_of_its_window_whatever_its_lanes_times_are() 
 
 #[test]
 fn positions_decisions_and_replaced_topics_follow_their_partitions() {
-    let start = |index| (partition(index), Position { leader_epoch: 1, offset: index.into() });
+    let start = |index| (partition(index), Position::new(1, index.into()));
     let mut checkpoint = Checkpoint::genesis(&layout(2), (0..6).map(start));
     let origins = (0..6).map(|index| (partition(index), Mark::default())).collect();
     let topic = StreamTopic::Results(STREAM);

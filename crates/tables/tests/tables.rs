@@ -348,7 +348,7 @@ fn no_changed_bit_of_snapshot_json_changes_what_it_says() {
     let out = exported_notes(2, Format::Csv);
     let path = out.path().join("snapshot.json");
     let mut snapshot = tables::Snapshot::of_folder(out.path()).unwrap().unwrap();
-    let position = ledgerline_engine::Position { leader_epoch: 3, offset: 1200 };
+    let position = ledgerline_engine::Position::new(3, 1200);
     let (topic, topic_id, partitions) = ("notes".into(), "id".into(), [(0, position)].into());
     snapshot.sources.insert("notes".into(), tables::TopicPositions { topic, topic_id, partitions });
     snapshot.write(out.path()).unwrap();

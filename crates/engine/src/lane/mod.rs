@@ -165,9 +165,12 @@ impl Lane {
         // but its offsets mean nothing in the new topic.
         let cut_in = batch.header.configuration;
         for run in batch.runs.iter_mut().filter(|run| !run.partition.is_posted()) {
+            let mut before = state.source_mut(run.partition).position;
             if cut_in < state.topic_since(StreamTopic::Source(run.partition.stream)) {
-                run.to = state.source_mut(run.partition).position;
+                run.to = before;
             }
+            before.trail.extend(run.to.trail.iter().copied());
+            run.to.trail = before.trail;
         }
         let first_results = batch.runs.iter().map(|run| {
             if run.partition.is_posted() {

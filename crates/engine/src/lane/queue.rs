@@ -57,6 +57,10 @@ impl Queue {
     }
 
     pub fn push(&mut self, mut chunk: Chunk, now: Duration) -> Result<(), Stop> {
+        if chunk.to.trail.contradicts(&self.tail.trail) {
+            self.recall_reader();
+            return Ok(());
+        }
         if chunk.from > self.tail {
             let (partition, tail, from) = (self.partition, self.tail, chunk.from);
             return Err(Stop::Corrupt(format!("{partition:?} skipped from {tail:?} to {from:?}")));
@@ -99,19 +103,26 @@ impl Queue {
 
     /// Drops what the order log now holds.
     pub fn handle_ordered(&mut self, ordered: Position, now: Duration) {
+        // What was read from another log says nothing of what follows `ordered`.
+        let is_other_log = ordered.trail.contradicts(&self.tail.trail);
         while let Some(mut chunk) = self.pop() {
-            if chunk.to > ordered {
+            if chunk.to > ordered && !is_other_log {
                 drop_before(&mut chunk, ordered);
                 self.put_back(vec![chunk]);
                 break;
             }
         }
         self.unserved_since = (!self.is_empty()).then_some(now);
-        if ordered > self.tail {
+        if ordered > self.tail || is_other_log {
             self.tail = ordered;
-            if self.reader == ReaderState::Following {
-                self.reader = ReaderState::Overtaken;
-            }
+            self.recall_reader();
+        }
+    }
+
+    /// Has the reader told once more where to follow from.
+    fn recall_reader(&mut self) {
+        if self.reader == ReaderState::Following {
+            self.reader = ReaderState::Overtaken;
         }
     }
 
@@ -161,9 +172,10 @@ fn split_off(chunk: &mut Chunk, keep: impl Fn(usize, usize, Position) -> bool) -
     let mut reader = Reader(&chunk.records);
     while count < chunk.count {
         let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
-        let after = Position { leader_epoch: chunk.to.leader_epoch, offset: record.offset + 1 };
+        let after = Position::new(chunk.to.leader_epoch, record.offset + 1);
         if !keep(count, bytes, after) {
-            let records = chunk.records.split_off(bytes);
+            let (records, end) =
+                (chunk.records.split_off(bytes), Position { trail: chunk.to.trail, ..end });
             let rest = Chunk { from: end, count: chunk.count - count, records, ..*chunk };
             (chunk.to, chunk.count) = (end, count);
             return Some(rest);

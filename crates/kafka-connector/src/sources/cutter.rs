@@ -6,8 +6,8 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position};
-use ledgerline_kafka::{self as kafka, Batch, Ending, Fetched, Scratch};
+use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position, Trail};
+use ledgerline_kafka::{self as kafka, Batch, Batches, Ending, Fetched, Landmark, Scratch};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
@@ -50,6 +50,23 @@ pub struct Cut {
     pub rest: Rest,
     /// The first offsets that were unreadable, and why.
     pub fault: Option<(Range<i64>, &'static str)>,
+}
+
+impl Cut {
+    /// Gives each chunk's end the trail that leads there from the cut's start.
+    fn lay_trail(&mut self, fetched: &Fetched, mut trail: Trail) {
+        let batches = Batches::new(&fetched.bytes).flatten();
+        let mut landmarks = batches.filter_map(|batch| Landmark::of(&batch)).peekable();
+        for chunk in &mut self.chunks {
+            chunk.from.trail = trail;
+            let is_passed = |it: &Landmark| Position::new(it.leader_epoch, it.offset) < chunk.to;
+            while let Some(landmark) = landmarks.next_if(is_passed) {
+                trail.note(landmark.into());
+            }
+            chunk.to.trail = trail;
+        }
+        self.to.trail = trail;
+    }
 }
 
 /// What is left of a fetch after its cut.
@@ -104,10 +121,11 @@ impl<'a> Cutter<'a> {
             Continue(()) if fetched.next == fetched.from => {}
             Continue(()) => {
                 let leader_epoch = cutter.epoch_of(fetched.next.leader_epoch.unwrap_or(-1));
-                cutter.advance(Position { leader_epoch, offset: fetched.next.offset });
+                cutter.advance(Position::new(leader_epoch, fetched.next.offset));
             }
         }
         cutter.close(0);
+        cutter.cut.lay_trail(fetched, from.trail);
         cutter.cut
     }
 
@@ -117,8 +135,11 @@ impl<'a> Cutter<'a> {
         scratch: &mut Scratch,
         budget_bytes: &mut u64,
     ) -> ControlFlow<Rest> {
-        let leader_epoch = self.epoch_of(batch.leader_epoch());
-        let at = |offset| Position { leader_epoch, offset };
+        let leader_epoch = match self.is_read_last(batch) {
+            true => self.cut.to.leader_epoch,
+            false => self.epoch_of(batch.leader_epoch()),
+        };
+        let at = |offset| Position::new(leader_epoch, offset);
         // Such a batch would pass for one that is ordered already.
         if leader_epoch < self.cut.to.leader_epoch
             && batch.end_offset() > self.cut.to.offset
@@ -166,6 +187,16 @@ impl<'a> Cutter<'a> {
         Continue(())
     }
 
+    /// Whether this is the batch that the cut starts in or after, now under a later leader epoch.
+    /// Damage does that, and so does a producer that repeats a batch which Kafka has lost.
+    fn is_read_last(&self, batch: &Batch<'_>) -> bool {
+        let Position { leader_epoch, offset, trail } = &self.cut.to;
+        batch.leader_epoch() > *leader_epoch
+            && batch.base_offset() < *offset
+            && Landmark::of(batch)
+                .is_some_and(|it| trail.last() == Some(&(*leader_epoch, it.offset, it.checksum)))
+    }
+
     /// Messages of the old formats have no leader epoch, and must not sort before what they follow.
     fn epoch_of(&self, leader_epoch: i32) -> i32 {
         if leader_epoch < 0 { self.cut.to.leader_epoch } else { leader_epoch }
@@ -196,7 +227,7 @@ impl<'a> Cutter<'a> {
         if size_bytes >= CHUNK_BYTES || (new_epoch && size_bytes > 0) {
             self.close(size_bytes);
         }
-        self.cut.to = position;
+        (self.cut.to.leader_epoch, self.cut.to.offset) = (position.leader_epoch, position.offset);
     }
 
     fn close(&mut self, next_capacity_bytes: usize) {

@@ -139,8 +139,8 @@ impl Holds {
         let Landmark { leader_epoch, offset, .. } = lost;
         let message = format!(
             "{name} is held, because Kafka has lost the records that were read at offset {offset}, \
-             and is using their leader epoch {leader_epoch} or an earlier one again, as after a \
-             restore from a backup. New events there would pass for old ones. Stop the producers, \
+             and may have others under their leader epoch {leader_epoch} or an earlier one, as after \
+             a restore from a backup. New events there would pass for old ones. Stop the producers, \
              save the records that came after the restore, delete the topic, run `topics replace \
              --config FILE --topic {}`, and send them again",
             name.topic

@@ -1,8 +1,9 @@
 //! Notices a source that was restored from a backup, whose new records would pass for ordered ones.
 //!
-//! A reader remembers the first batch of each recent leader epoch, and the newest batch. Brokers must
-//! restart to be restored, so it checks those once for each connection, before it takes anything from
-//! it. The checkpoint store keeps them for nodes that start.
+//! A position's trail names the first batch of each recent leader epoch, and the newest batch. Brokers
+//! must restart to be restored, so a reader checks those once for each connection, before it takes
+//! anything from it. It also checks the batches that any replica has *seen*, which the checkpoint store
+//! keeps. Those cover events that were acknowledged and not ordered, and readers that are behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
+use ledgerline_engine::Trail;
 use ledgerline_kafka::{
     self as kafka, Batches, BrokerId, Client, Connection, Fetched, Landmark, TopicPartition,
 };
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedMappedMutexGuard, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::topics::Topics;
@@ -37,14 +39,14 @@ pub struct Landmarks {
     topics: Arc<Topics>,
     checkpoint_store: CheckpointStore,
     is_synced: bool,
-    trails: Mutex<BTreeMap<TopicPartition, Trail>>,
+    seen: Mutex<BTreeMap<TopicPartition, Seen>>,
     unsaved: Notify,
     /// Each check fetches a whole batch, so a broker's partitions take turns.
     connections: Mutex<BTreeMap<BrokerId, Arc<tokio::sync::Mutex<Option<Connection>>>>>,
 }
 
 #[derive(Default)]
-struct Trail {
+struct Seen {
     /// In the order of both their epochs and their offsets.
     landmarks: Vec<Landmark>,
     is_due: bool,
@@ -52,7 +54,7 @@ struct Trail {
     read_at: Option<Instant>,
 }
 
-impl Trail {
+impl Seen {
     fn note(&mut self, next: Landmark) {
         let order = |it: &Landmark| (it.leader_epoch, it.offset);
         let newest = self.landmarks.last().copied();
@@ -79,26 +81,30 @@ impl Landmarks {
         checkpoint_store: &CheckpointStore,
     ) -> Landmarks {
         let (client, checkpoint_store) = (client.clone(), checkpoint_store.clone());
-        let (trails, unsaved, connections) = Default::default();
+        let (seen, unsaved, connections) = Default::default();
         let is_synced = !config.allow_event_loss_on_power_cut;
-        Landmarks { client, topics, checkpoint_store, is_synced, trails, unsaved, connections }
+        Landmarks { client, topics, checkpoint_store, is_synced, seen, unsaved, connections }
     }
 
     /// Takes note of batches from a connection that has passed [`overwritten`](Self::overwritten).
     pub fn note(&self, name: &TopicPartition, fetched: &Fetched) {
-        let mut trails = self.trails.lock();
-        let trail = trails.entry(name.clone()).or_default();
+        let mut seen = self.seen.lock();
+        let own = seen.entry(name.clone()).or_default();
         let landmarks = Batches::new(&fetched.bytes).flatten().filter_map(|it| Landmark::of(&it));
-        landmarks.for_each(|landmark| trail.note(landmark));
-        trail.read_at = Some(Instant::now());
-        if trail.is_due {
+        landmarks.for_each(|landmark| own.note(landmark));
+        own.read_at = Some(Instant::now());
+        if own.is_due {
             self.unsaved.notify_one();
         }
     }
 
-    /// A batch that was read, and in whose place the partition's leader now has new records.
-    pub async fn overwritten(&self, name: &TopicPartition) -> kafka::Result<Option<Landmark>> {
-        let read_at = self.trails.lock().get(name).map(|trail| trail.read_at);
+    /// A batch that was read, and before which the partition's leader now has records that were not.
+    pub async fn overwritten(
+        &self,
+        name: &TopicPartition,
+        trail: Trail,
+    ) -> kafka::Result<Option<Landmark>> {
+        let read_at = self.seen.lock().get(name).map(|it| it.read_at);
         // A sibling may have read a later leader's records while this replica read nothing.
         let saved = match read_at {
             None => self.recall(name, FIRST_STORE_PATIENCE).await,
@@ -106,38 +112,56 @@ impl Landmarks {
             Some(_) => self.recall(name, STORE_PATIENCE).await,
         };
         let landmarks = {
-            let mut trails = self.trails.lock();
-            let trail = trails.entry(name.clone()).or_default();
-            saved.into_iter().for_each(|landmark| trail.note(landmark));
-            trail.landmarks.clone()
+            let mut seen = self.seen.lock();
+            let own = seen.entry(name.clone()).or_default();
+            saved.into_iter().for_each(|landmark| own.note(landmark));
+            own.landmarks.clone()
         };
-        self.check(name, &landmarks).await
+        self.check(name, trail, &landmarks).await
     }
 
     /// The same for a partition that another node may be reading.
     pub async fn overwritten_by_store(
         &self,
         name: &TopicPartition,
+        trail: Trail,
     ) -> kafka::Result<Option<Landmark>> {
-        self.check(name, &self.recall(name, FIRST_STORE_PATIENCE).await).await
+        self.check(name, trail, &self.recall(name, FIRST_STORE_PATIENCE).await).await
     }
 
     async fn check(
         &self,
         name: &TopicPartition,
-        landmarks: &[Landmark],
+        trail: Trail,
+        seen: &[Landmark],
     ) -> kafka::Result<Option<Landmark>> {
-        if landmarks.is_empty() {
+        if trail.is_empty() && seen.is_empty() {
             return Ok(None);
         }
+        let (leader, partition) =
+            (self.leader_of(name).await?, (name, self.topics.id(&name.topic)));
+        // A power cut can take an unsynced source back before a short trail, but hardly a full one.
+        let is_wary = self.is_synced || trail.is_full();
+        let trail = Vec::from_iter(trail.iter().copied().map(Landmark::from));
+        match leader.overwritten(partition, seen, self.is_synced).await? {
+            None => leader.strays_from(partition, &trail, is_wary).await,
+            lost => Ok(lost),
+        }
+    }
+
+    /// Waits for this partition's turn on the connection to its leader.
+    pub async fn leader_of(
+        &self,
+        name: &TopicPartition,
+    ) -> kafka::Result<OwnedMappedMutexGuard<Option<Connection>, Connection>> {
         let leader = self.client.metadata().leader(name).map_or(-1, |leader| leader.broker);
         let turn = self.connections.lock().entry(leader).or_default().clone();
-        let mut turn = turn.lock().await;
+        let mut turn = turn.lock_owned().await;
         let connection = match turn.take().filter(|it| !it.is_broken()) {
-            Some(open) => turn.insert(open),
-            None => turn.insert(self.client.connect(leader)?),
+            Some(open) => open,
+            None => self.client.connect(leader)?,
         };
-        connection.overwritten((name, self.topics.id(&name.topic)), landmarks, self.is_synced).await
+        Ok(OwnedMutexGuard::map(turn, |it| it.insert(connection)))
     }
 
     async fn recall(&self, name: &TopicPartition, patience: Duration) -> Vec<Landmark> {
@@ -155,9 +179,7 @@ impl Landmarks {
         let loaded = loaded.inspect_err(|why| {
             tracing::warn!("cannot check whether {name} was restored from a backup: {why}");
         });
-        let landmark =
-            |(leader_epoch, offset, checksum)| Landmark { leader_epoch, offset, checksum };
-        Vec::from_iter(loaded.into_iter().flatten().map(landmark))
+        Vec::from_iter(loaded.into_iter().flatten().map(Landmark::from))
     }
 
     /// Never ends.
@@ -165,9 +187,9 @@ impl Landmarks {
         loop {
             self.unsaved.notified().await;
             let mut due = Vec::new();
-            for (name, trail) in self.trails.lock().iter_mut().filter(|(_, trail)| trail.is_due) {
-                (trail.is_due, trail.saved_at) = (false, Some(Instant::now()));
-                due.push((name.clone(), trail.landmarks.clone()));
+            for (name, own) in self.seen.lock().iter_mut().filter(|(_, it)| it.is_due) {
+                (own.is_due, own.saved_at) = (false, Some(Instant::now()));
+                due.push((name.clone(), own.landmarks.clone()));
             }
             let save = |(name, landmarks)| self.save_one(name, landmarks);
             stream::iter(due).for_each_concurrent(SAVES_AT_ONCE, save).await;
@@ -176,14 +198,13 @@ impl Landmarks {
 
     async fn save_one(&self, name: TopicPartition, landmarks: Vec<Landmark>) {
         let topic_id = self.topics.id(&name.topic).to_string();
-        let plain = |it: Landmark| (it.leader_epoch, it.offset, it.checksum);
-        let landmarks = Vec::from_iter(landmarks.into_iter().map(plain));
+        let landmarks = Vec::from_iter(landmarks.into_iter().map(Into::into));
         if let Err(error) =
             self.checkpoint_store.save_landmarks(&topic_id, name.index, &landmarks).await
         {
             tracing::debug!("the landmarks of {name} will be saved later: {error}");
             sleep(STORE_RETRY).await;
-            self.trails.lock().entry(name).and_modify(|trail| trail.is_due = true);
+            self.seen.lock().entry(name).and_modify(|it| it.is_due = true);
             self.unsaved.notify_one();
         }
     }

@@ -194,7 +194,13 @@ impl Sources {
                 self.followed.insert(name.clone(), source);
                 true
             }
+            (Some(source), Some(from)) if from.trail.contradicts(&source.position.trail) => {
+                (source.position, source.trusted, source.is_checking) = (from, None, false);
+                true
+            }
             (Some(source), Some(from)) if from > source.position => {
+                // The sibling may have read that leader's records before a restore.
+                source.trusted.take_if(|_| from.leader_epoch != source.position.leader_epoch);
                 let near = source.refusals.is_none()
                     && source.side_job.is_none()
                     && from.leader_epoch == source.position.leader_epoch
@@ -335,7 +341,7 @@ impl Sources {
     fn first_doubted(&self, name: &TopicPartition, fetched: &Fetched) -> Option<i64> {
         let position = self.followed[name].position;
         let first = Batches::new(&fetched.bytes).flatten().find(|batch| {
-            let end = Position { leader_epoch: batch.leader_epoch(), offset: batch.end_offset() };
+            let end = Position::new(batch.leader_epoch(), batch.end_offset());
             batch.is_transactional() && !batch.is_control() && end > position
         });
         first.map(|it| it.base_offset()).filter(|at| self.coordinators.check(name, *at).is_err())

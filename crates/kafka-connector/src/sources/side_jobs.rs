@@ -31,7 +31,8 @@ pub(super) enum Finding {
     /// Nothing. It is time to try again.
     Rested,
     /// What the landmarks say of the log behind this connection of the consumer's, which brought this.
-    Overwritten(u64, Content, kafka::Result<Option<kafka::Landmark>>),
+    /// The position was in this leader epoch.
+    Overwritten((u64, i32), Content, kafka::Result<Option<kafka::Landmark>>),
 }
 
 impl Sources {
@@ -67,8 +68,10 @@ impl Sources {
         content: Content,
     ) {
         let (landmarks, partition) = (self.landmarks.clone(), name.clone());
+        let Position { leader_epoch, trail, .. } = self.followed[name].position;
         self.start_side_job(name, async move {
-            Finding::Overwritten(connection, content, landmarks.overwritten(&partition).await)
+            let lost = landmarks.overwritten(&partition, trail).await;
+            Finding::Overwritten((connection, leader_epoch), content, lost)
         });
         self.source(name).is_checking = true;
     }
@@ -137,7 +140,13 @@ impl Sources {
                 self.wait_at_transaction(name, at, offset);
             }
             Finding::Rested => self.seek(name),
-            Finding::Overwritten(connection, content, Ok(None)) => {
+            // A sibling has ordered another leader's records, which need a check of their own.
+            Finding::Overwritten((_, leader_epoch), _, Ok(None))
+                if leader_epoch != self.followed[name].position.leader_epoch =>
+            {
+                self.seek(name);
+            }
+            Finding::Overwritten((connection, _), content, Ok(None)) => {
                 let source = self.source(name);
                 (source.trusted, source.mistrusts) = (Some(connection), 0);
                 // Another fetch might come on yet another connection, and so on for ever.

@@ -90,8 +90,7 @@ async fn records_before_a_fault_arrive_and_the_rest_are_unreadable_wherever_read
     ledger.append(plain(&["g"])).await;
     let expected = ["a", "b", "c", UNREADABLE, UNREADABLE, "f", "g"];
     for offset in 0..expected.len() {
-        let (node, mut at) =
-            (ledger.start().await, Position { leader_epoch: 0, offset: offset as i64 });
+        let (node, mut at) = (ledger.start().await, Position::new(0, offset as i64));
         node.follow(0, at);
         assert_eq!(node.values_until(&mut at, "g"), expected[offset..]);
         assert_eq!(node.source_alerts(), []);
@@ -108,7 +107,7 @@ async fn a_fault_after_giant_records_lies_at_the_same_offset_for_a_reader_that_b
     ledger.append(plain(&["last"])).await;
     let expected = [&values[..42], &[UNREADABLE, UNREADABLE, "last"]].concat();
     for offset in [0, 30, 43] {
-        let (node, mut at) = (ledger.start().await, Position { leader_epoch: 0, offset });
+        let (node, mut at) = (ledger.start().await, Position::new(0, offset));
         node.follow(0, at);
         let events = node.events_until(&mut at, "last");
         let expected = (0..).zip(&expected).map(|(at, value)| (at, (at > 0).then_some(*value)));
@@ -197,7 +196,7 @@ async fn a_wrong_leader_epoch_that_some_leader_has_had_neither_drops_nor_repeats
     }
 
     // After a crash the broker takes the epochs from the damaged log, and so has the same error.
-    let (right, mut at) = (epoch_of(2), Position { leader_epoch: epoch_of(1).into(), offset: 2 });
+    let (right, mut at) = (epoch_of(2), Position::new(epoch_of(1).into(), 2));
     set_epoch(2, epoch_of(0));
     restart();
     let node = ledger.start().await;
@@ -237,6 +236,29 @@ async fn a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believe
     restart_with(right[0]);
     send("e");
     assert_eq!(node.values_until(&mut at, "e"), ["a", "b", "c", "d", "e"]);
+}
+
+/// No batch follows that could show the epoch to be wrong.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    send("a");
+    let place = path.metadata().unwrap().len() + FORMAT_AT as u64 - 1;
+    send("b");
+    let mut at = START;
+    ledger.following().await.values_until(&mut at, "b");
+
+    ledger.kafka.kill_broker(0);
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&[at.leader_epoch as u8 + 1], place).unwrap();
+    std::fs::remove_file(path.with_file_name("leader-epoch-checkpoint")).unwrap();
+    ledger.kafka.restart();
+    send("c");
+    let node = ledger.start().await;
+    node.follow(0, at);
+    assert_eq!(node.values_until(&mut at, "c"), ["c"]);
 }
 
 /// With the first two offsets, the batch seems to hold its records at other offsets. With the
@@ -423,7 +445,7 @@ async fn starting_from_an_export_refuses_a_gap_that_it_lacks_unless_told_to_skip
     let start_at = async |start, offset| {
         let topic = ledger.source().to_owned();
         let topic_id = prepared.identity.topic_ids[&topic].clone();
-        let partitions = [(0, Position { leader_epoch: 0, offset })].into();
+        let partitions = [(0, Position::new(0, offset))].into();
         let positions = ledgerline_tables::TopicPositions { topic, topic_id, partitions };
         let exported = [("notes".to_owned(), positions)].into();
         prepared.starts_at(config, application, Some(start), &exported, &store).await

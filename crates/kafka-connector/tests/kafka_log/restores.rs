@@ -9,6 +9,18 @@ use super::retention::eventually;
 use super::*;
 
 impl Ledger {
+    /// So it is if the nodes die before the checkpoint store has taken what they have seen.
+    fn forget_landmarks(&self) {
+        let store = self.kafka.dir().join(&self.config.topic_prefix);
+        let _ = std::fs::remove_dir_all(store.join("landmarks"));
+        std::fs::write(store.join("landmarks"), "").unwrap();
+    }
+
+    async fn leader_epoch(&self) -> i32 {
+        let topic = Client::new(&self.config.brokers).topic(self.source()).await.unwrap();
+        topic.partitions[0].leader_epoch
+    }
+
     /// Stops Kafka, copies each of its folders from one suffix to another, and starts it.
     fn copy_kafka(&self, from: &str, to: &str) {
         for folder in self.kafka.kill_kafka() {
@@ -93,20 +105,111 @@ async fn a_restored_source_is_held_though_its_reused_epoch_has_ended_before_that
     drop(node);
 
     ledger.copy_kafka(".backup", "");
-    let epoch = async || {
-        let topic = Client::new(&ledger.config.brokers).topic(ledger.source()).await.unwrap();
-        topic.partitions[0].leader_epoch
-    };
     let lost_epoch = store.landmarks(&id, 0).await.unwrap().iter().find(|it| it.1 == 1).unwrap().0;
-    while epoch().await <= lost_epoch {
+    while ledger.leader_epoch().await <= lost_epoch {
         restart();
     }
     send("new");
-    while epoch().await <= at.leader_epoch {
+    while ledger.leader_epoch().await <= at.leader_epoch {
         restart();
     }
     let node = ledger.start().await;
     node.follow(0, at);
     assert_says(node.wait_for_alert("source_restored"), &["topics replace"]);
     node.assert_nothing_read();
+}
+
+/// Kafka's leader epoch is beyond the position's by the time that a node looks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_position_alone_shows_a_restore_whether_or_not_the_sources_are_synced() {
+    let mut ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    ledger.forget_landmarks();
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    let restart = || (ledger.kafka.kill_broker(0), ledger.kafka.restart());
+    send("saved");
+    ledger.copy_kafka("", ".backup");
+    send("lost");
+    restart();
+    send("last");
+    let (node, mut at) = (ledger.start().await, Position::START);
+    node.follow(0, at);
+    node.values_until(&mut at, "last");
+    drop(node);
+
+    ledger.copy_kafka(".backup", "");
+    send("new");
+    while ledger.leader_epoch().await <= at.leader_epoch {
+        restart();
+    }
+    for is_unsynced in [false, true] {
+        ledger.config.allow_event_loss_on_power_cut = is_unsynced;
+        let node = ledger.start().await;
+        node.follow(0, at);
+        assert_says(node.wait_for_alert("source_restored"), &["topics replace"]);
+        node.assert_nothing_read();
+    }
+}
+
+/// The first leader's last record is lost before it is read, and is back once the second's is lost.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_leaders_records_that_resurface_hold_their_partition() {
+    let mut ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    ledger.config.allow_event_loss_on_power_cut = true;
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    let path = first_segment(&ledger.kafka, ledger.source());
+    send("kept");
+    let kept_bytes = path.metadata().unwrap().len();
+    send("resurfaces");
+    let first_log = std::fs::read(&path).unwrap();
+    lose_tail(&ledger.kafka, ledger.source(), kept_bytes);
+    send("second");
+    let (node, mut at) = (ledger.start().await, Position::START);
+    node.follow(0, at);
+    assert_eq!(node.values_until(&mut at, "second"), ["kept", "second"]);
+
+    ledger.kafka.kill_broker(0);
+    std::fs::write(&path, first_log).unwrap();
+    std::fs::remove_file(path.with_file_name("leader-epoch-checkpoint")).unwrap();
+    ledger.kafka.restart();
+    send("third");
+    assert_says(node.wait_for_alert("source_restored"), &["offset 1"]);
+    node.assert_nothing_read();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tail_of_several_leaders_that_is_simply_lost_holds_nothing() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    send("kept");
+    let kept_bytes = first_segment(&ledger.kafka, ledger.source()).metadata().unwrap().len();
+    send("lost");
+    ledger.kafka.kill_broker(0);
+    ledger.kafka.restart();
+    send("last");
+    let (node, mut at) = (ledger.start().await, Position::START);
+    node.follow(0, at);
+    node.values_until(&mut at, "last");
+    lose_tail(&ledger.kafka, ledger.source(), kept_bytes);
+    send("new");
+    assert_eq!(node.values_until(&mut at, "new"), ["new"]);
+}
+
+/// The replica was paused while its sibling ordered records that the restore has taken.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_is_ahead_in_another_log_goes_back_to_what_was_ordered_and_is_held() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    send("saved");
+    ledger.kafka.kill_broker(0);
+    ledger.kafka.restart();
+    send("new");
+    send("newer");
+    let (node, mut at) = (ledger.start().await, Position::START);
+    node.follow(0, at);
+    node.values_until(&mut at, "newer");
+
+    let (leader_epoch, offset, checksum) = at.trail[1];
+    let trail = [at.trail[0], (leader_epoch, offset, !checksum)].into_iter().collect();
+    node.follow(0, Position { leader_epoch, offset: offset + 1, trail });
+    assert_says(node.wait_for_alert("source_restored"), &["offset 1"]);
 }

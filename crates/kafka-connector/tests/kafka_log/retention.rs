@@ -137,7 +137,7 @@ async fn ordered_records_are_trimmed_on_time_across_restarts_and_only_from_the_l
                 ledger.send_dated(ledger.source(), index, value, age_ms).await;
             }
         }
-        ledger.checkpoint([Position { leader_epoch: 0, offset: 2 }; 2]).await;
+        ledger.checkpoint([Position::new(0, 2); 2]).await;
     }
     let started = std::time::Instant::now();
     let _running = other.start().await;

@@ -232,7 +232,7 @@ async fn a_decision_gives_up_nothing_that_can_be_read_or_that_came_under_a_later
         leader_epoch: -1,
     }));
     node.catch_up();
-    node.follow(0, Position { leader_epoch: 0, offset: 0 });
+    node.follow(0, Position::new(0, 0));
     node.wait_for_alert("source_deleted");
 }
 
@@ -251,7 +251,7 @@ async fn deleted_input_raises_no_alert_on_a_replica_that_is_behind_its_lane() {
         caught_up.wait_for_alert("source_deleted");
     }
     assert_eq!(behind.source_alerts(), []);
-    let mut ordered = Position { leader_epoch: 0, offset: 2 };
+    let mut ordered = Position::new(0, 2);
     behind.follow(0, ordered);
     assert_eq!(behind.values_until(&mut ordered, "c"), ["c"]);
 }

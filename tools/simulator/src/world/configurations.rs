@@ -110,7 +110,7 @@ impl World<'_> {
         let streams = self.configurations[self.approved_configuration].application.streams().len();
         for stream in self.layout.first_lanes.len()..streams {
             for index in 0..ADDED_PARTITIONS {
-                let trimmed = Position { leader_epoch: 1, offset: 77 };
+                let trimmed = Position::new(1, 77);
                 let start = self.dice.pick(&[Position::START, trimmed]);
                 self.create_partition(Partition { stream: StreamId(stream as u16), index }, start);
             }

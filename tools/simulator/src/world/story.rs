@@ -66,7 +66,7 @@ impl World<'_> {
     fn create_ledger(&mut self) {
         for (stream, &count) in (0..).map(StreamId).zip(&self.scenario.partitions) {
             for index in 0..count {
-                let trimmed = Position { leader_epoch: 3, offset: 1 << 40 };
+                let trimmed = Position::new(3, 1 << 40);
                 let start = self.dice.pick(&[Position::START, Position::START, trimmed]);
                 self.create_partition(Partition { stream, index }, start);
             }

@@ -25,3 +25,12 @@ a coordinator that is down, the fsync, and a downgrade, for which the test write
 
 **The attack.** Transactions ran through elections, pauses and restarts on mended 4.2.2 brokers, also with one down for good: none was held, no committed event was missing, and no aborted one ran. The tests pass on 3.9.
 The deployment files and the advice to use transactions lacked `--fix-topics`, and now have it. The unseen upgrade is real, and is the expected failure `marker_skipped_while_no_node_runs`. Its log is byte for byte that of one committed transaction, so no reader can tell.
+
+**The marker in the log.** That is true only of a producer that keeps its epoch. With transactions v2, or after a restart, the next transaction has a later one, and a coordinator writes a marker before it hands that out.
+So a reader now looks ahead from each transaction's record to its producer's next marker, and holds the partition at that record if a later epoch comes first. This needs no version. A marker's own epoch proves nothing,
+as fencing raises it once or twice. A gap or a damaged batch in between may have been the marker, and so holds nothing by itself.
+If a transaction's marker is not in the same fetch, its partition waits for another round trip, and the records up to the marker are fetched twice. That was not timed.
+The test is `a_transaction_is_held_if_its_producer_goes_on_under_a_later_epoch_with_no_marker`, which also reads a fenced producer's log unharmed.
+
+**What is still open.** One epoch, and no node running meanwhile. The source then holds the same bytes as after one healthy transaction. `__transaction_state` has the abort only until it is compacted, names no offsets,
+and cannot tell a skipped marker from a transaction that added the partition and wrote nothing there. So reading it would miss some cases and hold healthy producers.

@@ -1,5 +1,5 @@
 """While no node runs, a transaction's coordinator is upgraded to Kafka 4.4, skips the marker of an abort, and is downgraded again.
-No node has seen that version, and the log shows one committed transaction, so the aborted event runs."""
+No node has seen that version, and the producer keeps its epoch, as librdkafka does. The log shows one committed transaction, so the aborted event runs."""
 from brokers import *
 ID = string("producer")
 with Ledger() as rig:

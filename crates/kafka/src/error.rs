@@ -60,7 +60,7 @@ impl Error {
     }
 
     /// Whether the connection broke because the response was larger than this client takes.
-    pub(crate) fn is_too_large(&self) -> bool {
+    pub fn is_too_large(&self) -> bool {
         matches!(self, Error::Unreachable { reason, .. } if reason == TOO_LARGE)
     }
 

@@ -96,6 +96,10 @@ impl Coordinators {
         verdict
     }
 
+    pub fn accepts_skipped_markers(&self) -> bool {
+        self.config.allow_event_loss_by_skipped_markers
+    }
+
     fn check_markers(&self, view: &View, name: &TopicPartition, offset: i64) -> Result<(), Doubt> {
         let SeenCoordinators { known: ever_seen, suspect, doubted_before } = &view.seen;
         if !suspect.is_empty() {

@@ -10,8 +10,10 @@ mod coordinators;
 mod cutter;
 mod holds;
 mod landmarks;
+mod markers;
 mod rhythm;
 mod side_jobs;
+mod transactions;
 mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,8 +25,8 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Chunk, Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Batches, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched,
-    Scratch, TopicPartition,
+    self as kafka, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Scratch,
+    TopicPartition,
 };
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
@@ -35,6 +37,7 @@ use self::cutter::{Cut, Cutter, Effort, Rest};
 use self::holds::Holds;
 pub use self::holds::skip_arguments;
 pub use self::landmarks::Landmarks;
+use self::markers::Marked;
 use self::side_jobs::Finding;
 use self::wishes::Wish;
 pub use self::wishes::Wishes;
@@ -104,6 +107,7 @@ struct Source {
     mistrusts: u32,
     /// Whether the side job is that check. It is needed wherever the position moves meanwhile.
     is_checking: bool,
+    marked: Marked,
 }
 
 impl Sources {
@@ -190,6 +194,7 @@ impl Sources {
                     trusted: None,
                     mistrusts: 0,
                     is_checking: false,
+                    marked: Marked::default(),
                 };
                 self.followed.insert(name.clone(), source);
                 true
@@ -277,6 +282,7 @@ impl Sources {
             Content::Records(fetched) => self.take_records(&name, fetched),
             Content::Diverged { from, to } => {
                 (source.fetched_to, source.refusals) = (to.offset, None);
+                source.marked = Marked::default();
                 // A log that has an earlier leader's records there has lost at least the last one.
                 let is_older = to.leader_epoch.is_some_and(|it| it < source.position.leader_epoch);
                 if to.offset < from.offset || is_older {
@@ -304,13 +310,16 @@ impl Sources {
     }
 
     fn take_records(&mut self, name: &TopicPartition, fetched: Fetched) {
+        let doubted = match self.first_doubted(name, &fetched) {
+            Ok(doubted) => doubted,
+            Err(scan) => return self.look_for_markers(name, scan, fetched),
+        };
         let Source { partition, position, overtaken, .. } = self.followed[name];
         if fetched.next.offset > position.offset {
             self.timings.fetched(partition, &fetched);
         }
         let (holds, old_gaps) = (self.holds.clone(), self.followed[name].old_gaps.clone());
         self.landmarks.note(name, &fetched);
-        let doubted = self.first_doubted(name, &fetched);
         let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
             let old_gaps = old_gaps.as_deref().unwrap_or_default();
             let may_pass = |at, gap: &Range<i64>| holds.may_pass(partition, old_gaps, at, gap);
@@ -334,17 +343,6 @@ impl Sources {
             });
             cut.await.expect("cutting does not panic")
         });
-    }
-
-    /// Where the first new batch of a transaction begins, if it may not be read. That goes for
-    /// aborted ones too, as they may have been committed.
-    fn first_doubted(&self, name: &TopicPartition, fetched: &Fetched) -> Option<i64> {
-        let position = self.followed[name].position;
-        let first = Batches::new(&fetched.bytes).flatten().find(|batch| {
-            let end = Position::new(batch.leader_epoch(), batch.end_offset());
-            batch.is_transactional() && !batch.is_control() && end > position
-        });
-        first.map(|it| it.base_offset()).filter(|at| self.coordinators.check(name, *at).is_err())
     }
 
     fn hand_over(&mut self, name: &TopicPartition, fetched_from: kafka::Position, cut: Cut) {

@@ -7,13 +7,10 @@ use ledgerline_engine::{ChunkBuilder, Partition, Position};
 use ledgerline_kafka::{self as kafka, Cause, Content, Obstacle, Scratch, TopicPartition};
 use tokio::task;
 
-use super::coordinators::Doubt;
 use super::cutter::Cut;
+use super::markers::Marked;
 use super::{HELD_PACE, PROBE_PACE, Source, Sources};
 
-/// How many times, at [`PROBE_PACE`], a transaction waits for the brokers' answers before that
-/// raises an alert.
-const UNANSWERED_PROBES: u32 = 200;
 /// How many times, at [`HELD_PACE`], a source must look restored before that raises an alert. A
 /// leader that has not heard that it was deposed looks the same.
 const MISTRUSTS: u32 = 3;
@@ -28,6 +25,8 @@ pub(super) enum Finding {
     OldGaps(anyhow::Result<Vec<Range<i64>>>),
     /// Nothing. A fetch from this position has waited for a transaction's record at this offset.
     Waited(kafka::Position, i64),
+    /// What the log after this fetch says of its transactions, unless the leader has failed.
+    Marked(kafka::Fetched, Option<Marked>),
     /// Nothing. It is time to try again.
     Rested,
     /// What the landmarks say of the log behind this connection of the consumer's, which brought this.
@@ -36,18 +35,6 @@ pub(super) enum Finding {
 }
 
 impl Sources {
-    pub(super) fn wait_at_transaction(
-        &mut self,
-        name: &TopicPartition,
-        at: kafka::Position,
-        offset: i64,
-    ) {
-        self.start_side_job(name, async move {
-            tokio::time::sleep(PROBE_PACE).await;
-            Finding::Waited(at, offset)
-        });
-    }
-
     pub(super) fn look_for_obstacle(
         &mut self,
         name: &TopicPartition,
@@ -73,7 +60,8 @@ impl Sources {
             let lost = landmarks.overwritten(&partition, trail).await;
             Finding::Overwritten((connection, leader_epoch), content, lost)
         });
-        self.source(name).is_checking = true;
+        let source = self.source(name);
+        (source.is_checking, source.marked) = (true, Marked::default());
     }
 
     pub(super) fn rest(&mut self, name: &TopicPartition, delay: Duration) {
@@ -123,22 +111,12 @@ impl Sources {
             {
                 self.load_old_gaps(name);
             }
-            Finding::Waited(at, offset) => {
-                let Err(doubt) = self.coordinators.check(name, offset) else {
-                    return self.fetch_from(name, at);
-                };
-                let source = self.source(name);
-                // A replica that is behind its lane will be told to follow from further on.
-                let probes = source.refusals.get_or_insert(0);
-                *probes = probes.saturating_add(caught_up(source.partition).into());
-                match (doubt, *probes) {
-                    (Doubt::Lasting(why), 1..) | (Doubt::Pending(why), UNANSWERED_PROBES..) => {
-                        self.holds.hold_transaction(name, offset, &why);
-                    }
-                    _ => {}
-                }
-                self.wait_at_transaction(name, at, offset);
+            Finding::Waited(at, offset) => self.take_up_transaction(name, at, offset, caught_up),
+            Finding::Marked(fetched, Some(marked)) => {
+                self.source(name).marked = marked;
+                self.take_records(name, fetched);
             }
+            Finding::Marked(_, None) => self.rest(name, PROBE_PACE),
             Finding::Rested => self.seek(name),
             // A sibling has ordered another leader's records, which need a check of their own.
             Finding::Overwritten((_, leader_epoch), _, Ok(None))

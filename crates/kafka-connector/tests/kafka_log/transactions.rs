@@ -1,7 +1,7 @@
 //! Transactions whose outcome Kafka may have got wrong.
 
 use ledgerline_checkpoints::SeenCoordinators;
-use ledgerline_kafka::{NewTopic, TRANSACTION_STATE_TOPIC};
+use ledgerline_kafka::{BatchWriter, Compression, NewTopic, TRANSACTION_STATE_TOPIC};
 use rdkafka::producer::Producer as _;
 
 use super::retention::{SAFE_SOURCE, eventually};
@@ -95,6 +95,60 @@ async fn an_aborted_transaction_whose_marker_kafka_4_4_skipped_never_runs_unless
     let node = ledger.start().await;
     node.follow(0, at);
     node.values_until(&mut at, "committed");
+}
+
+/// No node has seen a broker that skips markers. The proof lies megabytes after the first record.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_is_held_if_its_producer_goes_on_under_a_later_epoch_with_no_marker() {
+    let mut ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    ledger.sync_transactions().await;
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let send_filler = || {
+        ledger.producer(&[("enable.idempotence", "true")]).send(0, &vec!["x".repeat(900_000); 4])
+    };
+    // Each of these producers has the next epoch, and the first is fenced by the second.
+    let fenced = ledger.open_transaction();
+    fenced.send(0, &["fenced"]);
+    let healthy = ledger.open_transaction();
+    healthy.send(0, &["healthy"]);
+    send_filler();
+    healthy.inner.commit_transaction(PATIENCE).unwrap();
+    let aborting = ledger.open_transaction();
+    aborting.send(0, &["aborted"]);
+    send_filler();
+    let marker_at = path.metadata().unwrap().len();
+    aborting.inner.abort_transaction(PATIENCE).unwrap();
+    ledger.commit("committed");
+    let (node, mut at) = (ledger.reader(START).await, START);
+    let values = node.values_until(&mut at, "committed");
+    assert_eq!(Vec::from_iter(values.iter().filter(|it| it.len() < 10)), ["healthy", "committed"]);
+    assert_eq!(node.source_alerts(), []);
+    drop((node, fenced, healthy, aborting));
+
+    // A plain batch of the marker's size takes its place, and the broker rebuilds its indexes.
+    ledger.kafka.kill_broker(0);
+    let (mut writer, mut log) = (BatchWriter::default(), std::fs::read(&path).unwrap());
+    writer.push(None, Some(b"not marked"), &[]);
+    let (plain, marker) = (writer.finish(None, Compression::None), &mut log[marker_at as usize..]);
+    assert_eq!(marker[8..12], plain[8..12], "their lengths differ");
+    marker[16..plain.len()].copy_from_slice(&plain[16..]);
+    std::fs::write(&path, log).unwrap();
+    std::fs::remove_file(path.with_extension("txnindex")).unwrap();
+    ledger.kafka.restart();
+    let store = ledger.kafka.dir().join(&ledger.config.topic_prefix);
+    let _ = std::fs::remove_dir_all(store.join("landmarks"));
+
+    let (node, mut at) = (ledger.reader(START).await, START);
+    assert_says(node.wait_for_alert(HELD), &["offset 8", "has skipped that transaction's marker"]);
+    for input in node.inputs.try_iter() {
+        if let Input::Source(chunk) = input.unwrap() {
+            at = chunk.to;
+        }
+    }
+    assert_eq!(at.offset, 8);
+    ledger.config.allow_event_loss_by_skipped_markers = true;
+    let node = ledger.reader(at).await;
+    assert_eq!(node.values_until(&mut at, "committed")[0], "aborted");
 }
 
 #[tokio::test(flavor = "multi_thread")]

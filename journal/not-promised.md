@@ -31,7 +31,7 @@ they were listed:** a check from the documents alone does not test what the docu
 | The topics' settings hold | Checked. Compaction and retention now hold the partition if they remove an unread event. |
 | Nobody deletes unread events, and producers end their transactions | The first holds the partition. The second loses nothing, and raises an alert. |
 | Brokers write results to disk within 12 minutes | A loud loss: the partition is held, and the alert says so. `flush.messages=1` on the results topics removes the assumption, at the price of an fsync. |
-| Nobody forges the ledger's header, or races the ledger under its producer id | Takes malice; see below. An ACL keeps such a writer out. |
+| Nobody forges the ledger's header | Takes malice. An ACL keeps such a writer out. |
 
 ## Exports
 
@@ -71,12 +71,3 @@ suggests the true count.
 
 If the broker has forgotten the producer, nothing is left to compare. Holding then was rejected: every idle partition looks the same after retention and a restart.
 The topic is also just as it would be without the power cut, since the same deletion would have taken those results.
-
-## A writer that races under the ledger's producer id
-
-A broker acknowledges a batch that repeats the sequences of a recent one, whatever it holds. The publisher tells a repeat by its append time, which fails if the
-forgery lands within a round trip of the ledger's batch. That writer must take over the producer id, which Kafka gives to nobody else, follow the ledger's
-sequence, and guess the size of its next batch. A wrong guess holds the partition. No stock client or mirroring tool does any of this, so it takes malice.
-
-Only reading back every batch would close it. We looked for a fetch of the seal alone, but brokers send a batch whole or not at all. Reading all results back costs
-the brokers about 70 bytes a result, and a round trip between two writes.

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use ledgerline_engine::{LogPosition, Partition};
 use ledgerline_kafka::{
-    Acks, Appended, BatchWriter, Compression, Connection, Ends, ErrorCode, FetchLimits,
+    Acks, Appended, BatchWriter, Batches, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
 use ledgerline_publisher::{
@@ -220,7 +220,8 @@ impl Link {
             let read = read.get(&self.topics.layout.lane_of(batch.partition));
             (self.topics.partition(batch.partition), self.encode(batch, read))
         };
-        let encoded = batches.iter().map(encode).collect();
+        let encoded: Vec<_> = batches.iter().map(encode).collect();
+        let sent_bytes = encoded.iter().map(|(_, bytes)| bytes.len()).sum();
         // A pause after this check is bounded too: brokers close connections that stay silent.
         let sent_at = Instant::now();
         if sent_at >= expires {
@@ -249,7 +250,47 @@ impl Link {
         if let Some(time_ms) = answers.iter().flatten().map(|appended| appended.time_ms).max() {
             self.clock = (time_ms >= earliest_ms.unwrap_or(0)).then(|| (time_ms, Instant::now()));
         }
+        self.read_back(&batches, sent_bytes, &mut outcomes).await;
         Ok(Some(Input::Produced(self.broker(), outcomes)))
+    }
+
+    /// Leaves as committed only the batches whose seals are found where the broker said. Another
+    /// writer's batch with the same sequence gets the same answer, if it came just before.
+    async fn read_back(
+        &self,
+        batches: &[Batch],
+        sent_bytes: usize,
+        outcomes: &mut BTreeMap<Partition, Outcome>,
+    ) {
+        let committed = batches.iter().filter_map(|batch| {
+            let &Outcome::Committed { offset } = outcomes.get(&batch.partition)? else {
+                return None;
+            };
+            let asked = FetchPartition {
+                partition: self.topics.partition(batch.partition),
+                topic_id: self.topics.topic_id(batch.partition),
+                current_leader_epoch: -1,
+                from: Position::at(offset as i64),
+            };
+            Some((batch, asked))
+        });
+        let (batches, asked): (Vec<_>, Vec<_>) = committed.unzip();
+        if asked.is_empty() {
+            return;
+        }
+        let total_bytes = sent_bytes + READ_LIMITS.partition_bytes;
+        let limits = FetchLimits { partition_bytes: total_bytes, total_bytes, ..READ_LIMITS };
+        let found = self.connection.fetch_uncommitted(&asked, limits).await.unwrap_or_default();
+        for (index, batch) in batches.into_iter().enumerate() {
+            let count = match found.get(index) {
+                Some(Ok(FetchOutcome::Records(bytes))) => (Batches::new(bytes).next())
+                    .and_then(|it| self.topics.signer.count_after(batch.partition, &it.ok()?)),
+                _ => None,
+            };
+            if count != Some(batch.first + batch.count as u64) {
+                outcomes.insert(batch.partition, Outcome::Unconfirmed);
+            }
+        }
     }
 
     /// Whether Kafka refuses the partition for a reason that a person must cure. That raises an alert.
@@ -265,7 +306,7 @@ impl Link {
     ///
     /// A broker acknowledges a batch whose sequence numbers repeat an earlier batch's as a
     /// duplicate, without comparing their contents. It then reports the earlier batch's append
-    /// time, which is the only way to tell that from a fresh append.
+    /// time, which tells an old repeat from a fresh append.
     fn earliest_append_ms(&self, sent_at: Instant) -> Option<i64> {
         let (time_ms, at) = self.clock?;
         let passed = Some(sent_at - at).filter(|passed| *passed < CLOCKS_AGREE_FOR)?;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_engine::Epoch;
 use ledgerline_kafka::{Acks, BatchWriter, Compression, NewTopic, OffsetOf};
-use ledgerline_local::TestCluster;
+use ledgerline_local::{Slowness, TestCluster};
 use ledgerline_publisher::{Doubt, Mark};
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
@@ -278,8 +278,6 @@ fn a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_resul
     let forgeries = [(0, 80, PER_EPOCH), (0, 160, 1), (1, 0, 3)];
     for ((producer_epoch, number, records), epoch) in forgeries.into_iter().zip(3..) {
         ledger.impersonate(ledger.sequence(producer_epoch, number), records);
-        // A forgery is told from the ledger's own batch by its time, so it must be the earlier.
-        std::thread::sleep(std::time::Duration::from_millis(300));
         replica.publish(epoch..epoch + 1, true);
         let (partition, hold) = replica.await_hold();
         assert_eq!((hold.doubt, hold.resume.count), (Doubt::Impersonated, (epoch - 1) * PER_EPOCH));
@@ -292,6 +290,25 @@ fn a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_resul
     other.publish(1..8, true);
     other.await_published(7);
     ledger.assert_holds(1..8);
+}
+
+/// After a slow answer, the publisher's idea of the broker's clock lags. So the time of
+/// a forgery looks like that of the ledger's own batch, as it does in any close race.
+#[test]
+fn a_writer_that_races_the_ledger_under_its_producer_id_swallows_no_result() {
+    let ledger = disturbed(TestCluster::builder().steady_broker().slowable().start());
+    let mut replica = started(&ledger);
+    ledger.kafka.slow_broker(0, Slowness::Network(std::time::Duration::from_millis(400)));
+    replica.publish(3..4, true);
+    replica.await_published(3);
+    ledger.kafka.release_broker(0);
+    ledger.impersonate(ledger.sequence(0, 3 * PER_EPOCH), PER_EPOCH);
+    replica.publish(4..5, true);
+    let (partition, hold) = replica.await_hold();
+    assert_eq!((hold.doubt, hold.resume.count), (Doubt::Impersonated, 3 * PER_EPOCH));
+    replica.publishing.release(partition, hold.resume);
+    replica.await_published(4);
+    ledger.assert_holds(1..5);
 }
 
 #[test]

@@ -26,7 +26,6 @@ use super::{World, after, listen};
 const FIRST_PORT: u16 = 9_092;
 /// The one producer id that is ever given out.
 const PRODUCER_ID: i64 = 7;
-const FORGERY_AGE_MS: i64 = 600_000;
 
 pub struct Kafka {
     pub brokers: Vec<Broker>,
@@ -266,9 +265,6 @@ impl World {
         let raised = ProducerSequence { producer_epoch: next.producer_epoch + 1, ..first };
         log.append(&noise(records, Some(if raises_epoch { raised } else { next })), Holds::Noise);
         log.commit(log.end());
-        // A forgery within a round trip of the ledger's own batch passes for it, as
-        // docs/guarantees.md says. So this one is made to look older than any round trip.
-        log.batches.last_mut().expect("it was just appended").time_ms -= FORGERY_AGE_MS;
         log.may_be_held = true;
         // The broker takes a batch of the same size for a repeat of the forgery.
         if self.dice.one_in(2) {

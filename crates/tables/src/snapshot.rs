@@ -55,6 +55,9 @@ pub struct TopicPositions {
     pub topic_id: String,
     /// Each partition's first record that the tables lack. One that is not listed is at offset 0.
     pub partitions: BTreeMap<u32, Position>,
+    /// Whether the ledger trimmed it, which one that takes its place then does too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_trimmed: bool,
 }
 
 impl Snapshot {
@@ -160,7 +163,8 @@ pub fn source_positions(
         let partitions = own.map(|source| (source.partition.index, source.position)).collect();
         let topic = format!("{prefix}{}", stream.name);
         let topic_id = kafka.topic_ids[&topic].clone();
-        (stream.name.to_string(), TopicPositions { topic, topic_id, partitions })
+        let is_trimmed = kafka.created_sources.contains(&topic);
+        (stream.name.to_string(), TopicPositions { topic, topic_id, partitions, is_trimmed })
     };
     streams.iter().zip(0..).map(describe).collect()
 }

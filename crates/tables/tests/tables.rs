@@ -350,7 +350,10 @@ fn no_changed_bit_of_snapshot_json_changes_what_it_says() {
     let mut snapshot = tables::Snapshot::of_folder(out.path()).unwrap().unwrap();
     let position = ledgerline_engine::Position::new(3, 1200);
     let (topic, topic_id, partitions) = ("notes".into(), "id".into(), [(0, position)].into());
-    snapshot.sources.insert("notes".into(), tables::TopicPositions { topic, topic_id, partitions });
+    snapshot.sources.insert(
+        "notes".into(),
+        tables::TopicPositions { topic, topic_id, partitions, is_trimmed: true },
+    );
     snapshot.write(out.path()).unwrap();
     let whole = fs::read(&path).unwrap();
     for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {

@@ -446,7 +446,8 @@ async fn starting_from_an_export_refuses_a_gap_that_it_lacks_unless_told_to_skip
         let topic = ledger.source().to_owned();
         let topic_id = prepared.identity.topic_ids[&topic].clone();
         let partitions = [(0, Position::new(0, offset))].into();
-        let positions = ledgerline_tables::TopicPositions { topic, topic_id, partitions };
+        let positions =
+            ledgerline_tables::TopicPositions { topic, topic_id, partitions, is_trimmed: true };
         let exported = [("notes".to_owned(), positions)].into();
         prepared.starts_at(config, application, Some(start), &exported, &store).await
     };

@@ -114,7 +114,11 @@ impl Init {
             );
             return Ok(());
         };
-        let prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
+        let mut prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
+        // The records that `latest` passes over have not run, so they are not ours to delete.
+        if self.start != Some(Start::Latest) {
+            exported.bequeath_sources(&mut prepared.identity);
+        }
         self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
         let trimmed = &prepared.identity.created_sources;
         let starts_at = async |positions| {

@@ -8,7 +8,7 @@ use ledgerline_checkpoints::{CheckpointStore, Manifest, StartingTables};
 use ledgerline_config::identity::KafkaIdentity;
 use ledgerline_engine::{Epoch, Layout};
 use ledgerline_kafka_connector::Start;
-use ledgerline_tables::{self as tables, Snapshot, SourcePositions};
+use ledgerline_tables::{self as tables, Snapshot, SourcePositions, TopicPositions};
 use tokio::task::spawn_blocking;
 
 use crate::Application;
@@ -36,6 +36,14 @@ impl Past {
             || topic_ids.any(|id| self.positions.values().any(|old| old.topic_id == *id));
         self.ledger.is_final
             || self.ledger.has_log_servers && (self.positions.is_empty() || takes_sources)
+    }
+
+    /// Has a new ledger trim those of its sources that the old one trimmed. The old one no longer
+    /// uses them, as the new one has just claimed their results topics.
+    pub fn bequeath_sources(&self, heir: &mut KafkaIdentity) {
+        let is_kept = |old: &&TopicPositions| heir.topic_ids.get(&old.topic) == Some(&old.topic_id);
+        let inherited = self.positions.values().filter(is_kept).filter(|old| old.is_trimmed);
+        heir.created_sources.extend(inherited.map(|old| old.topic.clone()));
     }
 }
 

@@ -72,6 +72,35 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
     run(dir, "init").unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_starts_over_trims_the_sources_that_the_old_one_trimmed_and_no_others() {
+    use rdkafka::admin::{AdminClient, AdminOptions};
+    let kafka = TestCluster::steady_broker();
+    let section = format!("[kafka]\nbrokers = ['{}']\nreplication = 1", kafka.bootstrap());
+    let client = ledgerline_kafka::Client::new([kafka.bootstrap()]);
+    let admin: AdminClient<_> =
+        rdkafka::ClientConfig::new().set("bootstrap.servers", kafka.bootstrap()).create().unwrap();
+    // Makes and exports a ledger, frees its results topics, and says whether it trims every source.
+    let trims = async |name: &str, init: &str| {
+        let dir = &kafka.dir().join(name);
+        fs::create_dir(dir).unwrap();
+        write_config(dir, &section);
+        let said = run(dir, init).unwrap();
+        run(dir, "snapshot export --last-checkpoint --out out").unwrap();
+        for topic in said.lines().filter_map(|line| Some(line.split_once("results: ")?.1)) {
+            let deleted = admin.delete_topics(&[topic], &AdminOptions::new()).await;
+            deleted.unwrap().remove(0).unwrap();
+            while client.topic(topic).await.is_ok() {}
+        }
+        !said.contains("never trim")
+    };
+    assert!(trims("first", "init").await);
+    assert!(trims("heir", "init --from ../first/out --start export").await);
+    assert!(trims("next", "init --from-store ../heir/ledgerline.toml --start export").await);
+    assert!(!trims("latest", "init --from ../next/out --start latest").await);
+    assert!(!trims("last", "init --from ../latest/out --start export").await);
+}
+
 #[test]
 fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_shape() {
     let kafka = TestCluster::steady_broker();

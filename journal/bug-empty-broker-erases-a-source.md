@@ -14,10 +14,12 @@ The files in `deploy/` no longer set `dedicated`, and `doctor` warns if eligible
 We did not have `local broker` run `kafka lost-disk`. It knows neither the ledger's configuration nor the other brokers' addresses, and that would not have cured [a damaged disk](bug-damaged-broker-erases-a-source.md).
 
 **What it costs.** After all of a partition's in-sync replicas have stopped, it waits for both that were complete, where Kafka waited for one. With `min.insync.replicas=2` it took no writes before that anyway.
-If the third stays down it waits 20 s more, and a partition that has lost all its records on both waits for the third or for an operator. Kafka 3.9 keeps no such list, so there only `local up` and the script guard a broker.
+If the third stays down it waits 20 s more, and a partition that has lost all its records on both waits for the third or for an operator. Kafka 3.9 keeps no such list, so there `local up` and the script guard a broker,
+and `local broker` refuses an empty folder unless it is told `--empty-disk-is-safe`. It cannot tell a new cluster by itself, so a first start needs that too. An old or damaged disk is not guarded on 3.9.
 
 **The test.** `an_empty_broker_is_not_elected_and_neither_is_one_that_was_behind` in `crates/kafka/tests/brokers/bad_disks.rs`,
-`mended_brokers_lose_no_acknowledged_event_though_the_empty_one_is_simply_started` in `tools/cli/tests/sidelining/lost_disk.rs`, and `tools/cli/tests/deployment/guard.rs`.
+`mended_brokers_lose_no_acknowledged_event_though_the_empty_one_is_simply_started` in `tools/cli/tests/sidelining/lost_disk.rs`, `tools/cli/tests/deployment/guard.rs`,
+and `a_lone_broker_of_kafka_3_9_does_not_start_on_an_empty_disk_unless_told_that_it_may`.
 
 **The attack.** The first trials lose nothing, and neither do rolling restarts. With one broker gone for good, `kafka lost-disk` had the other two serve again within seconds.
 The attack found [three ways in which partitions stayed without a leader](bug-mended-partitions-stay-leaderless.md). `checks/known-bugs` now shows the loss on unmended brokers.

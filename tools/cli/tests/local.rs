@@ -304,3 +304,26 @@ fn a_java_that_cannot_start_is_reported_with_what_it_said() {
     assert_fails(output.clone(), "exit status: 3");
     assert_fails(output, "no heap");
 }
+
+#[test]
+fn a_lone_broker_of_kafka_3_9_does_not_start_on_an_empty_disk_unless_told_that_it_may() {
+    let root = TempDir::new().unwrap();
+    // The jars cannot be had there, so a broker that gets past the guard fails too.
+    fs::write(root.path().join("file"), "").unwrap();
+    let is_refused = |more: &str| {
+        let mut command = Command::new(LEDGERLINE);
+        command.current_dir(&root).env("LEDGERLINE_KAFKA", "3.9");
+        command.env(ledgerline_local::JARS_VARIABLE, root.path().join("file/jars"));
+        let words =
+            "local broker --dir b --host 127.0.0.1 --port 1 --controllers 127.0.0.1:2 --id 0";
+        let output = command.args(words.split(' ')).args(more.split(' ')).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("kafka lost-disk")
+    };
+    assert!(is_refused("--brokers 3"));
+    assert!(!is_refused("--brokers 3 --empty-disk-is-safe") && !is_refused("--brokers 1"));
+    assert!(is_refused("--brokers 3"));
+    fs::create_dir_all(root.path().join("b/data/payments-0")).unwrap();
+    fs::write(root.path().join("b/data/meta.properties"), "").unwrap();
+    assert!(!is_refused("--brokers 3"));
+}

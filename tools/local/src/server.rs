@@ -120,6 +120,12 @@ impl Server {
         (is_newer && jars::chosen_kafka().is_none()).then_some("4.4")
     }
 
+    /// Whether this is a broker that Kafka could elect with an empty disk, though it is mended.
+    pub fn may_erase_its_peers(&self) -> bool {
+        let has_peers = matches!(self.role, Role::Broker { brokers: 2.., .. });
+        has_peers && self.kafka_version() == "3.9" && self.is_empty()
+    }
+
     fn kafka_version(&self) -> String {
         let fixed = self.version.or_else(|| self.version_needed()).map(String::from);
         fixed.or_else(jars::chosen_kafka).unwrap_or_else(|| jars::DEFAULT_KAFKA.into())

@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_local::{Role, Server, Service, Size};
 
 #[derive(Debug, clap::Subcommand)]
@@ -22,6 +22,9 @@ pub enum Single {
         /// Every controller, in the same order on every machine
         #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
         controllers: Vec<String>,
+        /// Lets Kafka 3.9 start on an empty folder: the cluster is new, or `kafka lost-disk` has run
+        #[arg(long)]
+        empty_disk_is_safe: bool,
         #[command(flatten)]
         place: Place,
     },
@@ -62,8 +65,9 @@ pub struct Place {
 impl Single {
     /// Becomes the server, and so returns only with an error.
     pub fn run(self) -> Result<()> {
+        let may_be_empty = matches!(self, Single::Broker { empty_disk_is_safe: true, .. });
         let (role, Place { dir, host, port, settings, untuned }) = match self {
-            Single::Broker { id, brokers, controllers, place } => {
+            Single::Broker { id, brokers, controllers, place, .. } => {
                 (Role::Broker { id, controllers, brokers }, place)
             }
             Single::Controller { controllers, place } => {
@@ -88,6 +92,13 @@ impl Single {
             version: None,
             environment: Vec::new(),
         };
+        ensure!(
+            may_be_empty || !server.may_erase_its_peers(),
+            "{} is empty, and Kafka 3.9 can elect such a broker, which erases the other copies of its \
+             partitions. Unless the cluster is new, first run `kafka lost-disk BROKER --config FILE`. \
+             Then pass --empty-disk-is-safe, for this one start. Kafka 4 needs neither step",
+            dir.display()
+        );
         let error = server.prepare()?.args(server.signature()).exec();
         Err(error).context("can't run `java`; install Java 17 or newer, or set JAVA_HOME")
     }

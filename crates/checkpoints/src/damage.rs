@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::layer::{LayerName, LayerWriter, overlap, parse_slots};
 use super::objects::{block_on, spawn_blocking};
+use super::pin::Pin;
 use super::plan::{Chain, Layer};
 use super::{CheckpointStore, CheckpointStoreError, Manifest, Result};
 
@@ -60,12 +61,17 @@ impl CheckpointStore {
     }
 
     async fn record_damage(&self, slots: &Range<u16>, suspicion: &str) -> Result<bool> {
-        // One look can lose a race with a collector too.
-        if self.diagnose(slots, suspicion).await?.is_empty() {
+        // A slow node can lose race after race with a collector. Only damage takes the same object
+        // from two looks at one checkpoint that is still kept after them.
+        let newest = self.newest_manifest().await?;
+        let first = self.diagnose_at(&newest, slots, suspicion).await?;
+        if first.is_empty() {
             return Ok(false);
         }
-        let found = self.diagnose(slots, suspicion).await?;
-        if found.is_empty() {
+        let _pin = Pin::new(&self.objects, newest.epoch()).await;
+        let mut found = self.diagnose_at(&newest, slots, suspicion).await?;
+        found.retain(|table, problem| first.get(table) == Some(problem));
+        if found.is_empty() || !self.checkpoints().await?.contains(&newest.epoch()) {
             return Ok(false);
         }
         let problems = BTreeSet::from_iter(found.values().map(String::as_str));
@@ -106,9 +112,18 @@ impl CheckpointStore {
         slots: &Range<u16>,
         suspicion: &str,
     ) -> Result<BTreeMap<TableId, String>> {
-        let (newest, mut found) = (self.newest_manifest().await?, BTreeMap::new());
+        self.diagnose_at(&self.newest_manifest().await?, slots, suspicion).await
+    }
+
+    async fn diagnose_at(
+        &self,
+        newest: &Manifest,
+        slots: &Range<u16>,
+        suspicion: &str,
+    ) -> Result<BTreeMap<TableId, String>> {
+        let mut found = BTreeMap::new();
         for table in (0..=u8::MAX).take(newest.tables.len()).map(TableId) {
-            match self.check_table(table, slots, &newest, suspicion).await {
+            match self.check_table(table, slots, newest, suspicion).await {
                 Err(error) if error.is_damage() => _ = found.insert(table, error.to_string()),
                 checked => checked?,
             }

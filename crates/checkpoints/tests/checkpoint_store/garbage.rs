@@ -1,8 +1,10 @@
 //! Collection keeps the checkpoint store bounded, and never takes what is still needed.
 
 use std::fs::{self, File};
+use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
@@ -331,4 +333,29 @@ fn objects_of_others_among_the_notes_are_neither_obeyed_nor_deleted() {
     wait(store.settle_disputes("node")).unwrap();
     assert_eq!(wait(store.newest_manifest()).unwrap().epoch(), newest);
     assert_eq!(wait(store.seen_coordinators()).unwrap().0, 0);
+}
+
+/// The ledger runs on between the requests of a look, as it does while a node is paused or starved.
+#[test]
+fn a_node_that_keeps_losing_races_with_a_collector_finds_no_damage() {
+    let mut ledger = Ledger::in_folder(1, 8);
+    ledger.run(2);
+    let checkpoint_store = open_folder(ledger.folder());
+    for period in 3..6 {
+        let mut look = pin!(checkpoint_store.look_for_lost_files(&(0..SLOTS)));
+        let mut requests = 0;
+        let interrupted = poll_fn(|context| {
+            let outcome = look.as_mut().poll(context);
+            requests += 1;
+            if outcome.is_pending() && requests % period == 0 && requests < 100 {
+                let run_on = || {
+                    ledger.run(3);
+                    ledger.compact_and_collect(Retention { checkpoints: 1, ..IMPATIENT });
+                };
+                std::thread::scope(|scope| drop(scope.spawn(run_on)));
+            }
+            outcome
+        });
+        assert!(!wait(interrupted).unwrap(), "{:?}", checkpoint_store.damage());
+    }
 }

@@ -9,9 +9,9 @@ took their absence for consent.
 **The fix.** If a lane has resumed and has no record since, no node has checked it. The replay then needs the folder of a node of that lane's shard, and otherwise
 fails before it writes anything. Writing to a scratch store instead would still have passed a short history off as every acknowledged event.
 
-**What it costs.** After a restart of the log servers, an export from another machine needs the nodes to run. If only one replica's folder is at hand and that replica
-had fallen behind, the check is only as good as that replica's own start would be.
+**What it costs.** After a restart of the log servers, an export from another machine needs the nodes to run. The replay now needs [every replica](bug-dead-witness-allows-two-histories.md), by its
+folder or by the notes that a clean stop leaves in the store.
 
 **The test.** `an_export_far_from_the_nodes_folders_writes_no_checkpoint_of_a_log_that_may_be_restored`, which failed without the fix.
 
-**The attack.** A healthy ledger of two shards, whose log servers had restarted, was exported and ended beside its nodes' folders with no refusal. Reading found no way past the check but the one named above.
+**The attack.** A healthy ledger of two shards, whose log servers had restarted, was exported and ended beside its nodes' folders with no refusal. Reading found one way past the check, a replica at hand that had fallen behind, which is now closed.

@@ -10,8 +10,7 @@ cut new batches for the lost epochs, which passed for the old ones. Clients were
 author has checked, and the leader refuses it in any other, so batches that were under way stay out too. The lane's last epoch therefore cannot move before the check,
 and need not be stored. A record in a timeline shows that it has been checked, so nodes that start later do not wait.
 
-Other nodes still get only one second, since a shard must go on with one replica. If a node that is down is the only witness, clients can still see two histories before it returns and halts the ledger.
-The replay for an export goes on after 5 s without Kafka, so that it can save a ledger whose brokers are gone.
+A node that is down, and an export's wait for Kafka, are [the next bug](bug-dead-witness-allows-two-histories.md).
 
 **What it costs.** After a majority of a lane's servers has restarted, all events wait until every results partition and the checkpoint store have answered once. Posted events did not
 need Kafka before. An alert says so. The way out, if a partition is gone for good, is to delete its topic or to name other brokers.
@@ -21,6 +20,5 @@ need Kafka before. An alert says so. The way out, if a partition is gone for goo
 demanded the opposite. The cluster simulation's liveness mode now lets lost brokers return for one result if a lane has resumed, and then loses them again.
 
 **The attack.** An independent attempt showed the window that is left: with the only witness down, two clients were each told that the same 100 had paid them, and only then did the ledger halt.
-Waiting for one replica with a disk does not close it, as that disk may be older than the backup. The lane would have to wait for every replica of its shard, with a command to give one up. That is not built.
-By reading, an export that has waited its 5 s for Kafka appends to the lane, which then counts as checked.
+Waiting for one replica with a disk does not close it, as that disk may be older than the backup. The lane would have to wait for every replica of its shard, with a command to give one up. [It now does](bug-dead-witness-allows-two-histories.md).
 A flipped or zeroed results segment, and a deleted results topic, held nothing up. But after a power cut with one mended broker of three still down, Kafka elected no leader for any partition, so posted events waited too, until `kafka lost-disk`.

@@ -29,6 +29,7 @@
 //! answers/       digests of the results since the newest checkpoint, which a replay must match
 //! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
+//! testimonies/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
@@ -77,6 +78,7 @@ mod sharing;
 mod sorter;
 mod sources;
 mod staging;
+mod testimonies;
 mod uploads;
 mod vacancy;
 
@@ -116,6 +118,7 @@ pub use self::rows::Rows;
 pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
 pub use self::staging::StagedTable;
+pub use self::testimonies::Testimony;
 
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 

@@ -32,9 +32,20 @@ const PATIENCE_TO_FAIL: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
     /// The ledger may run on, and publish then what it has not yet.
-    Copy,
+    Copy { accepts_missing_results: bool },
     /// The ledger ends.
     End { accepts_missing_results: bool },
+}
+
+impl Goal {
+    pub fn is_copy(self) -> bool {
+        matches!(self, Goal::Copy { .. })
+    }
+
+    pub fn accepts_missing_results(self) -> bool {
+        let (Goal::Copy { accepts_missing_results } | Goal::End { accepts_missing_results }) = self;
+        accepts_missing_results
+    }
 }
 
 /// Kafka may lack so many results, and nobody has accepted that.

@@ -17,14 +17,15 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, overdue_step};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LEAST_MEMORY_MIB, NodeConfig, machine_memory_bytes};
-use ledgerline_engine::Epoch;
+use ledgerline_engine::{Epoch, ShardId};
 use ledgerline_runtime::Node;
 use ledgerline_runtime::gateway::Gateway;
-use ledgerline_runtime::log::order::{LAST_READ_FILE, connect};
+use ledgerline_runtime::log::cluster::Replay;
+use ledgerline_runtime::log::order::{LAST_READ_FILE, awaited_replicas, connect};
 use ledgerline_runtime::status::{Phase, Status};
 use ledgerline_support::folders::lock_patiently;
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::Application;
@@ -47,11 +48,14 @@ pub(crate) async fn replay(
         let identity = checkpoint_store.current_identity().await?;
         let has_ended = identity.configuration.has_ended;
         let results = || Results::newest(application, config, checkpoint_store);
-        if has_ended && (goal == Goal::Copy || results().await?.count_unpublished().await? == 0) {
+        if has_ended && (goal.is_copy() || results().await?.count_unpublished().await? == 0) {
             return Ok(());
         }
         let (mut config, folder) = (identity.configure(config), temporary_folder()?);
         let _lock = lock(if config.is_cluster() { folder.path() } else { &config.nodes[0].dir })?;
+        let at_hand = config.nodes.iter().filter(|it| has_notes_here(it)).map(|it| it.name.clone());
+        let replay =
+            Replay { at_hand: at_hand.collect(), spares_kafka: goal.accepts_missing_results() };
         if config.is_cluster() {
             if !has_ended {
                 check_witnesses_are_here(&config, &identity, checkpoint_store).await?;
@@ -60,7 +64,8 @@ pub(crate) async fn replay(
         }
         let first_replicas = identity.configuration.members.iter().filter(|it| it.id.replica == 0);
         let nodes = first_replicas.map(|member| {
-            Ok(Node::new(application.clone(), config.clone(), &member.name)?.only_replaying())
+            let node = Node::new(application.clone(), config.clone(), &member.name)?;
+            Ok(node.only_replaying(replay.clone()))
         });
         let nodes = nodes.collect::<Result<Vec<_>>>()?;
         let gateways: Vec<_> = nodes.iter().map(Node::gateway).collect();
@@ -76,7 +81,7 @@ pub(crate) async fn replay(
             }
             // Publishing comes before the end too, while nodes can still cure what is in its way.
             results().await?.await_publishing(goal).await?;
-            if goal == Goal::Copy || has_ended {
+            if goal.is_copy() || has_ended {
                 return Ok(true);
             }
             approve_end(application, checkpoint_store, &identity).await?;
@@ -110,31 +115,37 @@ fn is_port_taken(error: &anyhow::Error) -> bool {
 
 /// A lane that has resumed may have done so on old disks, which perhaps only the nodes' folders can
 /// show. A checkpoint of such a history would make the loss permanent. So the first to append to
-/// that lane must have those folders at hand.
+/// that lane must have those folders at hand. This refuses early if it has none. The replicas judge
+/// those that are here, and wait for the rest.
 async fn check_witnesses_are_here(
     config: &Config,
     identity: &Identity,
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
-    let layout = &identity.layout;
-    let is_here = |node: &NodeConfig| node.dir.join(LAST_READ_FILE).exists();
-    let mut shards = Vec::from_iter(layout.all_shards());
-    shards.retain(|shard| !config.nodes.iter().any(|node| node.shard == shard.0 && is_here(node)));
+    let is_here = |shard: &ShardId| {
+        config.nodes.iter().any(|node| node.shard == shard.0 && has_notes_here(node))
+    };
+    let shards = Vec::from_iter(identity.layout.all_shards().filter(|shard| !is_here(shard)));
     if shards.is_empty() || checkpoint_store.log_servers().await?.is_none() {
         return Ok(());
     }
     let client = connect(config, identity.ledger, checkpoint_store).await?;
-    for lane in shards.into_iter().flat_map(|shard| layout.lanes_of(shard)) {
-        let history = timeout(STALL_PATIENCE, client.history(lane.0)).await;
-        let history = history.with_context(|| format!("lane {lane} has no leader"))?;
+    for shard in shards {
+        let awaited = awaited_replicas(&client, (identity, shard), checkpoint_store).await?;
         ensure!(
-            history.resumed_at() < Some(history.end()),
-            "the log servers of lane {lane} have restarted since the nodes stopped, and only the \
-             nodes' folders can show whether they came back on old disks. Run this command where \
-             those folders are, or start the nodes and run it while they run"
+            awaited.is_empty(),
+            "the log servers have restarted since node {} last ran, and only the nodes' folders can \
+             show whether they came back on old disks. Run this command where those folders are, or \
+             start the nodes and run it while they run. Give up a node that is gone for good with \
+             `order-log recover --without NAME`",
+            awaited.join(" and ")
         );
     }
     Ok(())
+}
+
+fn has_notes_here(node: &NodeConfig) -> bool {
+    node.dir.join(LAST_READ_FILE).exists()
 }
 
 /// A folder that only this user can read. It first deletes the tables that killed replays have left.

@@ -42,7 +42,19 @@ pub async fn export(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let checkpoint_store = open_up_to_date(&application, config).await?;
+    let checkpoint_store = open_up_to_date(&application, config, false).await?;
+    write(application, checkpoint_store, out, format).await
+}
+
+/// As [`export`], but a replay goes on without Kafka even if the log servers have restarted. Should
+/// their disks be old, it can lack events whose results only Kafka remembers.
+pub async fn export_accepting_missing_results(
+    application: Arc<Application>,
+    config: &Config,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let checkpoint_store = open_up_to_date(&application, config, true).await?;
     write(application, checkpoint_store, out, format).await
 }
 
@@ -79,6 +91,7 @@ pub async fn stream(application: &Arc<Application>, config: &Config) -> Result<C
 pub(crate) async fn open_up_to_date(
     application: &Arc<Application>,
     config: &Config,
+    accepts_missing_results: bool,
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
     if identity.configuration.has_ended {
@@ -89,7 +102,8 @@ pub(crate) async fn open_up_to_date(
         return open_after_checkpoint(application, config).await;
     }
     if has_run(&checkpoint_store).await? {
-        replay_here(application, config, &checkpoint_store, Goal::Copy).await?;
+        let goal = Goal::Copy { accepts_missing_results };
+        replay_here(application, config, &checkpoint_store, goal).await?;
     }
     Ok(checkpoint_store)
 }

@@ -5,9 +5,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use ledgerline_checkpoints::{CheckpointStore, block_on};
+use ledgerline_checkpoints::{CheckpointStore, Testimony, block_on};
 use ledgerline_config::Config;
 use ledgerline_local::{Ports, Process, Reaper};
 use rdkafka::consumer::{BaseConsumer, Consumer};
@@ -88,6 +88,11 @@ impl Cluster {
 
     fn kill(&self, names: &[&str]) {
         names.iter().filter_map(|name| self.process(name)).for_each(|process| process.kill());
+    }
+
+    fn testimony(&self, node: &str) -> Testimony {
+        let config = Config::load(&self.path("ledgerline.toml")).unwrap();
+        block_on(CheckpointStore::open(&config.checkpoints).unwrap().testimony(node, 0)).unwrap()
     }
 
     fn listed(&self, name: &str) -> Value {
@@ -171,10 +176,15 @@ impl Cluster {
     }
 
     fn assert_waits_for_kafka(&self, node: &str) {
-        let refuses = || assert_eq!(self.try_transfer(node, "early"), None, "it did not wait");
+        self.assert_waits(node, "until it has been checked against Kafka");
+    }
+
+    fn assert_waits(&self, node: &str, saying: &str) {
+        let id = format!("early-{}", UNIX_EPOCH.elapsed().unwrap().as_nanos());
+        let refuses = || assert_eq!(self.try_transfer(node, &id), None, "it did not wait");
         eventually("it says that it waits", || {
             refuses();
-            self.status().to_string().contains("until it has been checked against Kafka")
+            self.status().to_string().contains(saying)
         });
         refuses();
     }
@@ -271,6 +281,7 @@ fn a_node_that_slept_past_the_trim_wakes_though_its_sibling_has_died() {
     let others = [&LOGS[..], &[sibling]].concat();
     cluster.kill(&others);
     cluster.launch(&others);
+    cluster.succeeds(&format!("order-log recover {CONFIG} --without {sleeper}"));
     cluster.transfer(sibling, "second");
     cluster.trim(sibling);
     cluster.kill(&[sibling]);
@@ -304,6 +315,7 @@ fn a_node_that_returns_after_the_restored_log_has_grown_and_been_trimmed_still_h
     cluster.restore("old");
     cluster.wipe(&[wiped]);
     cluster.launch(&[wiped]);
+    cluster.succeeds(&format!("order-log recover {CONFIG} --without {late}"));
     (0..60).for_each(|round| cluster.transfer(wiped, &format!("other-{round}")));
     cluster.trim(wiped);
     // A second resumption must not make it forget the first.
@@ -315,6 +327,60 @@ fn a_node_that_returns_after_the_restored_log_has_grown_and_been_trimmed_still_h
     cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
     cluster.launch(&NODES);
     NODES.iter().for_each(|node| cluster.transfer(node, node));
+}
+
+#[test]
+fn no_client_is_answered_from_a_restored_log_while_its_only_witness_is_down() {
+    let (cluster, [wiped, witness]) = (Cluster::start(0), NODES);
+    cluster.run_past_a_backup();
+    cluster.restore("old");
+    cluster.wipe(&[wiped]);
+    cluster.launch(&[wiped]);
+    cluster.assert_waits(wiped, &format!("--without {witness}"));
+    assert_says(&cluster.start_and_halt(witness), "which node node-0-1 shows");
+}
+
+#[test]
+fn a_whole_log_waits_for_a_dead_replica_until_that_returns_or_is_given_up() {
+    let (cluster, [node, dead]) = (Cluster::start(0), NODES);
+    let give_up = |name| cluster.run(&format!("order-log recover {CONFIG} --without {name}"));
+    let restart_logs = || (cluster.kill(&LOGS), cluster.launch(&LOGS));
+    let lose_replica = |round| {
+        cluster.transfer(dead, round);
+        eventually("it reads", || matches!(cluster.testimony(dead), Testimony::Reading(_)));
+        cluster.kill(&[dead]);
+        restart_logs();
+        cluster.assert_waits(node, &format!("--without {dead}"));
+    };
+    lose_replica("first");
+    assert_says(&give_up(node).unwrap_err(), "still runs");
+    // The two replicas must meet in the same timeline.
+    restart_logs();
+    cluster.launch(&[dead]);
+    lose_replica("second");
+    give_up(dead).unwrap();
+    cluster.transfer(node, "third");
+    restart_logs();
+    cluster.transfer(node, "fourth");
+    cluster.launch(&[dead]);
+    lose_replica("fifth");
+}
+
+#[test]
+fn a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly() {
+    let (cluster, [node, stopped]) = (Cluster::start(0), NODES);
+    // A stop waits only some seconds for the store, which a busy machine may miss.
+    eventually("it leaves its notes behind", || {
+        if cluster.process(stopped).is_none() {
+            cluster.launch(&[stopped]);
+        }
+        cluster.transfer(stopped, "first");
+        cluster.process(stopped).unwrap().stop(PATIENCE);
+        matches!(cluster.testimony(stopped), Testimony::Idle(read) if !read.is_empty())
+    });
+    cluster.kill(&LOGS);
+    cluster.launch(&LOGS);
+    cluster.transfer(node, "second");
 }
 
 #[test]
@@ -415,6 +481,7 @@ fn a_node_that_keeps_running_and_has_seen_nothing_that_is_lost_checks_a_resumed_
     cluster.kill(&LOGS);
     cluster.back_up("old");
     cluster.launch(&LOGS);
+    cluster.succeeds(&format!("order-log recover {CONFIG} --without {sleeper}"));
     cluster.transfer(sibling, "lost");
     eventually("the results are published", || cluster.posted(0) == 2);
     cluster.kill(&[sibling]);

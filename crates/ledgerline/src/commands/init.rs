@@ -95,8 +95,12 @@ impl Init {
                         "name the old ledger's configuration file and no --epoch, and the copy \
                          will hold every event. {MAY_LACK_EVENTS}"
                     );
-                    snapshot::open_up_to_date(&application, &Config::load(Path::new(named))?)
-                        .await?;
+                    snapshot::open_up_to_date(
+                        &application,
+                        &Config::load(Path::new(named))?,
+                        false,
+                    )
+                    .await?;
                 }
                 Origin::Store(old, self.epoch)
             }

@@ -25,7 +25,7 @@ pub enum OrderLog {
     /// Lets the ledger go on after its order log has lost a majority, or has lost batches
     ///
     /// If one server is gone and the other disks are whole, name it with `--without`. That loses
-    /// nothing, and the nodes keep running.
+    /// nothing, and the nodes keep running. Name a node in the same way, if it is gone and a lane waits for it.
     ///
     /// With no flag it gives up nothing. It lifts the ledger's halt if the order log holds all that
     /// Kafka, the checkpoint store and the halting nodes have seen, as when the newer disks are back.
@@ -34,7 +34,8 @@ pub enum OrderLog {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         /// Gives up this log server's disk for good, and is refused if another copy is empty or
-        /// damaged. With five copies, it may be given twice.
+        /// damaged. With five copies, it may be given twice. With a node's name, it gives up what
+        /// only that node's disk remembers of the order log.
         #[arg(long, value_name = "NAME", group = "terms")]
         without: Vec<String>,
         /// Makes lanes without a majority go on from their best copy, and accepts that results which
@@ -75,14 +76,37 @@ fn print_servers(config: &Config) {
 async fn go_on_without(file: &Path, names: &[String]) -> Result<()> {
     let config = Config::load(file)?;
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
-    let has_successors = order::go_on_without(&config, &checkpoint_store, names).await?;
+    let configuration = checkpoint_store.current_identity().await?.configuration;
+    let (nodes, servers): (Vec<_>, Vec<_>) = names
+        .iter()
+        .cloned()
+        .partition(|name| configuration.id_of(name).is_some() && config.log_server(name).is_err());
+    if !servers.is_empty() {
+        go_on_without_servers(&config, &checkpoint_store, &servers).await?;
+    }
+    for node in nodes {
+        order::go_on_without_node(&config, &checkpoint_store, &node).await?;
+        println!(
+            "No lane waits for node {node} until it runs again. It then halts the ledger if it \
+             remembers batches that the order log lacks."
+        );
+    }
+    Ok(())
+}
+
+async fn go_on_without_servers(
+    config: &Config,
+    checkpoint_store: &CheckpointStore,
+    names: &[String],
+) -> Result<()> {
+    let has_successors = order::go_on_without(config, checkpoint_store, names).await?;
     println!(
         "The order log goes on without the disk of {}. The nodes check it against what they and \
-         Kafka have seen, and halt if it differs.",
+         Kafka have seen, and halt if it differs. If a node is gone too, `status` says how to go on without it.",
         names.join(" and ")
     );
     match has_successors {
-        true => print_servers(&config),
+        true => print_servers(config),
         false => println!(
             "Its lanes have fewer copies now. List every server that is to stay in the file, with \
              a successor under any name and address, start that on an empty folder, and run `order-log apply`."

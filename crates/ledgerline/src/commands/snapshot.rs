@@ -13,7 +13,7 @@ use crate::snapshot::{self, Format, MAY_LACK_EVENTS};
 pub enum Snapshot {
     /// Writes every table as of one epoch, with every event that was acknowledged before this call.
     /// Without --final, a running ledger runs on. If no node runs, this replays the order log itself, which needs
-    /// the log servers but not Kafka.
+    /// the log servers, and Kafka only if those have restarted since the nodes ran.
     Export {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
@@ -36,8 +36,9 @@ pub enum Snapshot {
         /// runs again. Without --out it does only that, as `init --from-store` needs.
         #[arg(long = "final", conflicts_with_all = ["last_checkpoint", "accept_missing_events"])]
         is_final: bool,
-        /// Ends the ledger even if Kafka may lack some of its results, which are then never published.
-        #[arg(long, requires = "is_final")]
+        /// Goes on without Kafka, even if the order log has yet to be checked against the results there.
+        /// With --final, the results that Kafka lacks are never published.
+        #[arg(long)]
         accept_missing_results: bool,
     },
 }
@@ -69,6 +70,8 @@ impl Snapshot {
         }
         let snapshot = if last_checkpoint || accept_missing_events {
             snapshot::export_accepting_missing_events(application, &config, &out, format).await?
+        } else if accept_missing_results {
+            snapshot::export_accepting_missing_results(application, &config, &out, format).await?
         } else {
             snapshot::export(application, &config, &out, format).await?
         };

@@ -39,12 +39,21 @@ pub(crate) struct Setup {
     pub own: NodeConfig,
     pub shard: ShardId,
     pub bulletins: Bulletins,
-    /// A replay for an export needs no Kafka, so nothing that is wrong there stops it.
-    pub only_replays: bool,
+    /// A replay for an export reads no source, so no fault of Kafka's settings stops it.
+    pub replay: Option<Replay>,
     /// The checkpoint that it resumes from.
     pub checkpoint: Checkpoint,
     pub checkpoint_store: CheckpointStore,
     pub inputs: Inputs,
+}
+
+/// How a replay for an export checks a lane that has resumed.
+#[derive(Clone)]
+pub struct Replay {
+    /// The nodes whose notes of the order log it has been given.
+    pub at_hand: Vec<String>,
+    /// Whether an operator has accepted that it goes on without hearing Kafka.
+    pub spares_kafka: bool,
 }
 
 /// One replica's use of the log servers, and of Kafka if the cluster has it.
@@ -98,7 +107,7 @@ impl ClusterLog {
                 )
                 .await;
                 match (log, waiting.upgrade()) {
-                    (Err(error), _) if setup.only_replays => {
+                    (Err(error), _) if setup.replay.is_some() => {
                         tracing::warn!("the replay goes on without Kafka: {error:#}");
                     }
                     (log, Some(kafka)) => kafka.hand_over_to(log?),

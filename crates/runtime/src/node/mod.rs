@@ -35,7 +35,8 @@ use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
-use crate::log::order::check_log_holds_newest;
+use crate::log::cluster::Replay;
+use crate::log::order::{check_log_holds_newest, stand_down};
 use crate::reconfiguration::Watch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
@@ -58,11 +59,12 @@ pub struct Node {
     own: NodeConfig,
     gateway: Arc<Gateway>,
     memory: MemoryGauge,
-    only_replays: bool,
+    replay: Option<Replay>,
 }
 
 /// What outlasts a state sync.
 struct Ledger {
+    id: u64,
     checkpoint_store: CheckpointStore,
     state_stores: Arc<StateStores>,
 }
@@ -79,12 +81,16 @@ impl Node {
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
         let gateway =
             Arc::new(Gateway::new(application.clone(), name, id, config.idempotency_window()));
-        Ok(Node { application, config, own, gateway, memory, only_replays: false })
+        Ok(Node { application, config, own, gateway, memory, replay: None })
     }
 
     /// Makes it a node that reads no source, and whose peers are all in this process.
-    pub fn only_replaying(self) -> Node {
-        Node { only_replays: true, ..self }
+    pub fn only_replaying(self, replay: Replay) -> Node {
+        Node { replay: Some(replay), ..self }
+    }
+
+    fn only_replays(&self) -> bool {
+        self.replay.is_some()
     }
 
     /// Where clients' requests go.
@@ -116,7 +122,7 @@ impl Node {
             shutdown.await;
             tracing::info!("shutting down");
             let _ = timeout(SHUTDOWN_STEP, drain()).await;
-            if !self.only_replays {
+            if !self.only_replays() {
                 let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
             }
             stopping.cancel();
@@ -131,7 +137,7 @@ impl Node {
     }
 
     fn guard_sidelines(&self) -> Result<Option<AbortOnDropHandle<()>>> {
-        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays) else {
+        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays()) else {
             return Ok(None);
         };
         let names = TopicNames::new(kafka, &self.application);
@@ -153,10 +159,20 @@ impl Node {
         self.gateway.posts.abandon_all();
         let _ = tokio::join!(
             timeout(SHUTDOWN_STEP, drain()),
-            timeout(SHUTDOWN_STEP, ledger.state_stores.close()),
+            timeout(SHUTDOWN_STEP, ledger.state_stores.clone().close()),
             timeout(SHUTDOWN_STEP, ledger.checkpoint_store.save_marks()),
+            self.stand_down(&ledger),
         );
         outcome
+    }
+
+    /// Spares a lane that resumes the wait for this node, for as long as it has no replica. If that
+    /// fails, only time is lost.
+    async fn stand_down(&self, ledger: &Ledger) {
+        if self.config.is_cluster() && !self.only_replays() {
+            let told = stand_down(&self.own, ledger.id, &ledger.checkpoint_store);
+            let _ = timeout(SHUTDOWN_STEP, told).await;
+        }
     }
 
     async fn open(&self) -> Result<Ledger> {
@@ -165,7 +181,7 @@ impl Node {
         first.check(&self.application, &self.config)?;
         let first_slots = first.slots_of(&self.own.name);
         // A replay for an export borrows a node's name, and so cannot claim anything under it.
-        if !self.only_replays {
+        if !self.only_replays() {
             if self.config.is_cluster() && patiently(|| checkpoint_store.will_discard()).await? {
                 check_log_holds_newest(&self.config, &checkpoint_store).await?;
             }
@@ -178,7 +194,7 @@ impl Node {
         let (dir, application) = (self.own.dir.clone(), self.application.clone());
         let state_stores = StateStores::new(dir, first.ledger, first_slots, application, resources);
         self.memory.govern(&state_stores);
-        Ok(Ledger { checkpoint_store, state_stores })
+        Ok(Ledger { id: first.ledger, checkpoint_store, state_stores })
     }
 
     async fn run_replicas(&self, ledger: &Ledger, stopping: &CancellationToken) -> Result<()> {
@@ -190,14 +206,14 @@ impl Node {
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
-            if !self.only_replays {
+            if !self.only_replays() {
                 identity.check_not_ended()?;
             }
             let (configuration, id) =
                 (identity.configuration.number, identity.configuration.id_of(&self.own.name));
             let before = before.replace((configuration, id));
             // A replay starts new nodes for each configuration.
-            if self.only_replays && before.is_some_and(|(number, _)| number != configuration) {
+            if self.only_replays() && before.is_some_and(|(number, _)| number != configuration) {
                 return Ok(());
             }
             self.note_configuration(&identity, before);
@@ -226,7 +242,7 @@ impl Node {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
             // Nobody is going to make room in a command's temporary folder.
-            _ if self.only_replays => return Err(error),
+            _ if self.only_replays() => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
@@ -288,6 +304,7 @@ impl Node {
         let start = async {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
+            self.stand_down(ledger).await;
             let (versions, slots) =
                 ((&self.application, application.version()), identity.layout.slots_of(id.shard));
             placements::check(versions, (&self.own.name, &slots), &ledger.checkpoint_store).await?;
@@ -302,7 +319,11 @@ impl Node {
         let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
         let driving = async {
             // A replay for an export may run beside the node whose name it has.
-            if self.only_replays { driver.run().await } else { uploader.beside(driver.run()).await }
+            if self.only_replays() {
+                driver.run().await
+            } else {
+                uploader.beside(driver.run()).await
+            }
         };
         let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
@@ -323,7 +344,9 @@ impl Node {
         let has_diverged = match &ending {
             Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
             // A sibling may lack the record that this node has, and must not go on either.
-            Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
+            Ok(Ending::Stop(Stop::Changed(_), _)) => {
+                self.config.is_cluster() && !self.only_replays()
+            }
             _ => false,
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
@@ -345,7 +368,7 @@ impl Node {
 
     fn watch<'a>(
         &'a self,
-        Ledger { checkpoint_store, state_stores }: &'a Ledger,
+        Ledger { checkpoint_store, state_stores, .. }: &'a Ledger,
         identity: &'a Identity,
         inputs: Option<Inputs>,
     ) -> Watch<'a> {

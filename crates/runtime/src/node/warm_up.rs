@@ -31,7 +31,7 @@ pub(super) async fn warm_up_or_start_over(
     identity: &Identity,
     id: NodeId,
 ) -> Result<()> {
-    let Ledger { checkpoint_store, state_stores } = ledger;
+    let Ledger { checkpoint_store, state_stores, .. } = ledger;
     let warm_up = async |state_store: &Arc<StateStore>| {
         warm_small_tables(state_store, identity, checkpoint_store).await?;
         let rest = warm_beside_sibling(state_store, config, identity, id, checkpoint_store);

@@ -295,6 +295,9 @@ fn without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_r
 
     let lifetime = ledgerline_local::Lifetime::TiedTo(ledger.kafka.reaper());
     ledgerline_local::bring_up(&ledger.log_servers, lifetime, PATIENCE).unwrap();
+    // The log server has restarted, and only Kafka may know that its disk is old.
+    assert!(entries(&[]).unwrap_err().contains("with --accept-missing-results"));
+    assert_eq!(entries(&["--accept-missing-results"]), Ok(100));
     // The copy has no Kafka, and is never started.
     let old = std::fs::read_to_string(dir.join("ledgerline.toml")).unwrap();
     let new = format!("[checkpoints]\nurl = 'copy'\n{}", &old[old.find("[tuning]").unwrap()..]);

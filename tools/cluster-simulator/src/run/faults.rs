@@ -248,20 +248,21 @@ impl World {
 
     /// Puts replicas out of action in any way, but leaves every shard one that is healthy, in this
     /// configuration and in those to come. One of three log servers may go too.
-    pub(super) fn lose_replicas(&mut self) -> Vec<Remedy> {
+    pub(super) fn lose_replicas(&mut self) -> (Vec<usize>, Vec<Remedy>) {
         let fewest = self.scenario.shapes[self.configuration..].iter().map(|it| it.replicas).min();
         let (fewest, percent) = (u16::from(fewest.unwrap_or(1)), self.dice.pick(&[30, 100]));
-        let (turn, mut remedies) = (self.dice.index(6) as u16, Vec::new());
+        let (turn, mut lost, mut remedies) = (self.dice.index(6) as u16, Vec::new(), Vec::new());
         for index in self.those(|it| !it.is_twin) {
             let is_spare = match self.machines[index].role {
                 Role::Node(id) => u16::from(id.replica) != (id.shard.0 + turn) % fewest,
                 Role::LogServer(number) => self.scenario.log_servers == 3 && number == turn,
             };
             if is_spare && self.dice.percent(percent) {
+                lost.push(index);
                 remedies.extend(self.put_out_of_action(index));
             }
         }
-        remedies
+        (lost, remedies)
     }
 
     pub(super) fn put_out_of_action(&mut self, index: usize) -> Vec<Remedy> {

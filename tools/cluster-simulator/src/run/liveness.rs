@@ -100,13 +100,9 @@ pub async fn survive(scenario: &'static Scenario) {
         world(|world| world.apply_all(remedies));
     }
     regain_majority(&log_servers, loss).await;
+    tokio::spawn(operator::go_on_without_replicas(nodes.doomed.clone()));
     // A lane that has resumed needs Kafka once, as a witness, and after that no longer.
-    if is_kafka_lost
-        && world(|world| {
-            world.witness.has_noted("order logs resumed")
-                || world.witness.has_noted("log servers given up")
-        })
-    {
+    if is_kafka_lost && world(|world| world.has_resumed()) {
         world(|world| world.apply_all(std::mem::take(&mut kafka)));
         expect_answers().await;
         kafka = world(World::lose_kafka);

@@ -1,5 +1,5 @@
 //! The operator, who creates the ledger, reconfigures it, releases held results partitions, and
-//! gives up log servers.
+//! gives up log servers and nodes.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -181,7 +181,37 @@ pub async fn go_on_without(names: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Gives up those of these machines that a lane says it waits for. Only one that has resumed may.
+pub async fn go_on_without_replicas(lost: Vec<usize>) {
+    let lost = world(|world| Vec::from_iter(lost.iter().map(|&at| world.machines[at].role)));
+    let scenario = world(|world| world.scenario);
+    let config = scenario.config(scenario.shapes[0], 0, "".as_ref());
+    loop {
+        sleep(millis(2_000)).await;
+        if !world(|world| world.has_resumed()) {
+            continue;
+        }
+        let mut alerts = Vec::new();
+        for role in world(|world| world.nodes()).into_iter().filter(|it| !lost.contains(it)) {
+            alerts.extend(status_of(role).await.into_iter().flat_map(|it| it.alerts));
+        }
+        for name in lost.iter().filter(|it| matches!(it, Role::Node(_))).map(|it| it.name()) {
+            if alerts.iter().any(|it| it.message.contains(&format!("--without {name}"))) {
+                let store = CheckpointStore::open(&config.checkpoints).expect("it opens");
+                if order::go_on_without_node(&config, &store, &name).await.is_ok() {
+                    world(|world| world.note("replicas given up"));
+                }
+            }
+        }
+    }
+}
+
 impl World {
+    /// Whether any lane has begun a new timeline.
+    pub(super) fn has_resumed(&self) -> bool {
+        ["order logs resumed", "log servers given up"].iter().any(|it| self.witness.has_noted(it))
+    }
+
     /// A node that misses this finds out by itself, later.
     fn prompt_nodes(&mut self) {
         for role in self.nodes() {

@@ -94,13 +94,15 @@ pub async fn weather_storm(scenario: &'static Scenario) {
 async fn do_without_replicas(scenario: &'static Scenario) {
     // A log server that has restarted counts only once it has caught up.
     reach("the log servers' return", log_servers_left).await;
-    let remedies =
-        world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Vec::new() });
+    let (lost, remedies) =
+        world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Default::default() });
+    let giving_up = tokio::spawn(operator::go_on_without_replicas(lost));
     world(|world| world.plan_traffic(scenario.storm_events / 4, scenario.storm / 4));
     reach("finishing with the replicas that are left", work_left).await;
     world(|world| world.plan_traffic(scenario.lull.as_secs(), scenario.lull));
     sleep(scenario.lull).await;
 
+    giving_up.abort();
     say("every replica is back");
     world(|world| {
         world.apply_all(remedies);

@@ -54,6 +54,21 @@ impl LastRead {
         Ok(entries.collect())
     }
 
+    /// Makes sure that the file exists, as an export takes it for the sign that this folder is at hand.
+    pub async fn create(&self) -> Result<()> {
+        let path = self.path.clone();
+        let create = move || {
+            File::options().append(true).create(true).open(&path)?.sync_all()?;
+            path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        };
+        if !self.path.exists()
+            && let Err(error) = spawn_blocking(create).await?
+        {
+            tracing::debug!("cannot create {}: {error}", self.path.display());
+        }
+        Ok(())
+    }
+
     /// Follows what is read. Writes and syncs go apart, so that a slow sync holds up no write.
     pub async fn keep(self, provenance: watch::Receiver<Provenance>) -> Result<()> {
         let write =

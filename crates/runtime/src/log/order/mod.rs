@@ -9,13 +9,13 @@ mod last_read;
 mod packing;
 mod reader;
 mod recover;
+mod replicas;
 mod servers;
 mod store_copies;
 mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -36,6 +36,8 @@ pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub(crate) use self::recover::check_log_holds_newest;
 pub use self::recover::{Recovery, recover};
+pub(crate) use self::replicas::stand_down;
+pub use self::replicas::{awaited_replicas, go_on_without_node};
 pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
 use self::store_copies::Elsewhere;
 use self::witnesses::{Witnesses, watch_for_halt};
@@ -48,10 +50,6 @@ const MAX_QUEUED_BATCHES: usize = 32;
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
 const TRIM_RETRY: Duration = Duration::from_secs(5);
-const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
-                         until it has been checked against Kafka and the checkpoint store; bring \
-                         back every results partition and the store, as \"When old disks come back\" \
-                         in docs/order-log.md describes";
 
 /// The lanes of one shard.
 pub struct OrderLog {
@@ -89,6 +87,7 @@ impl OrderLog {
             ledger: identity.ledger,
             accepted_losses: patiently(|| checkpoint_store.log_losses()).await?.accepted,
         };
+        last_read.create().await?;
         let on_disk = last_read.load().await?;
         let read = on_disk.iter().map(|&position| (position.lane, position)).collect();
         let (noted, provenance) =
@@ -100,7 +99,9 @@ impl OrderLog {
             provenance: noted,
             checked: watch::Sender::default(),
             wanted,
-            is_waiting: Default::default(),
+            accepted_losses: last_read.accepted_losses,
+            judged: watch::Sender::default(),
+            awaited: watch::Sender::default(),
         });
         tasks.spawn(last_read.keep(provenance.clone()));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
@@ -121,7 +122,7 @@ impl OrderLog {
         let retired = watch::Sender::default();
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
-        if !setup.only_replays {
+        if setup.replay.is_none() {
             tasks.spawn(store_copies::announce(setup.clone()));
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));
@@ -183,7 +184,7 @@ impl OrderLog {
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
-        let unchecked = self.witnesses.is_waiting.load(Relaxed).then(|| UNCHECKED.to_owned());
+        let unchecked = self.witnesses.problems();
         let problems = self.client.problems().into_iter().chain(unchecked).map(|message| Alert {
             kind: "order_log".into(),
             subject: "log servers".into(),

@@ -2,37 +2,44 @@
 //!
 //! Log servers cannot tell a restart from disks that were restored from a backup. So a replica neither
 //! reads nor appends in a lane's new timeline until the lane has been checked against this node's disk,
-//! the checkpoint store and Kafka, and the other nodes have had a moment to speak. A node that is down
-//! is heard when it returns. A proven loss halts the ledger, and each node looks for that halt.
+//! the checkpoint store and Kafka, and [its siblings](super::replicas) have been heard. A proven loss
+//! halts the ledger, and each node looks for that halt.
 //!
 //! The wait matters, as some witnesses only name an epoch, and a lane that goes on soon has a batch
 //! for that epoch again. It also means that a timeline with a record in it has been checked.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
-use ledgerline_checkpoints::{CheckpointStore, patiently};
+use ledgerline_checkpoints::{CheckpointStore, Testimony, patiently};
 use ledgerline_engine::{LaneId, LogPosition};
 use ledgerline_kafka_connector::{Provenance, Published};
-use ledgerline_order_log::{Client, Origin};
+use ledgerline_order_log::{Client, History, Origin};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::judge::{Judge, Loss, Saved};
+use super::replicas::{Hearing, is_unused, waiting_for};
 use crate::log::cluster::Setup;
 
-/// How long a lane that has resumed waits for the other nodes that are up.
+/// How long a lane that has resumed waits for the nodes of other shards.
 const HEARING: Duration = Duration::from_secs(1);
-/// A replay answers no client, and must be able to save a ledger whose Kafka is gone for good.
+/// How long a replay waits for a Kafka that an operator has said may be gone for good.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
 const HALT_POLL: Duration = Duration::from_secs(1);
+const SIBLING_POLL: Duration = Duration::from_millis(250);
+const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
+                         until it has been checked against Kafka and the checkpoint store; bring \
+                         back every results partition and the store, as \"When old disks come back\" \
+                         in docs/order-log.md describes";
+const WITHOUT_KAFKA: &str =
+    "if Kafka is gone for good, run `snapshot export` with --accept-missing-results";
 
 /// One replica's checks.
 pub(super) struct Witnesses {
@@ -44,8 +51,18 @@ pub(super) struct Witnesses {
     pub checked: watch::Sender<BTreeSet<u64>>,
     /// Records that were read from other timelines than those.
     pub wanted: mpsc::UnboundedSender<LogPosition>,
-    /// Whether a lane has resumed, and is held for want of Kafka or the checkpoint store.
-    pub is_waiting: AtomicBool,
+    /// How many losses of the order log operators had accepted when the replica started.
+    pub accepted_losses: u64,
+    /// The timelines that the latest check is about. It is empty until that has asked the lanes.
+    pub judged: watch::Sender<BTreeSet<u64>>,
+    pub awaited: watch::Sender<Awaited>,
+}
+
+/// What a lane that has resumed is held for.
+#[derive(Default)]
+pub(super) struct Awaited {
+    kafka_or_store: bool,
+    replicas: Vec<String>,
 }
 
 impl Witnesses {
@@ -60,6 +77,16 @@ impl Witnesses {
             let _ = self.checked.subscribe().wait_for(is_checked).await;
         }
         last.into_iter().for_each(|last| self.note(last));
+    }
+
+    /// Why the lanes take no events, if they wait for a witness.
+    pub fn problems(&self) -> Vec<String> {
+        let Awaited { kafka_or_store, replicas } = &*self.awaited.borrow();
+        let unchecked = kafka_or_store.then(|| match self.setup.replay {
+            Some(_) => format!("{UNCHECKED}; {WITHOUT_KAFKA}"),
+            None => UNCHECKED.to_owned(),
+        });
+        unchecked.into_iter().chain((!replicas.is_empty()).then(|| waiting_for(replicas))).collect()
     }
 
     fn note(&self, position: LogPosition) {
@@ -102,14 +129,17 @@ impl Witnesses {
                 () = self.until_resumed() => Vec::new(),
             };
             self.checked.send_replace(BTreeSet::new());
+            self.judged.send_replace(BTreeSet::new());
+            self.awaited.send_replace(Awaited::default());
         }
     }
 
+    /// It also ends a check that still waits, as the siblings will now testify to the new timeline.
     async fn until_resumed(&self) {
-        let _ = self.checked.subscribe().wait_for(|it| !it.is_empty()).await;
-        let checked = self.checked.borrow().clone();
+        let _ = self.judged.subscribe().wait_for(|it| !it.is_empty()).await;
+        let judged = self.judged.borrow().clone();
         let lanes = self.setup.identity.layout.lanes_of(self.setup.shard);
-        let resumes = |lane: LaneId| Box::pin(self.client.await_new_timeline(lane.0, &checked));
+        let resumes = |lane: LaneId| Box::pin(self.client.await_new_timeline(lane.0, &judged));
         select_all(lanes.map(resumes)).await;
     }
 
@@ -142,9 +172,9 @@ impl Witnesses {
             has_resumed |= known.history.resumed_at() >= Some(end);
             timelines.extend(known.history.timelines());
             current.push((lane, known.history.timeline()));
-            let resumed_at = known.history.resumed_at();
-            unused.extend(resumed_at.filter(|&at| at == known.history.end()).map(|at| (lane, at)));
+            unused.extend(is_unused(&known.history).then(|| (lane, known.history.clone())));
         }
+        self.judged.send_replace(timelines.clone());
 
         let judge = Mutex::new(judge);
         let store = async {
@@ -158,20 +188,25 @@ impl Witnesses {
             Ok(())
         };
         let go_on = async {
+            self.awaited.send_modify(|it| it.kafka_or_store = !unused.is_empty());
+            // A replay borrows a node's name, and answers no client.
+            if self.setup.replay.is_none() {
+                let reading = Testimony::Reading(current.iter().map(|it| it.1).collect());
+                let accepted = self.accepted_losses;
+                patiently(|| checkpoint_store.testify(&own.name, accepted, &reading)).await?;
+            }
             if has_resumed {
                 tracing::info!("the order log has resumed; checking it against its witnesses");
                 sleep(HEARING).await;
                 fail_if_halted(checkpoint_store, HEARING / 4).await?;
             }
             if !unused.is_empty() {
-                self.is_waiting.store(true, Relaxed);
                 tokio::select! {
-                    () = heard.cancelled() => {}
+                    all = self.until_all_heard(&heard, &judge, &unused) => all?,
                     () = self.until_used(&unused) => {}
-                    () = sleep(REPLAY_PATIENCE), if self.setup.only_replays => {}
                 }
                 patiently(|| checkpoint_store.check_not_halted()).await?;
-                self.is_waiting.store(false, Relaxed);
+                self.awaited.send_replace(Awaited::default());
             }
             current.iter().for_each(|&(lane, timeline)| self.client.confine(lane.0, timeline));
             self.checked.send_replace(timelines);
@@ -180,14 +215,52 @@ impl Witnesses {
         tokio::try_join!(hear, go_on).map(drop)
     }
 
-    /// Returns once each lane has grown beyond this end, which shows that a sibling has checked it.
-    async fn until_used(&self, lanes: &[(LaneId, i64)]) {
-        let grows = async |(lane, end): (LaneId, i64)| {
-            while self.client.history(lane.0).await.end() <= end {
+    /// Returns once Kafka and the store are `heard`, and every replica has spoken on these lanes.
+    async fn until_all_heard(
+        &self,
+        heard: &CancellationToken,
+        judge: &Mutex<Judge>,
+        lanes: &[(LaneId, History)],
+    ) -> Result<()> {
+        let Setup { identity, own, shard, checkpoint_store, replay, .. } = &*self.setup;
+        let others = async {
+            let spares_kafka = replay.as_ref().is_some_and(|it| it.spares_kafka);
+            let patience = if spares_kafka { REPLAY_PATIENCE } else { Duration::MAX };
+            let _ = timeout(patience, heard.cancelled()).await;
+            self.awaited.send_modify(|it| it.kafka_or_store = false);
+            Ok(())
+        };
+        let timelines = Vec::from_iter(lanes.iter().map(|(_, history)| history.timeline()));
+        let replicas = async {
+            loop {
+                let Hearing { read, mut awaited } =
+                    Hearing::of((identity, *shard), &timelines, checkpoint_store).await?;
+                for (position, node) in read {
+                    judge.lock().await.read(position, &format!("node {node}")).await?;
+                }
+                awaited.retain(|node| match replay {
+                    Some(replay) => !replay.at_hand.contains(node),
+                    None => *node != own.name,
+                });
+                let is_done = awaited.is_empty();
+                self.awaited.send_modify(|it| it.replicas = awaited);
+                if is_done {
+                    return Ok(());
+                }
+                sleep(SIBLING_POLL).await;
+            }
+        };
+        tokio::try_join!(others, replicas).map(drop)
+    }
+
+    /// Returns once each lane has grown beyond this history, which shows that a sibling has checked it.
+    async fn until_used(&self, lanes: &[(LaneId, History)]) {
+        let grows = async |(lane, before): &(LaneId, History)| {
+            while self.client.history(lane.0).await.end() <= before.end() {
                 sleep(HEARING).await;
             }
         };
-        join_all(lanes.iter().copied().map(grows)).await;
+        join_all(lanes.iter().map(grows)).await;
     }
 
     /// Other lanes' results say which epochs this shard's lanes have had, which matters only just

@@ -10,12 +10,21 @@ hears it again afterwards, notes that under `elsewhere/` and raises `split_store
 The note goes when that node's token is found. Neither side stops, since neither can tell which copy is meant to stay. (`runtime/src/log/order/store_copies.rs`)
 
 **What it costs.** Two tiny messages a second to each peer, a listing every 10 s, and two requests for each peer that starts. While the split lasts, the order log grows.
-It is found only if a node of each side runs at the same time for a second or so. If all that run are on the old copy, that copy is the ledger's store, and must be copied
-again.
+Tokens find it only if a node of each side runs at the same time for a second or so.
 
 **The test.** `nodes_on_different_copies_of_the_store_say_so_and_leave_both_able_to_catch_up`, which failed without the fix.
 
 **The attack.** Only the first location was compared, though each can be moved alone. A token now goes to every location, which
-`a_token_is_found_only_by_those_who_share_every_location` shows. Reading found no lasting false alarm. **One case is still open:** if the node with the old file runs only while
-its peers are down, it trims the order log with no alert, and the new store can never catch up. That was reproduced. Nothing is lost until the old copy is deleted.
-Only the order log can tell such a node of the move, so a fix needs a token in the log, which a node must find in its own store before it trims.
+`a_token_is_found_only_by_those_who_share_every_location` shows. Reading found no lasting false alarm. But a node with the old file that ran only while its peers were down still trimmed the order log, with no alert.
+
+**The fix for a lone node.** Each lane has a label, which outlives trims, with a hash of the store's address and a random mark. A replica that finds the store at another address writes a new mark under `moves/`, and then changes the label
+by compare-and-set, before it appends. Before each trim a node looks for its lanes' marks in its own store. The copy that was left lacks one, so its nodes raise `split_store`, trim nothing, and never change the label. Marks are
+never deleted, so a restored log, or one store under two addresses, raises no false alarm. The way out is to create the mark by hand. (`runtime/src/log/order/store_moves.rs`)
+
+The newest checkpoint's identity would not do as the mark: replicas compute equal checkpoints, and the new copy may have none of its own yet. Until some node has run on the new copy, nothing can tell it from a backup, so
+the old one is still the store.
+
+**What that costs.** The order log's protocol is version 4, and its folders are in format 4. Those of format 3 are taken over at the start, after which earlier releases refuse them. Each trim asks each lane for its label, and
+after a move also the store. If machines know one store under different addresses, a node's start may leave one more empty object.
+
+**Its tests.** `a_node_alone_on_the_copy_that_was_left_says_so_and_leaves_the_moved_one_able_to_catch_up`, `a_label_changes_only_from_what_it_is_and_outlives_a_trim_and_a_power_cut` and `a_snapshot_of_format_3_is_read_with_no_label`.

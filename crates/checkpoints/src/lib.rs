@@ -31,6 +31,7 @@
 //! builds/        which executable each node runs
 //! testimonies/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
+//! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```

@@ -2,10 +2,14 @@
 //!
 //! A copy has the same identity and the same checkpoints, and one store may have several addresses.
 //! So a node that starts writes a random *token*, and its peers look for that in their own store.
+//! For nodes that never meet, the first to use the store at a new address marks that *move* in it.
+
+use std::os::unix::fs::MetadataExt;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::objects::is_number;
+use super::objects::{Objects, is_number};
 use super::{CheckpointStore, Result};
 
 const TOKENS: &str = "tokens";
@@ -13,6 +17,10 @@ const ELSEWHERE: &str = "elsewhere";
 
 fn token_path(node: &str, token: u64) -> String {
     format!("{TOKENS}/{node}/{token:016x}")
+}
+
+fn move_path(mark: u64) -> String {
+    format!("moves/{mark:016x}")
 }
 
 fn elsewhere_path(node: &str) -> String {
@@ -41,6 +49,35 @@ impl CheckpointStore {
             }
         }
         Ok(true)
+    }
+
+    /// A hash of where this process finds the store. Copies differ in it, and so may two ways to one store.
+    pub fn address(&self) -> u64 {
+        // One path can lead to different folders on different machines.
+        let describe = |location: Objects| {
+            let inode = std::fs::metadata(location.url()).map_or(0, |folder| folder.ino());
+            format!("{} {inode}\n", location.locate(""))
+        };
+        xxh3_64(self.objects.apart().map(describe).collect::<String>().as_bytes())
+    }
+
+    /// Leaves the mark of a move in every location. It is never deleted, so any later copy has it too.
+    pub async fn mark_move(&self, mark: u64) -> Result<()> {
+        for location in self.objects.apart() {
+            location.put(&move_path(mark), Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// The full names of the objects that this copy would hold if it had seen that move.
+    pub async fn missing_marks_of_move(&self, mark: u64) -> Result<Vec<String>> {
+        let mut missing = Vec::new();
+        for location in self.objects.apart() {
+            if location.get(&move_path(mark)).await?.is_none() {
+                missing.push(location.locate(&move_path(mark)));
+            }
+        }
+        Ok(missing)
     }
 
     /// Notes whether a node was last found to use another copy of this store.

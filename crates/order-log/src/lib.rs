@@ -32,6 +32,9 @@ pub const MAX_RECORD_BYTES: usize = 16 << 20;
 /// A lane's number, from 0.
 pub type Lane = u16;
 
+/// A number that a lane keeps for its clients, through trims and changes of servers. It is 0 at first.
+pub type Label = u128;
+
 /// A log server, as others know it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {

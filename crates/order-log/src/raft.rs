@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Member};
+use crate::{History, Label, Member};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), Node = Node);
 
@@ -38,6 +38,11 @@ pub(crate) enum Command {
     Assign(Vec<Member>),
     /// The log has at least this many lanes now.
     Lanes(u16),
+    /// Changes the lane's label, if it is still `from`.
+    Relabel {
+        from: Label,
+        to: Label,
+    },
     /// Stands in memory for a record that is only on disk. It cannot be encoded.
     #[serde(skip)]
     Evicted,
@@ -70,6 +75,7 @@ pub(crate) struct Snapshot {
     /// How many lanes the log has, so that any one copy tells which others should exist.
     pub lanes: u16,
     pub history: History,
+    pub label: Label,
 }
 
 impl Snapshot {
@@ -88,6 +94,9 @@ impl Snapshot {
             }
             EntryPayload::Normal(Command::Assign(members)) => self.assigned.clone_from(members),
             EntryPayload::Normal(Command::Lanes(lanes)) => self.lanes = self.lanes.max(*lanes),
+            &EntryPayload::Normal(Command::Relabel { from, to }) => {
+                self.label = if self.label == from { to } else { self.label };
+            }
             EntryPayload::Normal(_) => self.history.append(entry.log_id),
             EntryPayload::Blank => {}
         }

@@ -26,7 +26,7 @@ use self::append::Queue;
 use self::directory::Directory;
 pub use self::read::{Reader, Records};
 use crate::wire::{Errand, Failure, Peers, Request, Response};
-use crate::{Error, History, Lane, Member};
+use crate::{Error, History, Label, Lane, Member};
 
 /// For a request that may wait for a commit.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -169,6 +169,26 @@ impl Client {
         loop {
             match self.shared.run_errand(lane, Errand::History).await {
                 Ok(Response::History(history)) => return history,
+                _ => _ = timeout(RETRY_PAUSE, directory.changed()).await,
+            }
+        }
+    }
+
+    /// The lane's label. It waits through any outage.
+    pub async fn label(&self, lane: Lane) -> Label {
+        self.ask_label(lane, None).await
+    }
+
+    /// Changes the lane's label if it is still `from`, and gives what it is then. It waits through any outage.
+    pub async fn relabel(&self, lane: Lane, from: Label, to: Label) -> Label {
+        self.ask_label(lane, Some((from, to))).await
+    }
+
+    async fn ask_label(&self, lane: Lane, change: Option<(Label, Label)>) -> Label {
+        let mut directory = self.shared.directory.subscribe();
+        loop {
+            match self.shared.run_errand(lane, Errand::Label(change)).await {
+                Ok(Response::Label(label)) => return label,
                 _ => _ = timeout(RETRY_PAUSE, directory.changed()).await,
             }
         }

@@ -12,7 +12,9 @@ use crate::store::files::{set_aside, sync_dir};
 use crate::{Error, Lane};
 
 /// Covers every file in the folder.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+/// It lacks only the lanes' labels. Its releases would take one for damage, and so must be kept out.
+const OLDER_FORMAT: u32 = 3;
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
 /// A file that reserves disk space. It is deleted when something else has filled the disk, because
@@ -52,13 +54,16 @@ impl Folder {
         })?;
         let (room, free_bytes) = (AtomicU8::new(Room::Plenty as u8), AtomicU64::new(0));
         let folder = Folder { path: path.clone(), room, free_bytes, lock };
-        let owner = format!(
-            "log server {} of ledger {:016x} in format {FORMAT}",
-            config.name, config.ledger
-        );
+        let [owner, older] = [FORMAT, OLDER_FORMAT].map(|format| {
+            format!(
+                "log server {} of ledger {:016x} in format {format}",
+                config.name, config.ledger
+            )
+        });
         match folder.owner().map_err(disk)? {
             None => folder.claim(&owner).map_err(disk)?,
             Some(found) if found == owner => {}
+            Some(found) if found == older => folder.upgrade(&owner).map_err(disk)?,
             Some(found) => {
                 return Err(Error::Invalid(format!(
                     "{shown} belongs to {found}, and this is {owner}; check the name, the \
@@ -90,6 +95,15 @@ impl Folder {
         file.write_all(with_checksum(owner).as_bytes())?;
         file.sync_all()?;
         self.path.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)
+    }
+
+    fn upgrade(&self, owner: &str) -> io::Result<()> {
+        let draft = self.path.join(OWNER).with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(with_checksum(owner).as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(OWNER))?;
+        sync_dir(&self.path)
     }
 
     pub fn unlock(&self) {

@@ -262,6 +262,15 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             commit(&*held(lane)?, Command::Assign(members)).await
         }
         Request::Lanes { lane, lanes } => commit(&*held(lane)?, Command::Lanes(lanes)).await,
+        Request::Label { lane, change } => {
+            let copy = held(lane)?;
+            if let Some((from, to)) = change {
+                commit(&copy, Command::Relabel { from, to }).await?;
+            }
+            // A leader's log has every committed change. Like a trim, this needs no room on any disk.
+            copy.leads_in().ok_or(NOT_LEADING)?;
+            Ok(Response::Label(copy.latest().label))
+        }
         Request::Trim { lane, before } => {
             let copy = held(lane)?;
             if before > copy.committed() {

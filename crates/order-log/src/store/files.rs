@@ -9,12 +9,12 @@ use std::time::Duration;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
 use raft_log::{RaftLog, RaftLogRecord};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::MAX_RECORD_BYTES;
-use crate::raft::{LogId, Payload, Snapshot, Vote, record_of};
+use crate::raft::{LogId, Payload, Snapshot, SnapshotMeta, Vote, record_of};
 use crate::wire::frame::invalid;
+use crate::{History, Label, MAX_RECORD_BYTES, Member};
 
 const WAL: &str = "wal";
 const DISK_ID: &str = "disk-id";
@@ -30,8 +30,7 @@ impl raft_log::Types for WalTypes {
     type LogId = Stored<LogId>;
     type LogPayload = Stored<Payload>;
     type Vote = Stored<Vote>;
-    /// The snapshot, and the last entry that is known to be committed.
-    type UserData = Stored<(Snapshot, Option<LogId>)>;
+    type UserData = Stored<Summary>;
     type Callback = mpsc::SyncSender<io::Result<()>>;
 
     fn log_index(id: &Self::LogId) -> u64 {
@@ -40,6 +39,32 @@ impl raft_log::Types for WalTypes {
 
     fn payload_size(payload: &Self::LogPayload) -> u64 {
         record_of(&payload.0).map_or(1, |record| record.len() as u64)
+    }
+}
+
+/// A snapshot, and the last entry that is known to be committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Summary {
+    snapshot: (SnapshotMeta, u64, Vec<Member>, u16, History),
+    committed: Option<LogId>,
+    /// Format 3 ends before this.
+    #[serde(deserialize_with = "zero_if_absent")]
+    label: Label,
+}
+
+fn zero_if_absent<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Label, D::Error> {
+    Ok(Label::deserialize(deserializer).unwrap_or(0))
+}
+
+impl Summary {
+    pub fn new(snapshot: Snapshot, committed: Option<LogId>) -> Summary {
+        let Snapshot { meta, first, assigned, lanes, history, label } = snapshot;
+        Summary { snapshot: (meta, first, assigned, lanes, history), committed, label }
+    }
+
+    pub fn into_parts(self) -> (Snapshot, Option<LogId>) {
+        let Summary { snapshot: (meta, first, assigned, lanes, history), committed, label } = self;
+        (Snapshot { meta, first, assigned, lanes, history, label }, committed)
     }
 }
 

@@ -24,7 +24,7 @@ use raft_log::api::raft_log_writer::RaftLogWriter;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use self::files::{Stored, Wal};
+use self::files::{Stored, Summary, Wal};
 use self::memory::Memory;
 pub(crate) use self::raft_storage::RaftStorage;
 use crate::raft::{Command, Entry, LogId, Snapshot, Vote, end_of, record_bytes};
@@ -398,7 +398,7 @@ fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
         Change::Truncate(end) => wal.truncate(end)?,
         Change::Purge(last) => wal.purge(Stored(last))?,
         Change::Snapshot(snapshot, committed) => {
-            wal.save_user_data(Some(Stored((snapshot, committed))))?
+            wal.save_user_data(Some(Stored(Summary::new(snapshot, committed))))?
         }
     };
     Ok(None)
@@ -413,7 +413,7 @@ fn load(dir: &Path, segment_bytes: usize) -> io::Result<(Wal, Memory)> {
     let mut wal = files::open_wal(dir, segment_bytes)?;
     let mut memory = Memory::default();
     (memory.snapshot, memory.committed) =
-        wal.log_state().user_data.clone().map(|stored| stored.0).unwrap_or_default();
+        wal.log_state().user_data.clone().map(|stored| stored.0.into_parts()).unwrap_or_default();
     if let Some(last) = memory.snapshot.meta.last_log_id {
         wal.purge(Stored(last))?;
         memory.purge(last);

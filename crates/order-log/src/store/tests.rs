@@ -111,3 +111,15 @@ fn a_copy_that_lacks_a_segment_loses_its_identity() {
         assert_ne!(reopened(&dir).0, disk);
     }
 }
+
+#[test]
+fn a_snapshot_of_format_3_is_read_with_no_label() {
+    let snapshot = Snapshot { first: 7, lanes: 2, label: 9, ..Snapshot::default() };
+    let committed = Some(LogId::new(LeaderId { term: 1, node_id: 1 }, 8));
+    let read = |bytes: Vec<u8>| postcard::from_bytes::<Summary>(&bytes).unwrap().into_parts();
+    let new = postcard::to_stdvec(&Summary::new(snapshot.clone(), committed)).unwrap();
+    assert_eq!(read(new), (snapshot.clone(), committed));
+    let Snapshot { meta, first, assigned, lanes, history, .. } = snapshot.clone();
+    let old = postcard::to_stdvec(&(meta, first, assigned, lanes, history, committed)).unwrap();
+    assert_eq!(read(old), (Snapshot { label: 0, ..snapshot }, committed));
+}

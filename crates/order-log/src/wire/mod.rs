@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use link::{Channel, Failure, Link, Peers};
 
 use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, record};
-use crate::{History, Lane, Member, Origin, ReadError, ServerStatus};
+use crate::{History, Label, Lane, Member, Origin, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -98,6 +98,11 @@ pub(crate) enum Request {
         lane: Lane,
         errand: Errand,
     },
+    /// Answered with the lane's label, after a change from the first of these to the second.
+    Label {
+        lane: Lane,
+        change: Option<(Label, Label)>,
+    },
 }
 
 /// The requests that a node needs a lane's leader for.
@@ -106,6 +111,7 @@ pub(crate) enum Errand {
     Append(#[serde(with = "record")] Bytes, Terms),
     Trim(u64),
     History,
+    Label(Option<(Label, Label)>),
 }
 
 impl Errand {
@@ -115,6 +121,7 @@ impl Errand {
             Errand::Append(record, terms) => Request::Append { lane, record, terms },
             Errand::Trim(before) => Request::Trim { lane, before },
             Errand::History => Request::History { lane },
+            Errand::Label(change) => Request::Label { lane, change },
         }
     }
 }
@@ -188,6 +195,7 @@ pub(crate) enum Response {
     },
     /// Nothing was done, and asking again will not help, because records could be lost.
     Unsafe(String),
+    Label(Label),
 }
 
 /// A server's answer to a heartbeat. One serves all its lanes.

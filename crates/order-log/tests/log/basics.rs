@@ -141,3 +141,18 @@ async fn every_call_can_be_spawned() {
     spawnable(client.trim(0, 0));
     spawnable(client.read(0, 0).next());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_label_changes_only_from_what_it_is_and_outlives_a_trim_and_a_power_cut() {
+    let mut cluster = Cluster::of_three(1).await;
+    let relabel = |from, to| timeout(PATIENCE, cluster.client.relabel(0, from, to));
+    assert_eq!(relabel(0, 5).await.unwrap(), 5);
+    assert_eq!(relabel(0, 6).await.unwrap(), 5);
+    let offsets = commit(&cluster.client, 0, 0, &numbered(3, 4)).await;
+    timeout(PATIENCE, async { while cluster.client.trim(0, offsets[2]).await.is_err() {} })
+        .await
+        .unwrap();
+    cluster.lose_power(&[0, 1, 2]);
+    cluster.start_all();
+    assert_eq!(timeout(PATIENCE, cluster.client.label(0)).await.unwrap(), 5);
+}

@@ -12,6 +12,7 @@ mod recover;
 mod replicas;
 mod servers;
 mod store_copies;
+mod store_moves;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -61,6 +62,8 @@ pub struct OrderLog {
     /// For each of those lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
     elsewhere: watch::Receiver<Elsewhere>,
+    /// What the store lacks, if it is a copy that was left behind.
+    missing_marks: watch::Receiver<Vec<String>>,
     store_url: String,
 }
 
@@ -108,11 +111,19 @@ impl OrderLog {
         tasks.spawn(watch_for_halt(checkpoint_store.clone()));
 
         let caught_up = CaughtUp::new(identity.layout.lanes);
+        let mark = rand::random();
         let lanes = identity.layout.lanes_of(*shard).map(|id| {
             let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
             // A replica asks again only once it has its answer, which bounds this queue.
             let (reads, requests) = mpsc::unbounded_channel();
-            tasks.spawn(append_packed(client.clone(), id, batches));
+            let (appender, own) = (client.clone(), setup.clone());
+            tasks.spawn(async move {
+                // A replay may be of a backup, and must not have the real store left behind.
+                if own.replay.is_none() {
+                    store_moves::claim(&appender, id, &own.checkpoint_store, mark).await?;
+                }
+                append_packed(appender, id, batches).await
+            });
             let reader =
                 Reader { witnesses: witnesses.clone(), lane: id, caught_up: caught_up.clone() };
             tasks.spawn(reader.run(requests));
@@ -126,7 +137,13 @@ impl OrderLog {
             tasks.spawn(store_copies::announce(setup.clone()));
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));
-        tasks.spawn(trim_retired(witnesses.clone(), retired.subscribe(), elsewhere.clone()));
+        let (missed, missing_marks) = watch::channel(Vec::new());
+        tasks.spawn(trim_retired(
+            witnesses.clone(),
+            retired.subscribe(),
+            elsewhere.clone(),
+            missed,
+        ));
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {
@@ -137,6 +154,7 @@ impl OrderLog {
             provenance,
             retired,
             elsewhere,
+            missing_marks,
             store_url,
         })
     }
@@ -191,7 +209,10 @@ impl OrderLog {
             message,
         });
         let elsewhere = self.elsewhere.borrow().clone().into_iter().flatten();
-        problems.chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
+        let moved = store_moves::alert(&self.store_url, &self.missing_marks.borrow());
+        problems
+            .chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
+            .chain(moved)
     }
 }
 
@@ -246,12 +267,23 @@ async fn trim_retired(
     witnesses: Arc<Witnesses>,
     mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
     mut elsewhere: watch::Receiver<Elsewhere>,
+    missing_marks: watch::Sender<Vec<String>>,
 ) -> Result<()> {
+    let Setup { identity, shard, checkpoint_store, .. } = &*witnesses.setup;
     while retired.changed().await.is_ok() {
         // A trim would hide what a restored log holds in place of the checkpoint's batches.
         witnesses.admit(None).await;
         let _ = elsewhere.wait_for(|nodes| nodes.as_ref().is_some_and(Vec::is_empty)).await;
         let lanes = retired.borrow_and_update().clone();
+        let own = identity.layout.lanes_of(*shard);
+        missing_marks.send_replace(
+            store_moves::signs_of_a_move(&witnesses.client, own, checkpoint_store).await?,
+        );
+        if !missing_marks.borrow().is_empty() {
+            tokio::time::sleep(TRIM_RETRY).await;
+            retired.mark_changed();
+            continue;
+        }
         let trims = lanes.into_iter().map(async |(lane, offset)| {
             witnesses.client.trim(lane.0, offset).await.inspect_err(|error| {
                 tracing::warn!("the retired records of lane {lane} stay for now: {error}");

@@ -180,3 +180,46 @@ fn the_harness_stores_no_row_that_its_own_validation_refuses() {
     let mut ledger = Harness::new(shop(1, table::<u8, Email>()).build().unwrap());
     ledger.put(table(), &1u8, &One { value: Email("nobody".into()) });
 }
+
+#[test]
+fn a_column_cannot_change_its_stored_form_behind_the_same_text() {
+    use std::net::{IpAddr, Ipv4Addr};
+
+    #[derive(Serialize, Deserialize)]
+    enum Merged {
+        #[serde(alias = "Pending")]
+        Open,
+        Closed,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Split {
+        Open,
+        Pending,
+        Closed,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum MergedAndGrown {
+        #[serde(alias = "Pending")]
+        Open,
+        Closed,
+        Frozen,
+    }
+    fn upgrade<K: Record, V: Record, L: Record, W: Record>() -> Result<(), String> {
+        let old = shop(1, table::<K, V>()).build().unwrap();
+        shop(2, table::<L, W>()).upgrades(old).build().map(drop).map_err(|it| it.to_string())
+    }
+    for refused in [
+        upgrade::<u8, Ipv4Addr, u8, IpAddr>(),
+        upgrade::<u8, String, u8, Ipv4Addr>(),
+        upgrade::<u8, Option<String>, u8, Option<IpAddr>>(),
+        upgrade::<Ipv4Addr, u8, IpAddr, u8>(),
+        upgrade::<u8, Split, u8, Merged>(),
+        upgrade::<u8, Split, u8, MergedAndGrown>(),
+        upgrade::<u8, Merged, u8, Split>(),
+    ] {
+        assert!(refused.unwrap_err().contains("the form in which it is stored"));
+    }
+    upgrade::<IpAddr, IpAddr, IpAddr, IpAddr>().unwrap();
+    upgrade::<u8, Merged, u8, MergedAndGrown>().unwrap();
+    upgrade::<u8, String, u8, Email>().unwrap();
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_engine::{Layout, NodeId};
+use ledgerline_engine::{Epoch, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, NodeConfig};
@@ -36,6 +36,13 @@ pub struct Configuration {
     pub number: u32,
     /// The application's version.
     pub version: u32,
+    /// That version's [`Application::stored_forms`]. An older ledger has none until its next version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stored_forms: Option<u64>,
+    /// The version before, and the checkpoint whose rows both were found to read alike, if any of
+    /// their tables differ in type.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows_compared: Option<(u32, Epoch)>,
     /// Every node, in the order of their ids.
     pub members: Vec<Member>,
     /// Whether the ledger has ended with the configuration before this one. No event runs in it.
@@ -82,6 +89,12 @@ impl Member {
 }
 
 impl Configuration {
+    /// This configuration, with a version of the application.
+    pub fn with_version(&self, application: &Application) -> Configuration {
+        let (version, stored_forms) = (application.version(), Some(application.stored_forms()));
+        Configuration { version, stored_forms, ..self.clone() }
+    }
+
     /// This configuration, with the nodes that a file lists. One that stays in its shard keeps its
     /// id if it can, since replies to its clients are addressed to that.
     pub fn with_members(&self, config: &Config) -> Configuration {
@@ -159,11 +172,7 @@ impl Identity {
             fingerprint: application.fingerprint(),
             layout: config.layout(application),
             kafka,
-            configuration: Configuration {
-                version: application.version(),
-                ..Configuration::default()
-            }
-            .with_members(config),
+            configuration: Configuration::default().with_version(application).with_members(config),
         }
     }
 
@@ -223,18 +232,24 @@ impl Identity {
         Ok(())
     }
 
+    /// Whether this configuration runs that very version.
+    pub fn is_of(&self, version: &Application) -> bool {
+        version.fingerprint() == self.fingerprint
+            && self.configuration.stored_forms.is_none_or(|forms| forms == version.stored_forms())
+    }
+
     /// The version that this configuration runs, from among those that `application` holds.
     pub fn version_in<'a>(
         &self,
         application: &'a Arc<Application>,
     ) -> Result<&'a Arc<Application>> {
-        let found = application.versions().find(|it| it.fingerprint() == self.fingerprint);
+        let found = application.versions().find(|it| self.is_of(it));
         found.with_context(|| {
             let (name, needed) = (&self.application, self.configuration.version);
             let held: Vec<_> = application.versions().map(|it| it.version()).collect();
             let problem = match held.contains(&needed) {
                 true => "this binary's version of that number has other tables or streams \
-                         (compare their columns, enum variants, lifetimes and placements)"
+                         (compare their columns' types, enum variants, lifetimes and placements)"
                     .into(),
                 false => format!("this binary holds only the versions {held:?}"),
             };

@@ -16,6 +16,7 @@ mod reconfiguration;
 mod spill;
 mod state_stores;
 pub mod status;
+pub mod stored_rows;
 
 pub use answers::ANSWERS_FOLDER;
 pub use driver::SlowEpochs;

@@ -74,7 +74,7 @@ fn copy_once(
     let manifest = checkpoint_to_copy(source, epoch)?;
     let old = block_on(source.identity_in(manifest.configuration))?;
     ensure!(
-        old.fingerprint == application.fingerprint(),
+        old.is_of(application),
         "{url} was written by another application or version; \
          run a binary whose newest version is the one that wrote it",
     );

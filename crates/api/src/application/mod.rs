@@ -48,6 +48,12 @@ impl Application {
         xxh3_64(&definition.expect("names and numbers can be serialized"))
     }
 
+    /// A hash of how each column is stored, which the [fingerprint](Self::fingerprint) leaves out.
+    pub fn stored_forms(&self) -> u64 {
+        let forms = Vec::from_iter(self.tables.iter().map(|it| &it.stored_forms));
+        xxh3_64(&postcard::to_stdvec(&forms).expect("names and numbers can be serialized"))
+    }
+
     /// The tables whose rows [expire](Table::expires_after).
     pub fn expiring_tables(&self) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter(|table| table.lifetime().is_some()).map(TableSchema::id)

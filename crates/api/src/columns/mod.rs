@@ -4,6 +4,7 @@
 //! and [`write`] takes one apart.
 
 mod added;
+mod form;
 mod read;
 mod trace;
 mod write;
@@ -14,6 +15,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 pub(crate) use self::added::{lacks_defaults, read_row};
+pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;
 pub(crate) use self::write::{append_row, write};

@@ -5,6 +5,7 @@
 //! calling again resumes a reconfiguration that was interrupted.
 
 mod layout;
+mod rows;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -52,7 +53,7 @@ pub async fn activate_version(
     config: &Config,
     version: Option<u32>,
     start: Option<Start>,
-    progress: impl FnMut(&str),
+    mut progress: impl FnMut(&str),
 ) -> Result<Option<u32>> {
     let reconfiguration = Reconfiguration::open(application, config).await?;
     let (running, version) = (&reconfiguration.running, version.unwrap_or(application.version()));
@@ -69,11 +70,13 @@ pub async fn activate_version(
     let next = next.with_context(|| format!("this binary does not hold version {version}"))?;
     reconfiguration.check_nodes_hold(version).await?;
 
+    let rows_compared = reconfiguration.compare_rows(application, next, &mut progress).await?;
+
     let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
     let identity = Identity {
         fingerprint: next.fingerprint(),
         layout: Layout { first_lanes, ..running.layout.clone() },
-        configuration: Configuration { version, ..running.configuration.clone() },
+        configuration: Configuration { rows_compared, ..running.configuration.with_version(next) },
         ..running.clone()
     };
     let mut proposal = proposal(identity, next);

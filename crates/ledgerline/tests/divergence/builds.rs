@@ -20,7 +20,7 @@ const MOVING_VERSION: &str = "moving-version";
 const HARMLESS_VERSION: &str = "harmless-version";
 const REFUSAL: &str = "would not find some stored rows of table marks";
 
-fn is_build(name: &str) -> bool {
+pub(crate) fn is_build(name: &str) -> bool {
     std::env::current_exe().unwrap().ends_with(name)
 }
 
@@ -33,7 +33,7 @@ pub(crate) fn marks_of_second_version() -> Option<Table<u32, Mark>> {
     is_build(MOVING_VERSION).then_some(moved).or(is_build(HARMLESS_VERSION).then_some(MARKS))
 }
 
-fn build(folder: &Path, name: &str) -> PathBuf {
+pub(crate) fn build(folder: &Path, name: &str) -> PathBuf {
     // Another process copies it, as a file that this one has open for writing could not be run.
     let copy = format!("cp \"$0\" \"$1\" && echo {name} >> \"$1\"");
     let mut shell = Command::new("sh");
@@ -42,7 +42,7 @@ fn build(folder: &Path, name: &str) -> PathBuf {
     folder.join(name)
 }
 
-fn restart_as(site: &mut Embedded, name: &str) -> Result<(), String> {
+pub(crate) fn restart_as(site: &mut Embedded, name: &str) -> Result<(), String> {
     site.binary = build(&site.path(""), name);
     site.restart()
 }

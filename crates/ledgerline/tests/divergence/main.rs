@@ -5,6 +5,7 @@
 mod builds;
 mod replay;
 mod salvage;
+mod upgrades;
 
 use std::process::ExitCode;
 
@@ -69,6 +70,9 @@ fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
 
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
+        if let Some(application) = upgrades::application() {
+            return ledgerline::main(application);
+        }
         let first = version(1, MARKS).build().unwrap();
         return ledgerline::main(match builds::marks_of_second_version() {
             Some(marks) => version(2, marks).upgrades(first).build().unwrap(),
@@ -89,6 +93,10 @@ fn main() -> ExitCode {
     builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();
     builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
     println!("test no build hides a row ... ok");
+    upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
+    upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
+    upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
+    println!("test no build misreads a row ... ok");
     salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
     println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS

@@ -71,10 +71,15 @@ pub(crate) struct Embedded {
 
 impl Embedded {
     pub(crate) fn new() -> Embedded {
+        Self::of(|_| std::env::current_exe().unwrap())
+    }
+
+    /// `binary` is given a folder, and returns the executable that makes the ledger.
+    pub(crate) fn of(binary: impl FnOnce(&Path) -> PathBuf) -> Embedded {
         let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
-        let binary = std::env::current_exe().unwrap();
+        let folder = TempDir::new().unwrap();
         let mut site =
-            Embedded { binary, server: None, ports, reaper, folder: TempDir::new().unwrap() };
+            Embedded { binary: binary(folder.path()), server: None, ports, reaper, folder };
         site.restart().unwrap();
         checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
         site.restart().unwrap();

@@ -11,6 +11,7 @@
 
 mod placements;
 mod start;
+mod upgrade;
 mod warm_up;
 
 use std::pin::pin;
@@ -291,6 +292,7 @@ impl Node {
             let (versions, slots) =
                 ((&self.application, application.version()), identity.layout.slots_of(id.shard));
             placements::check(versions, (&self.own.name, &slots), &ledger.checkpoint_store).await?;
+            upgrade::check((identity, application), slots, &ledger.checkpoint_store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }

@@ -11,12 +11,10 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_api::erased::TableId;
-use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
-use ledgerline_support::background;
+use ledgerline_checkpoints::{CheckpointStore, patiently};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A collection may delete a file while it is read. Repeated misses mean that it is lost.
-const TRIES_WITH_FILES_MISSING: u32 = 4;
+use crate::stored_rows::{Scope, search};
 
 /// Checks every version of `application` from the one that `runs` on, so that none is activated in vain.
 pub(super) async fn check(
@@ -37,18 +35,15 @@ pub(super) async fn check(
     }
     let versions =
         Vec::from_iter(application.versions().filter(|it| it.version() >= runs).cloned());
-    let mut tries = 1;
-    let hidden = loop {
-        match patiently(|| find_hidden(&versions, slots, checkpoint_store)).await {
-            Err(error)
-                if tries < TRIES_WITH_FILES_MISSING
-                    && error.downcast_ref().is_some_and(CheckpointStoreError::is_missing) =>
-            {
-                tries += 1
-            }
-            found => break found?,
-        }
+    let placed = application.tables().iter().filter(|it| it.is_placed()).map(|it| it.id());
+    let scope = Scope { tables: placed.collect(), slots: slots.clone(), since: None };
+    let misses = move |table: TableId, key: &[u8], _: &[u8]| {
+        versions.iter().find_map(|version| {
+            let table = version.tables().get(usize::from(table.0))?;
+            table.moves(key).then(|| (version.version(), table.name()))
+        })
     };
+    let (hidden, _) = search(checkpoint_store, &scope, misses).await?;
     if let Some((version, table)) = hidden {
         patiently(|| checkpoint_store.forget_placements(slots, None)).await?;
         bail!(
@@ -58,34 +53,4 @@ pub(super) async fn check(
         );
     }
     patiently(|| checkpoint_store.note_placements(code, slots)).await
-}
-
-/// A version, and the name of a table in which it misses a row.
-async fn find_hidden(
-    versions: &[Arc<Application>],
-    slots: &Range<u16>,
-    checkpoint_store: &CheckpointStore,
-) -> Result<Option<(u32, &'static str)>, CheckpointStoreError> {
-    let newest = checkpoint_store.newest_manifest().await?;
-    let is_placed =
-        |id: TableId| versions[0].tables().get(usize::from(id.0)).is_some_and(|it| it.is_placed());
-    let from = |table| (!is_placed(table)).then_some(newest.epoch());
-    let plan = checkpoint_store.plan_by_table(slots.clone(), from, &newest).await?;
-    let (versions, checkpoint_store) = (versions.to_vec(), checkpoint_store.clone());
-    let search = move || {
-        let plan = plan;
-        for piece in &plan.pieces {
-            let mut rows = checkpoint_store.read(piece);
-            while let Some((key, _)) = rows.next_row()? {
-                for version in &versions {
-                    let table = version.tables().get(usize::from(piece.table.0));
-                    if let Some(table) = table.filter(|table| table.moves(key)) {
-                        return Ok(Some((version.version(), table.name())));
-                    }
-                }
-            }
-        }
-        Ok(None)
-    };
-    background::run("placements", search).await
 }

@@ -9,7 +9,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema, slot_of, table_of};
 use ledgerline_checkpoints::{CheckpointStore, Proposal, StartingTables, Verdict, patiently};
 use ledgerline_config::Config;
-use ledgerline_config::identity::{Configuration, Identity};
+use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Decision, Layout, Partition};
 use ledgerline_kafka_connector as connector;
 use ledgerline_publisher::Hold;
@@ -103,7 +103,7 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
         let identity = Identity {
             fingerprint: version.fingerprint(),
             layout,
-            configuration: Configuration { version: shape.version, ..members },
+            configuration: members.with_version(&version),
             ..running.clone()
         };
         let tables = version.tables().iter().map(|table| table.name().into()).collect();

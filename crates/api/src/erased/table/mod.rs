@@ -3,6 +3,8 @@
 //! Every conversion goes through the application's own key and row types, so what they refuse
 //! never reaches storage.
 
+mod upgrade;
+
 use std::any::{Any, TypeId};
 use std::fmt::Display;
 use std::time::Duration;
@@ -11,7 +13,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
-use crate::columns::{self, Cell, Column, RowError};
+use crate::columns::{self, Cell, Column, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
 
 type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
@@ -25,6 +27,8 @@ pub struct TableSchema {
     /// That of its [`Table`].
     types: TypeId,
     columns: Vec<Column>,
+    /// One for each column.
+    pub(crate) stored_forms: Vec<StoredForm>,
     key_column_count: usize,
     lifetime: Option<Duration>,
     typed: Box<dyn TypedTable>,
@@ -42,12 +46,16 @@ impl TableSchema {
         if table.lifetime.is_some_and(|lifetime| lifetime < Duration::from_millis(1)) {
             return Err("rows must live for at least a millisecond".into());
         }
+        let columns = columns::trace::<K, R>(table.key_columns)?;
+        let of_key = (0..table.key_columns.len()).map(StoredForm::of::<K>);
+        let of_row = (0..columns.len() - of_key.len()).map(StoredForm::of::<R>);
         let mut schema = Self {
             id,
             name: table.name,
             name_hash: table.name_hash,
             types: TypeId::of::<Table<K, R>>(),
-            columns: columns::trace::<K, R>(table.key_columns)?,
+            columns,
+            stored_forms: of_key.chain(of_row).collect(),
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
             typed: Box::new(table),
@@ -199,38 +207,6 @@ impl TableSchema {
             serde_json::to_writer(&mut *json, &cell).expect("a cell can be written to memory");
         })?;
         json.push(b'}');
-        Ok(())
-    }
-
-    /// Checks that this table can read whatever `earlier` stored.
-    pub(crate) fn check_follows(&self, earlier: &TableSchema) -> Result<(), String> {
-        let (name, kept) = (self.name, earlier.row_columns());
-        if self.key_column_count != earlier.key_column_count {
-            return Err(format!("table {name} must keep the columns of its key"));
-        }
-        for (index, column) in earlier.columns.iter().enumerate() {
-            if !self.columns.get(index).is_some_and(|it| it.follows(column)) {
-                return Err(format!(
-                    "column {} of table {name} must keep its place and its type; add columns \
-                     only at the end, and likewise an enum's variants",
-                    column.name
-                ));
-            }
-        }
-        let (was_placed, old_keys) = &earlier.placement;
-        let mut keys = old_keys.iter().zip(self.sample_keys(earlier));
-        if self.placement.0 != *was_placed || keys.any(|(old, new)| old.is_some() && *old != new) {
-            return Err(format!(
-                "table {name} must keep its placement and the stored form of its keys, or its \
-                 rows could not be found; add a new table"
-            ));
-        }
-        if self.lifetime.is_some() != earlier.lifetime.is_some() {
-            return Err(format!("table {name} can't begin or cease to expire; add a new table"));
-        }
-        if self.typed.lacks_defaults(kept.len()) {
-            return Err(format!("each column added to table {name} needs #[serde(default)]"));
-        }
         Ok(())
     }
 

@@ -1,0 +1,262 @@
+//! Learns how a column is stored, by watching what its `Deserialize` asks of a compact format.
+//!
+//! That can differ from what [`trace`](super::trace) sees. A `String`, an `Ipv4Addr` and an `IpAddr`
+//! are all text in a file, but each has stored bytes of its own.
+
+use serde::Serialize;
+use serde::de::value::{MapDeserializer, U32Deserializer};
+use serde::de::{
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, SeqAccess,
+    VariantAccess, Visitor,
+};
+
+use super::RowError;
+use crate::panics;
+
+/// A type that contains itself would go on asking for ever.
+const MOST_STEPS: usize = 256;
+
+/// One column's stored form.
+#[derive(Debug, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct StoredForm {
+    /// What is read, in order. An enum has a list for each of its variants.
+    steps: Vec<Vec<&'static str>>,
+    /// Serde lists an enum's aliases among its variants, which hides the variants' positions.
+    pub aliases: usize,
+}
+
+impl StoredForm {
+    /// The form of column number `column` of the key or row `T`.
+    pub fn of<T: DeserializeOwned>(column: usize) -> StoredForm {
+        let run = |variant| {
+            let mut run = Run { variant, ..Run::default() };
+            let read = || drop(T::deserialize(Recorder { run: &mut run, column: Some(column) }));
+            // A type may refuse the made-up values, but only once it has asked for them.
+            let _ = panics::reporting(false, || panics::contain(read));
+            run
+        };
+        let first = run(0);
+        let Some(names) = first.names else {
+            return StoredForm { steps: vec![first.steps], aliases: 0 };
+        };
+        let variants = (0..names).map(run).take_while(|run| run.has_variant);
+        let steps = Vec::from_iter(variants.map(|run| run.steps));
+        StoredForm { aliases: names - steps.len(), steps }
+    }
+
+    /// Whether this reads the bytes of `earlier` in the same way.
+    pub fn follows(&self, earlier: &StoredForm) -> bool {
+        self.steps.starts_with(&earlier.steps) && self.aliases == earlier.aliases
+    }
+}
+
+#[derive(Default)]
+struct Run {
+    steps: Vec<&'static str>,
+    /// Of the first enum: the position to try, how many names it has, and whether it has that position.
+    variant: usize,
+    names: Option<usize>,
+    has_variant: bool,
+}
+
+struct Recorder<'a> {
+    run: &'a mut Run,
+    /// The column to look for. It is `None` once that has been reached.
+    column: Option<usize>,
+}
+
+impl<'a> Recorder<'a> {
+    /// Notes a step, and returns the recorder for what lies within it.
+    fn note(self, step: &'static str) -> Result<Recorder<'a>, RowError> {
+        self.run.steps.push(step);
+        if self.run.steps.len() > MOST_STEPS { stop() } else { Ok(Self { column: None, ..self }) }
+    }
+}
+
+fn stop<T>() -> Result<T, RowError> {
+    Err(RowError::new("the trace is over"))
+}
+
+macro_rules! record {
+    ($($step:literal: $($method:ident)* => $visit:ident($($value:expr)?);)*) => {
+        $(record!($step, $visit, ($($value)?), $($method)*);)*
+    };
+    ($step:literal, $visit:ident, $value:tt, $($method:ident)*) => {$(
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+            self.note($step)?;
+            visitor.$visit $value
+        }
+    )*};
+}
+
+impl<'de> Deserializer<'de> for Recorder<'_> {
+    type Error = RowError;
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+
+    // Ledgers keep a hash of these words, so they must never change.
+    record! {
+        "bool": deserialize_bool => visit_bool(true);
+        "i8": deserialize_i8 => visit_i8(1);
+        "i16": deserialize_i16 => visit_i16(1);
+        "i32": deserialize_i32 => visit_i32(1);
+        "i64": deserialize_i64 => visit_i64(1);
+        "i128": deserialize_i128 => visit_i128(1);
+        "u8": deserialize_u8 => visit_u8(1);
+        "u16": deserialize_u16 => visit_u16(1);
+        "u32": deserialize_u32 => visit_u32(1);
+        "u64": deserialize_u64 => visit_u64(1);
+        "u128": deserialize_u128 => visit_u128(1);
+        "f32": deserialize_f32 => visit_f32(1.0);
+        "f64": deserialize_f64 => visit_f64(1.0);
+        "text": deserialize_char deserialize_str deserialize_string => visit_str("1");
+        "bytes": deserialize_bytes deserialize_byte_buf => visit_bytes(b"1");
+        "unit": deserialize_unit => visit_unit();
+        "map": deserialize_map => visit_unit();
+        "any": deserialize_any deserialize_identifier deserialize_ignored_any => visit_unit();
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        visitor.visit_some(self.note("option")?)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        self.note("list")?.deserialize_tuple(1, visitor)
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        self.deserialize_unit(visitor)
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_tuple<V: Visitor<'de>>(
+        self,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        let (to_skip, to_record) = self.column.map_or((0, length), |column| (column, 1));
+        visitor.visit_seq(Elements { run: self.run, to_skip, to_record })
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        self.deserialize_tuple(length, visitor)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        let Some(column) = self.column else {
+            return self.deserialize_tuple(fields.len(), visitor);
+        };
+        let field = (column as u64, Recorder { column: None, ..self });
+        visitor.visit_map(MapDeserializer::new(std::iter::once(field)))
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        let is_first = self.run.names.is_none();
+        self.run.names.get_or_insert(names.len());
+        let position = if is_first { self.run.variant } else { 0 };
+        let Some(name) = names.get(position) else { return stop() };
+        visitor.visit_enum(Variant(self.note("enum")?.note(name)?, position as u32))
+    }
+}
+
+impl IntoDeserializer<'_, RowError> for Recorder<'_> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}
+
+struct Elements<'a> {
+    run: &'a mut Run,
+    to_skip: usize,
+    to_record: usize,
+}
+
+impl<'de> SeqAccess<'de> for Elements<'_> {
+    type Error = RowError;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, RowError> {
+        let mut unseen = Run::default();
+        let (run, left) = match (self.to_skip, self.to_record) {
+            (0, 0) => return Ok(None),
+            (0, _) => (&mut *self.run, &mut self.to_record),
+            _ => (&mut unseen, &mut self.to_skip),
+        };
+        *left -= 1;
+        seed.deserialize(Recorder { run, column: None }).map(Some)
+    }
+}
+
+/// An enum's variant, by its position.
+struct Variant<'a>(Recorder<'a>, u32);
+
+impl<'de> EnumAccess<'de> for Variant<'_> {
+    type Error = RowError;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self), RowError> {
+        let variant = seed.deserialize(U32Deserializer::<RowError>::new(self.1))?;
+        self.0.run.has_variant = true;
+        Ok((variant, self))
+    }
+}
+
+impl<'de> VariantAccess<'de> for Variant<'_> {
+    type Error = RowError;
+
+    fn unit_variant(self) -> Result<(), RowError> {
+        Ok(())
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, RowError> {
+        seed.deserialize(self.0)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(
+        self,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        self.0.deserialize_tuple(length, visitor)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        self.0.deserialize_tuple(fields.len(), visitor)
+    }
+}

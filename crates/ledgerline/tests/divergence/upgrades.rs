@@ -1,0 +1,147 @@
+//! No version or build runs that would misread a stored row.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
+use std::process::Command;
+
+use ledgerline::{Application, ApplicationBuilder, Event, Keys, Rejection, Table, Transaction};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::builds::{build, is_build, restart_as};
+use crate::replay::{Embedded, wait_until};
+
+const FIRST: &str = "hosts-first";
+const RETYPED: &str = "hosts-retyped";
+const STRICT: &str = "hosts-strict";
+const LENIENT: &str = "hosts-lenient";
+const MISREAD: &str = "does not read every stored row as version 1 does";
+
+#[derive(Serialize, Deserialize)]
+struct Host<Name, Address> {
+    name: Name,
+    address: Option<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct CheckedName(String);
+
+impl TryFrom<String> for CheckedName {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        if name.is_empty() && is_build(STRICT) { Err("it is empty") } else { Ok(Self(name)) }
+    }
+}
+
+const fn hosts<Row>() -> Table<u32, Row> {
+    Table::new("hosts", &["id"])
+}
+
+/// Puts a row, and returns the one that was there.
+#[derive(Deserialize)]
+struct Swap<Row>(Row);
+
+impl<Row: ledgerline::Record> Event for Swap<Row> {
+    type Output = Option<Row>;
+
+    fn declare(&self, keys: &mut Keys) {
+        keys.read_write(hosts::<Row>(), &1);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Option<Row>, Rejection> {
+        let old = transaction.get(hosts(), &1);
+        transaction.put(hosts(), &1, &self.0);
+        Ok(old)
+    }
+}
+
+fn version<Row: ledgerline::Record>(number: u32) -> ApplicationBuilder {
+    Application::builder("hosts", number).table(hosts::<Row>()).stream::<Swap<Row>>("swaps", 1)
+}
+
+/// The application of this executable, if it is one of the builds of these tests.
+pub(crate) fn application() -> Option<Application> {
+    let first = || version::<Host<String, Ipv4Addr>>(1);
+    let builder = if is_build(FIRST) {
+        first()
+    } else if is_build(RETYPED) {
+        version::<Host<String, IpAddr>>(1)
+    } else if is_build(STRICT) || is_build(LENIENT) {
+        version::<Host<CheckedName, Ipv4Addr>>(2).upgrades(first().build().unwrap())
+    } else {
+        return None;
+    };
+    Some(builder.build().unwrap())
+}
+
+fn start() -> Embedded {
+    Embedded::of(|folder| build(folder, FIRST))
+}
+
+fn swap(site: &Embedded, name: &str) -> String {
+    site.post("/v1/streams/swaps/events", json!({"name": name, "address": "0.1.2.3"}).to_string())
+}
+
+fn activate(site: &Embedded) -> Command {
+    let mut activate = Command::new(&site.binary);
+    activate.args(["version", "activate", "--config"]).arg(site.path("ledger/ledgerline.toml"));
+    activate
+}
+
+pub fn a_build_that_stores_a_column_in_another_form_is_refused() {
+    let mut site = start();
+    swap(&site, "a");
+    site.checkpoint();
+    let refusal = restart_as(&mut site, RETYPED).unwrap_err();
+    assert!(refusal.contains("has other tables or streams"), "{refusal}");
+}
+
+pub fn a_version_is_activated_only_if_it_reads_every_stored_row() {
+    let mut site = start();
+    restart_as(&mut site, STRICT).unwrap();
+    swap(&site, "");
+    let refusal = String::from_utf8(activate(&site).output().unwrap().stderr).unwrap();
+    assert!(refusal.contains(MISREAD), "{refusal}");
+    assert!(swap(&site, "a").contains(r#""name":"""#));
+    assert!(activate(&site).output().unwrap().status.success());
+    assert!(swap(&site, "b").contains(r#""name":"a""#));
+}
+
+pub fn a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation() {
+    let mut site = start();
+    restart_as(&mut site, STRICT).unwrap();
+    swap(&site, "a");
+    propose(&site.path("ledger/ledgerline.toml"));
+    swap(&site, "");
+    // It resumes the proposal, and may wait for the ledger to serve again.
+    let mut activate = activate(&site).spawn().unwrap();
+    let log = || fs::read_to_string(site.path("log")).unwrap();
+    let is_decided = || log().contains(MISREAD) || log().matches("running from a").count() > 1;
+    wait_until("the version runs or is refused", is_decided);
+    let _ = (activate.kill(), activate.wait());
+    assert!(log().contains(MISREAD), "{}", log());
+    restart_as(&mut site, LENIENT).unwrap();
+    assert!(swap(&site, "b").contains(r#""name":"""#));
+}
+
+/// Activates the second version as far as its proposal.
+fn propose(config: &Path) {
+    let first = version::<Host<String, Ipv4Addr>>(1).build().unwrap();
+    let both = version::<Host<CheckedName, Ipv4Addr>>(2).upgrades(first).build().unwrap().into();
+    let config = ledgerline_config::Config::load(config).unwrap();
+    let (proposed, has_proposed) = tokio::sync::oneshot::channel::<()>();
+    let mut proposed = Some(proposed);
+    let progress = |line: &str| _ = proposed.take_if(|_| line.starts_with("changing from"));
+    let activate =
+        ledgerline::reconfiguration::activate_version(&both, &config, None, None, progress);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        tokio::select! {
+            biased;
+            _ = has_proposed => {}
+            outcome = activate => panic!("the activation has ended: {outcome:?}"),
+        }
+    });
+}

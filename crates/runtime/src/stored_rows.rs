@@ -1,0 +1,99 @@
+//! Trying an application's code on the rows of the newest checkpoint, before it may run on them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableId};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
+use ledgerline_engine::Epoch;
+use ledgerline_support::background;
+
+/// A collection may delete a file while it is read. Repeated misses mean that it is lost.
+const TRIES_WITH_FILES_MISSING: u32 = 4;
+
+/// Which rows to look at.
+pub(crate) struct Scope {
+    pub tables: Vec<TableId>,
+    pub slots: Range<u16>,
+    /// Rows that have not changed since this checkpoint may be left out.
+    pub since: Option<Epoch>,
+}
+
+/// The first thing that `find` makes of a stored key and row, and the checkpoint that was searched.
+pub(crate) async fn search<T: Send + 'static>(
+    checkpoint_store: &CheckpointStore,
+    scope: &Scope,
+    find: impl Fn(TableId, &[u8], &[u8]) -> Option<T> + Clone + Send + 'static,
+) -> Result<(Option<T>, Epoch)> {
+    let mut tries = 1;
+    loop {
+        match patiently(|| search_once(checkpoint_store, scope, find.clone())).await {
+            Err(error)
+                if tries < TRIES_WITH_FILES_MISSING
+                    && error.downcast_ref().is_some_and(CheckpointStoreError::is_missing) =>
+            {
+                tries += 1
+            }
+            found => return found,
+        }
+    }
+}
+
+async fn search_once<T: Send + 'static>(
+    checkpoint_store: &CheckpointStore,
+    Scope { tables, slots, since }: &Scope,
+    find: impl Fn(TableId, &[u8], &[u8]) -> Option<T> + Send + 'static,
+) -> Result<(Option<T>, Epoch), CheckpointStoreError> {
+    let newest = checkpoint_store.newest_manifest().await?;
+    // A halt may have taken the ledger back.
+    let (epoch, since) = (newest.epoch(), since.filter(|&since| since <= newest.epoch()));
+    let from = |table| if tables.contains(&table) { since } else { Some(epoch) };
+    let plan = checkpoint_store.plan_by_table(slots.clone(), from, &newest).await?;
+    let checkpoint_store = checkpoint_store.clone();
+    let search = move || {
+        for piece in &plan.pieces {
+            let mut rows = checkpoint_store.read(piece);
+            while let Some((key, row)) = rows.next_row()? {
+                if let Some(found) = row.and_then(|row| find(piece.table, key, row)) {
+                    return Ok((Some(found), plan));
+                }
+            }
+        }
+        Ok::<_, CheckpointStoreError>((None, plan))
+    };
+    let (found, plan) = background::run("stored-rows", search).await?;
+    plan.finish().await;
+    Ok((found, epoch))
+}
+
+/// The tables whose rows `later` might read otherwise than `earlier` does.
+pub fn retyped_tables(earlier: &Application, later: &Application) -> Vec<TableId> {
+    let both = earlier.tables().iter().zip(later.tables());
+    both.filter(|(old, new)| !new.has_types_of(old)).map(|(old, _)| old.id()).collect()
+}
+
+/// Fails unless `later` reads the rows of these slots as `earlier` does, as far as they have changed
+/// `since` a checkpoint. Returns the checkpoint that it has compared.
+pub async fn compare_versions(
+    checkpoint_store: &CheckpointStore,
+    (earlier, later): (&Arc<Application>, &Arc<Application>),
+    slots: Range<u16>,
+    since: Option<Epoch>,
+) -> Result<Epoch> {
+    let scope = Scope { tables: retyped_tables(earlier, later), slots, since };
+    let versions = (earlier.clone(), later.clone());
+    let find = move |table: TableId, key: &[u8], stored: &[u8]| {
+        let [old, new] = [&versions.0, &versions.1].map(|it| &it.tables()[usize::from(table.0)]);
+        new.check_reads_as(old, key, old.live_row(stored, LedgerTime::START)?).err()
+    };
+    match search(checkpoint_store, &scope, find).await? {
+        (None, epoch) => Ok(epoch),
+        (Some(problem), _) => bail!(
+            "version {} does not read every stored row as version {} does: {problem}",
+            later.version(),
+            earlier.version(),
+        ),
+    }
+}

@@ -1,0 +1,14 @@
+# A new version read old rows as other values
+
+**How it showed.** `build` accepted four kinds of upgrade that misread rows, and an activation cannot be undone. With `Ipv4Addr` changed to `IpAddr`, a balance of 300 became 2. With a variant removed behind an alias, `Dormant` became `Frozen`.
+A `String` that became an `Ipv4Addr`, and a column without a default behind one that validates, made rows unreadable.
+
+**The cause.** Columns were compared by their human-readable form, but rows are stored in the compact one. Serde lists aliases among an enum's variants. And no check looked at a real row.
+
+**The fix.** `build` also traces what each column asks of a compact format, variant by variant, and refuses a version that changes that or an enum's number of aliases. A configuration records a hash of those forms, since the same edit
+under the same version passed the fingerprint too. `version activate` reads every row of each table whose Rust types differ under both versions, and proposes nothing unless the values agree. The nodes compare the rows that were written after that, before the new version runs.
+
+**What it costs.** Such an activation takes two more checkpoints and reads those tables on one thread, while the ledger runs. At the switch, events wait while the rows that changed since are read. Neither was measured. A misread row among those
+stops the ledger until a build reads it. Fingerprints are unchanged, so existing ledgers start, but they get the hash only with their next version. An enum that has always had an alias is still accepted, as removing it would change the fingerprint.
+
+**The test.** `a_column_cannot_change_its_stored_form_behind_the_same_text` in the suite `mistakes`, and the three of `tests/divergence/upgrades.rs`.

@@ -30,7 +30,7 @@ pub(super) fn write_row(
     out: &mut Vec<u8>,
 ) -> Result<(), RowError> {
     let mut digits = itoa::Buffer::new();
-    table.decode(key, value, |index, cell| {
+    table.export(key, value, |index, cell| {
         if index > 0 {
             out.push(b',');
         }
@@ -77,6 +77,13 @@ pub(super) fn scan<State: Default + Send>(
         progress.inc(chunk.bytes.len() as u64);
         Ok(())
     })
+}
+
+/// Whether a file can be read, and has just the columns of this table.
+pub(super) fn has_columns_of(path: &Path, table: &TableSchema) -> bool {
+    let mut line = Vec::new();
+    let read = |file| BufReader::new(file).take(CHUNK_BYTES).read_until(b'\n', &mut line);
+    File::open(path).and_then(read).is_ok() && check_header(&line, table).is_ok()
 }
 
 fn check_header(line: &[u8], table: &TableSchema) -> Result<()> {

@@ -116,7 +116,9 @@ fn write(
                     plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
                 }
                 written => {
-                    written.with_context(|| unwritable(out))?;
+                    written
+                        .with_context(|| format!("table `{}`", table.name()))
+                        .with_context(|| unwritable(out))?;
                     rows.insert(table.name().to_owned(), source.rows.into_inner());
                     checksums.insert(table.name().to_owned(), checksum_of(&path)?);
                     break;

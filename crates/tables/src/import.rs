@@ -20,7 +20,7 @@ use ledgerline_engine::Layout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::generate::Recipe;
-use super::snapshot::{SNAPSHOT_FILE, checksum_of, unfinished};
+use super::snapshot::{NOTICE_FILE, SNAPSHOT_FILE, checksum_of, unfinished};
 use super::spill::{Spill, SpilledRange};
 use super::{
     Draft, Format, ReadRow, Snapshot, csv, cut_slots, parquet_reader, progress_bar, workers,
@@ -119,7 +119,10 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
     let Some(Snapshot { rows, mut checksums, .. }) = snapshot else { return Ok(files) };
     for (table, rows) in rows {
         match files.iter_mut().find(|file| file.table.name() == table) {
-            Some(file) => file.exported = Some((rows, checksums.remove(&table))),
+            Some(file) => {
+                file.exported = Some((rows, checksums.remove(&table)));
+                file.earlier = file.find_earlier_version(application);
+            }
             None => ensure!(
                 rows == 0,
                 "{} has no file of the table `{table}`, but its {SNAPSHOT_FILE} counts {rows} \
@@ -149,10 +152,13 @@ fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<Tab
                 bail!("{first} and {second} are both the table `{}`; keep one", table.name());
             }
             let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
-            files.push(TableFile { table, format, path, bytes, exported: None });
+            files.push(TableFile { table, format, path, bytes, exported: None, earlier: None });
             continue;
         }
-        if application.tables().iter().any(|table| recipe_path(folder, table) == path) {
+        // A table may be named `export` or `snapshot`.
+        if [NOTICE_FILE, SNAPSHOT_FILE].iter().any(|name| folder.join(name) == path)
+            || application.tables().iter().any(|table| recipe_path(folder, table) == path)
+        {
             continue;
         }
         let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
@@ -178,9 +184,21 @@ struct TableFile<'a> {
     bytes: u64,
     /// The number of rows that an export wrote to it, and its checksum if the export has one.
     exported: Option<(u64, Option<String>)>,
+    /// The table in the earlier version that exported it, if that had fewer columns.
+    earlier: Option<&'a TableSchema>,
 }
 
-impl TableFile<'_> {
+impl<'a> TableFile<'a> {
+    fn find_earlier_version(&self, application: &'a Application) -> Option<&'a TableSchema> {
+        let fits = |table: &&TableSchema| match self.format {
+            Format::Csv => csv::has_columns_of(&self.path, table),
+            Format::Parquet => parquet_reader::has_columns_of(&self.path, table),
+        };
+        let versions = std::iter::successors(Some(application), |it| it.earlier());
+        let found = versions.filter_map(|it| it.table_named(self.table.name())).find(fits);
+        found.filter(|it| it.columns().len() < self.table.columns().len())
+    }
+
     /// Changes whenever the file does, so that a resumed load never mixes two of its versions.
     fn source(&self, application: &Application) -> Result<String> {
         let describe = || {
@@ -257,10 +275,31 @@ impl TableFile<'_> {
         progress: &ProgressBar,
         visit: impl Fn(&mut State, ReadRow) -> Result<()> + Sync,
     ) -> Result<Vec<State>> {
+        let visit = |state: &mut State, row: ReadRow| match self.earlier {
+            None => visit(state, row),
+            Some(earlier) => visit(state, ReadRow { value: &self.upgrade(earlier, &row)?, ..row }),
+        };
+        let table = self.earlier.unwrap_or(self.table);
         match self.format {
-            Format::Csv => csv::scan(&self.path, self.table, progress, visit),
-            Format::Parquet => parquet_reader::scan(&self.path, self.table, progress, visit),
+            Format::Csv => csv::scan(&self.path, table, progress, visit),
+            Format::Parquet => parquet_reader::scan(&self.path, table, progress, visit),
         }
+    }
+
+    /// As after `version activate`, the row stays short, and gets its defaults when it is read.
+    fn upgrade(&self, earlier: &TableSchema, read: &ReadRow) -> Result<Vec<u8>> {
+        let row = earlier.live_row(read.value, LedgerTime::START).expect("it was just written");
+        let refusal = |problem| {
+            let path = self.path.display();
+            anyhow!("{path} is from an earlier version, and in this binary's newest {problem}")
+        };
+        self.table.check_reads_as(earlier, read.key, row).map_err(refusal)?;
+        if self.table.moves(read.key) {
+            return Err(refusal("the table's `placed_by` puts one of its keys elsewhere".into()));
+        }
+        let mut value = row.to_vec();
+        self.table.add_deadline(&mut value, LedgerTime::START);
+        Ok(value)
     }
 
     fn upload(

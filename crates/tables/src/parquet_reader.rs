@@ -31,6 +31,12 @@ pub(super) fn is_exported(path: &Path) -> Result<bool> {
     Ok(labels.into_iter().flatten().any(|label| label.key == EXPORT_LABEL))
 }
 
+/// Whether a file can be read, and has just the columns of this table.
+pub(super) fn has_columns_of(path: &Path, table: &TableSchema) -> bool {
+    let fits = |file: Reader| find_columns(file.metadata().file_metadata().schema_descr(), table);
+    open(path).and_then(fits).is_ok()
+}
+
 /// About how large the file's rows are once decoded.
 pub(super) fn decoded_bytes(path: &Path) -> Result<u64> {
     let file = open(path)?;

@@ -118,7 +118,7 @@ impl RowGroup {
     pub fn push(&mut self, table: &TableSchema, key: &[u8], value: &[u8]) -> Result<()> {
         self.columns.resize_with(table.columns().len(), Cells::default);
         self.bytes += key.len() + value.len() + 8 * self.columns.len();
-        table.decode(key, value, |index, cell| {
+        table.export(key, value, |index, cell| {
             let cells = &mut self.columns[index];
             cells.levels.push((cell != Cell::Null).into());
             match cell {

@@ -37,6 +37,11 @@ impl Application {
         std::iter::successors(Some(self), |version| version.earlier.as_ref())
     }
 
+    /// The version that this one [upgrades](ApplicationBuilder::upgrades).
+    pub fn earlier(&self) -> Option<&Application> {
+        self.earlier.as_deref()
+    }
+
     /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes
     /// and placements.
     pub fn fingerprint(&self) -> u64 {

@@ -23,6 +23,9 @@ pub(crate) struct StoredForm {
     steps: Vec<Vec<&'static str>>,
     /// Serde lists an enum's aliases among its variants, which hides the variants' positions.
     pub aliases: usize,
+    /// Whether the type asks which kind of format it reads, and so may read files in another way.
+    #[serde(skip)]
+    pub is_twofold: bool,
 }
 
 impl StoredForm {
@@ -36,12 +39,13 @@ impl StoredForm {
             run
         };
         let first = run(0);
+        let is_twofold = first.is_twofold.get();
         let Some(names) = first.names else {
-            return StoredForm { steps: vec![first.steps], aliases: 0 };
+            return StoredForm { steps: vec![first.steps], aliases: 0, is_twofold };
         };
         let variants = (0..names).map(run).take_while(|run| run.has_variant);
         let steps = Vec::from_iter(variants.map(|run| run.steps));
-        StoredForm { aliases: names - steps.len(), steps }
+        StoredForm { aliases: names - steps.len(), steps, is_twofold }
     }
 
     /// Whether this reads the bytes of `earlier` in the same way.
@@ -57,6 +61,7 @@ struct Run {
     variant: usize,
     names: Option<usize>,
     has_variant: bool,
+    is_twofold: std::cell::Cell<bool>,
 }
 
 struct Recorder<'a> {
@@ -93,6 +98,7 @@ impl<'de> Deserializer<'de> for Recorder<'_> {
     type Error = RowError;
 
     fn is_human_readable(&self) -> bool {
+        self.run.is_twofold.set(true);
         false
     }
 

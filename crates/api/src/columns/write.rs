@@ -4,18 +4,32 @@ use serde::ser::{
     Impossible, Serialize, SerializeStruct, SerializeTuple, SerializeTupleStruct, Serializer,
 };
 
-use super::{Cell, Column, ColumnKind, RowError};
+use super::{Cell, Column, ColumnKind, RowError, StoredForm};
 use crate::{Record, stored};
 
-/// Visits one cell for each of `columns`, which were traced from the type of `value`.
+/// What the cells are for.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose<'a> {
+    /// They are shown as the type serializes.
+    Display,
+    /// They are to be read again, so a variant gets the name that `Deserialize` knows. These are the
+    /// columns' stored forms.
+    File(&'a [StoredForm]),
+}
+
+/// Visits one cell for each of `columns`, which were traced from the type of `value`. Returns whether
+/// the cells might read back as another value, even if its stored form does not.
 pub(crate) fn write(
     value: &impl Serialize,
-    columns: &[Column],
+    (columns, purpose): (&[Column], Purpose),
     visit: &mut dyn FnMut(Cell),
-) -> Result<(), RowError> {
-    let mut writer = Writer::<true> { columns, visit };
+) -> Result<bool, RowError> {
+    let mut writer = Writer::<true> { columns, purpose, is_doubtful: false.into(), visit };
     value.serialize(&mut writer)?;
-    writer.columns.first().map_or(Ok(()), |missing| Err(mismatch().in_column(missing)))
+    match writer.columns.first() {
+        Some(missing) => Err(mismatch().in_column(missing)),
+        None => Ok(writer.is_doubtful.get()),
+    }
 }
 
 /// Appends the stored form of a row, unless it could not be read back as it is. After an error,
@@ -23,7 +37,8 @@ pub(crate) fn write(
 #[inline]
 pub(crate) fn append_row<R: Record>(row: &R, out: &mut Vec<u8>) -> Result<(), RowError> {
     // This notices a field that `skip_serializing_if` leaves out, and else compiles to nothing.
-    row.serialize(&mut Writer::<false> { columns: &[], visit: &mut |_| {} })?;
+    let (purpose, is_doubtful) = (Purpose::Display, false.into());
+    row.serialize(&mut Writer::<false> { columns: &[], purpose, is_doubtful, visit: &mut |_| {} })?;
     let start = out.len();
     stored::append(row, out).map_err(RowError::new)?;
     stored::check_readable::<R>(&out[start..]).map_err(RowError::new)
@@ -33,6 +48,8 @@ pub(crate) fn append_row<R: Record>(row: &R, out: &mut Vec<u8>) -> Result<(), Ro
 struct Writer<'a, const CELLS: bool> {
     /// The columns still to be written.
     columns: &'a [Column],
+    purpose: Purpose<'a>,
+    is_doubtful: std::cell::Cell<bool>,
     visit: &'a mut dyn FnMut(Cell),
 }
 
@@ -93,6 +110,12 @@ impl<const CELLS: bool> Serializer for &mut Writer<'_, CELLS> {
     type SerializeTupleVariant = Never;
     type SerializeStructVariant = Never;
 
+    fn is_human_readable(&self) -> bool {
+        // A type that asks has two forms, and only the stored one has been read back.
+        self.is_doubtful.set(true);
+        true
+    }
+
     write_cell! {
         Bool: serialize_bool(bool);
         I64: serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64);
@@ -126,8 +149,16 @@ impl<const CELLS: bool> Serializer for &mut Writer<'_, CELLS> {
         self.cell(Cell::Text(value.encode_utf8(&mut [0; 4])))
     }
 
-    fn serialize_unit_variant(self, _: &str, _: u32, variant: &str) -> Result<(), RowError> {
-        self.cell(Cell::Text(variant))
+    fn serialize_unit_variant(self, _: &str, position: u32, name: &str) -> Result<(), RowError> {
+        let (Purpose::File(forms), [column, ..]) = (self.purpose, self.columns) else {
+            return self.cell(Cell::Text(name));
+        };
+        let known = column.variants.get(position as usize).copied();
+        let has_aliases = forms[forms.len() - self.columns.len()].aliases > 0;
+        if has_aliases || known != Some(name) {
+            self.is_doubtful.set(true);
+        }
+        self.cell(Cell::Text(known.filter(|_| !has_aliases).unwrap_or(name)))
     }
 
     fn serialize_none(self) -> Result<(), RowError> {

@@ -3,6 +3,7 @@
 //! Every conversion goes through the application's own key and row types, so what they refuse
 //! never reaches storage.
 
+mod export;
 mod upgrade;
 
 use std::any::{Any, TypeId};
@@ -13,7 +14,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
-use crate::columns::{self, Cell, Column, RowError, StoredForm};
+use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
 
 type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
@@ -221,6 +222,14 @@ impl TableSchema {
         Ok(key)
     }
 
+    fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
+        let key = match key {
+            [table, _, _, key @ ..] if *table == self.id.0 => stored::read(key),
+            _ => None,
+        };
+        key.ok_or_else(|| misfit("key", self))
+    }
+
     fn row_columns(&self) -> &[Column] {
         &self.columns[self.key_column_count..]
     }
@@ -301,6 +310,13 @@ trait TypedTable: Any + Send + Sync {
     ) -> Result<(), RowError>;
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
+    fn export(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
 }
@@ -337,16 +353,26 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     }
 
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {
-        let key: Option<K> = match key {
-            [table, _, _, key @ ..] if *table == schema.id.0 => stored::read(key),
-            _ => None,
-        };
-        columns::write(&key.ok_or_else(|| misfit("key", schema))?, schema.key_columns(), visit)
+        let key: K = schema.read_key(key)?;
+        columns::write(&key, (schema.key_columns(), Purpose::Display), visit).map(drop)
     }
 
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
         let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
-        columns::write(&row, schema.row_columns(), visit)
+        columns::write(&row, (schema.row_columns(), Purpose::Display), visit).map(drop)
+    }
+
+    fn export(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError> {
+        let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
+        let (of_key, of_row) = schema.stored_forms.split_at(schema.key_column_count);
+        export::write(&schema.read_key::<K>(key)?, (schema.key_columns(), of_key), visit)?;
+        export::write(&row, (schema.row_columns(), of_row), visit)
     }
 
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
+mod own_exports;
+
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -87,7 +89,8 @@ fn convert(
     };
     futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &starting))
         .unwrap();
-    let snapshot = tables::export_newest(application, &checkpoint_store, out.path(), to).unwrap();
+    let snapshot = tables::export_newest(application, &checkpoint_store, out.path(), to)
+        .map_err(|error| format!("{error:#}"))?;
     Ok((out, snapshot))
 }
 

@@ -1,0 +1,109 @@
+//! A binary loads every export that it has made, as the rows that it exported.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::{Application, ApplicationBuilder, Record, Table};
+use ledgerline_tables::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::{Erase, convert, folder_with};
+
+#[derive(Serialize, Deserialize)]
+struct One<T> {
+    value: T,
+}
+
+fn version<K: Record, R: Record>(number: u32, name: &'static str) -> ApplicationBuilder {
+    let table = Table::<K, R>::new(name, &["id"]);
+    let table = table.expires_after(Duration::from_secs(number.into()));
+    Application::builder("shop", number).table(table).stream::<Erase>("erasures", 1)
+}
+
+/// Has `first` load a table and export it, and `then` load that. Returns what `then` holds.
+fn reload(
+    (first, then): (ApplicationBuilder, ApplicationBuilder),
+    csv: &str,
+    format: Format,
+) -> Result<String, String> {
+    let [first, then] = [first, then].map(|it| Arc::new(it.build().unwrap()));
+    let file = format!("{}.csv", first.tables()[0].name());
+    let (export, _) = convert(&first, folder_with(&[(&file, csv.as_bytes())]).path(), format)?;
+    let (again, _) = convert(&then, export.path(), Format::Csv)?;
+    Ok(fs::read_to_string(again.path().join(file)).unwrap())
+}
+
+fn assert_reloads<K: Record, V: Record>(name: &'static str, csv: &str) {
+    for format in [Format::Csv, Format::Parquet] {
+        let both = (version::<K, One<V>>(1, name), version::<K, One<V>>(1, name));
+        assert_eq!(reload(both, csv, format).unwrap(), csv);
+    }
+}
+
+#[test]
+fn a_table_may_have_the_name_of_an_exports_own_file() {
+    for name in ["export", "EXPORT", "snapshot"] {
+        assert_reloads::<u64, u64>(name, "id,value\n1,5\n");
+    }
+}
+
+#[test]
+fn an_enum_is_exported_by_the_names_that_it_reads() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(rename_all(serialize = "lowercase"))]
+    enum Lower {
+        Open,
+        Closed,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Swapped {
+        #[serde(rename(serialize = "Debit"))]
+        Credit,
+        #[serde(rename(serialize = "Credit"))]
+        Debit,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Aliased {
+        #[serde(alias = "New")]
+        Open,
+        Closed,
+    }
+    assert_reloads::<Lower, Option<Lower>>("things", "id,value\nOpen,Closed\n");
+    assert_reloads::<u64, Swapped>("things", "id,value\n1,Debit\n");
+    assert_reloads::<Aliased, Aliased>("things", "id,value\nOpen,Closed\n");
+    assert_reloads::<u64, std::net::IpAddr>("things", "id,value\n1,::1\n");
+}
+
+#[test]
+fn a_value_that_would_load_as_another_is_not_exported() {
+    #[derive(Serialize, Deserialize)]
+    struct Card(#[serde(serialize_with = "mask")] String);
+    fn mask<S: serde::Serializer>(number: &str, to: S) -> Result<S::Ok, S::Error> {
+        let shown = if to.is_human_readable() { "****" } else { number };
+        to.serialize_str(shown)
+    }
+    let cards = || version::<u64, One<Card>>(1, "cards");
+    let refusal = reload((cards(), cards()), "id,value\n1,4711\n", Format::Csv).unwrap_err();
+    assert!(refusal.contains("would not load again"), "{refusal}");
+}
+
+#[test]
+fn an_export_of_an_earlier_version_gets_the_defaults_of_added_columns() {
+    #[derive(Serialize, Deserialize)]
+    struct Two<T> {
+        value: T,
+        #[serde(default)]
+        limit: u64,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Positive(std::num::NonZeroU64);
+    let first = || version::<u64, One<u64>>(1, "things");
+    let second = || version::<u64, Two<Positive>>(2, "things").upgrades(first().build().unwrap());
+    for format in [Format::Csv, Format::Parquet] {
+        let loaded = reload((first(), second()), "id,value\n1,5\n", format);
+        assert_eq!(loaded.unwrap(), "id,value,limit\n1,5,0\n");
+        let refusal = reload((first(), second()), "id,value\n1,0\n", format).unwrap_err();
+        assert!(refusal.contains("is from an earlier version"), "{refusal}");
+    }
+}

@@ -13,5 +13,14 @@ would store each key as it is stored. The store remembers which build passed, so
 
 **The attack.** The test fails with the check switched off. Two keys got past it: one stored between the start of a build and the activation of its new version, and one stored by a sibling that still ran the old build.
 The check is now repeated at an activation, and on each node that last ran another build. A version that is refused after its activation stops the ledger until a build with the old `placed_by` is started. The two new tests of `tests/divergence/builds.rs` fail without that.
-Keys that are only in the order log are safe, as the replay stores them where the new build looks. A key that another shard's old build stores during a rolling restart is still missed: by then some nodes already run the new placement,
-so a later check comes too late. `checks/known-bugs/scripts/edited_placement_passes_a_rolling_restart.py` shows that.
+Keys that are only in the order log are safe, as the replay stores them where the new build looks.
+
+**The rolling restart.** A key that another shard's old build stored during a rolling restart was still missed: each node checked only its own shard, and only at its start. Now every shard's plan lists the placed keys that its epoch may write,
+and a replica that would put one elsewhere stops before it takes part in that epoch. A start checks the keys of all shards, after its restore, from the checkpoint that its build was last checked through. A read's keys are placed anew by their sequencer, whatever the gateway's build.
+`a_node_stops_at_a_key_that_another_shards_build_places_elsewhere` and `a_build_is_refused_for_a_key_of_any_shard` show the first two.
+
+With a `placed_by` and several shards, every node now receives and places each such key that the ledger writes, on its engine's thread, so that work no longer shrinks with more shards. Nodes that first run a build at the same moment each read the whole of those tables. Neither was measured.
+
+**What is left.** All copies of the list may take 12 MiB, to keep the planner within its memory, and an epoch that is too large to plan declares its later events on one executor. Such keys are checked only at the next start of a node.
+`checks/known-bugs/scripts/edited_placement_passes_in_a_huge_epoch.py` shows that. Keeping two builds from running together would close it, but would end rolling restarts for every application with a `placed_by`.
+Inferring the rule from the made-up keys, and using it in place of the function, was rejected too: it mistakes a placement by a string's prefix, and would refuse healthy ledgers.

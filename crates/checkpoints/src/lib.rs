@@ -109,6 +109,7 @@ use self::objects::Objects;
 pub use self::objects::block_on;
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
+pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};

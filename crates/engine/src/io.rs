@@ -144,6 +144,12 @@ pub enum Stop {
          results\" in docs/applications.md has the steps, and says what to do if there is none"
     )]
     Changed(String),
+    /// Another shard's build is about to store a key of this table where this build would miss it.
+    #[error(
+        "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \
+         build's does. Undo that edit, and run one build on every node"
+    )]
+    Misplaced(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]
     Corrupt(String),

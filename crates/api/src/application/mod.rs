@@ -79,6 +79,12 @@ impl Application {
         self.tables.iter().find(|table| table.name() == name)
     }
 
+    /// The table of a stored key, if the application [places](Table::placed_by) its rows.
+    #[inline]
+    pub fn placed_table_of(&self, key: &[u8]) -> Option<&TableSchema> {
+        self.tables.get(usize::from(*key.first()?)).filter(|table| table.is_placed())
+    }
+
     /// Lets one of the tables start from a `TABLE.recipe` file, which `generator` turns into rows.
     #[must_use]
     pub fn generating<K, R>(mut self, table: Table<K, R>, generator: Generator) -> Self {

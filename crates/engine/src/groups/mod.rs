@@ -29,7 +29,7 @@ use crate::codec::Malformed;
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
-use crate::jobs::{Declared, Executed, Product, Split, planner};
+use crate::jobs::{Declared, Executed, Product, Split, placed_keys, planner};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
 
@@ -120,6 +120,7 @@ impl Groups {
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
+            placed_keys::check(&shard.context.setup, &plan.placed_keys)?;
             if plan.boundary == Boundary::Configuration {
                 shard.context.last = Some(epoch);
             }

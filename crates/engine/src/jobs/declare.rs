@@ -138,7 +138,11 @@ pub(crate) fn declare(
         out.count += 1;
         let start = out.keys.len();
         out.keys.put_count(read.keys.len());
-        read.keys.iter().for_each(|bytes| Key { bytes, writes: false }.write(&mut out.keys));
+        for key in &read.keys {
+            // The gateway may run another build, which has yet to find that it misplaces this key.
+            let moved = application.placed_table_of(key).and_then(|table| table.moved(key));
+            Key { bytes: moved.as_ref().unwrap_or(key), writes: false }.write(&mut out.keys);
+        }
         Transaction::Read(&out.keys[start..]).write(&mut out.transactions);
     }
     let posted = batch.runs.iter().filter(|run| run.partition.is_posted());

@@ -12,6 +12,7 @@ mod hand_over;
 pub(crate) mod lending;
 mod lines;
 mod packing;
+pub(crate) mod placed_keys;
 pub(crate) mod plan;
 pub(crate) mod planner;
 mod remainder;

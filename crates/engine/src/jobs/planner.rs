@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use super::conflicts::Conflicts;
-use super::forwarding;
 use super::packing::Packing;
 use super::plan::{Loan, Plan, Route, Use, Work};
+use super::{forwarding, placed_keys};
 use crate::codec::{Malformed, Put};
 use crate::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Setup, Step};
 
@@ -29,6 +29,7 @@ pub(crate) fn plan(
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.transactions());
+    let placed_keys = placed_keys::list(setup, &conflicts.rows);
     let blank = |_| Plan {
         is_planned,
         forwards_rows,
@@ -36,6 +37,7 @@ pub(crate) fn plan(
         time: conflicts.time,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
+        placed_keys: placed_keys.clone(),
         ..Plan::default()
     };
     let mut planner = Planner {

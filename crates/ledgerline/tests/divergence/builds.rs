@@ -4,11 +4,11 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use ledgerline::{Placement, Table};
-use ledgerline_local::{Service, TestLedger, shut_down};
+use ledgerline_local::{Service, TestLedger, log_tail, shut_down};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -19,6 +19,7 @@ const MOVING_BUILD: &str = "moving-build";
 const MOVING_VERSION: &str = "moving-version";
 const HARMLESS_VERSION: &str = "harmless-version";
 const REFUSAL: &str = "would not find some stored rows of table marks";
+const MISPLACED: &str = "puts a key of table marks elsewhere";
 
 pub(crate) fn is_build(name: &str) -> bool {
     std::env::current_exe().unwrap().ends_with(name)
@@ -74,28 +75,82 @@ pub fn a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_starte
     assert_eq!(site.add(), 2);
 }
 
-pub fn a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it() {
-    let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
-    let ledger = TestLedger::create(binary, 1, 2, no_tables.path());
-    let (folder, moving) = (ledger.kafka.dir(), build(ledger.kafka.dir(), MOVING_BUILD));
-    let accepts_moving_build = |node: usize| {
-        shut_down(&ledger.nodes[node..=node], Duration::ZERO);
-        let mut command = Command::new(&moving);
-        command.args(ledger.nodes[node].signature());
-        ledger.kafka.reaper().adopt(command.stderr(File::create(folder.join("said")).unwrap()));
-        let mut process = command.spawn().unwrap();
-        let says = |words| fs::read_to_string(folder.join("said")).unwrap().contains(words);
-        wait_until("it runs or is refused", || says("running from a") || says(REFUSAL));
-        let _ = (process.kill(), process.wait());
-        !says(REFUSAL)
-    };
-    ledger.start();
-    assert!(accepts_moving_build(0));
-    let add = json!({"edit": folder.join("edit")}).to_string();
-    for (path, body) in [(ADD, &*add), ("/v1/checkpoints", "")] {
-        let post = || ledger.nodes[1].request("POST", path, body);
-        wait_until("the sibling goes on alone", || post().is_ok_and(|(status, _)| status == 200));
+/// A cluster on whose nodes the moving build can be tried.
+struct Rolling {
+    ledger: TestLedger,
+    moving: PathBuf,
+}
+
+impl Rolling {
+    fn start(shards: u16, replicas: u8) -> Rolling {
+        let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
+        let ledger = TestLedger::create(binary, shards, replicas, no_tables.path());
+        ledger.start();
+        Rolling { moving: build(ledger.kafka.dir(), MOVING_BUILD), ledger }
     }
-    assert!(!accepts_moving_build(1));
-    assert!(!accepts_moving_build(0));
+
+    fn says(&self, words: &str) -> bool {
+        fs::read_to_string(self.ledger.kafka.dir().join("said")).unwrap().contains(words)
+    }
+
+    fn restart_as_moving_build(&self, node: usize) -> Child {
+        let TestLedger { nodes, kafka, .. } = &self.ledger;
+        shut_down(&nodes[node..=node], Duration::ZERO);
+        let mut command = Command::new(&self.moving);
+        command.args(nodes[node].signature());
+        kafka.reaper().adopt(command.stderr(File::create(kafka.dir().join("said")).unwrap()));
+        let process = command.spawn().unwrap();
+        wait_until("it runs or is refused", || self.says("running from a") || self.says(REFUSAL));
+        process
+    }
+
+    fn accepts_moving_build(&self, node: usize) -> bool {
+        let mut process = self.restart_as_moving_build(node);
+        let _ = (process.kill(), process.wait());
+        !self.says(REFUSAL)
+    }
+
+    fn add(&self) -> String {
+        json!({"edit": self.ledger.kafka.dir().join("edit")}).to_string()
+    }
+
+    fn store_the_rare_key(&self, node: usize) {
+        for (path, body) in [(ADD, &*self.add()), ("/v1/checkpoints", "")] {
+            let post = || self.ledger.nodes[node].request("POST", path, body);
+            wait_until("the old build goes on", || post().is_ok_and(|(status, _)| status == 200));
+        }
+    }
+}
+
+pub fn a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it() {
+    let cluster = Rolling::start(1, 2);
+    assert!(cluster.accepts_moving_build(0));
+    cluster.store_the_rare_key(1);
+    assert!(!cluster.accepts_moving_build(1));
+    assert!(!cluster.accepts_moving_build(0));
+}
+
+pub fn a_build_is_refused_for_a_key_of_any_shard() {
+    let cluster = Rolling::start(2, 1);
+    cluster.store_the_rare_key(0);
+    assert!(!cluster.accepts_moving_build(0));
+    assert!(!cluster.accepts_moving_build(1));
+}
+
+pub fn a_node_stops_at_a_key_that_another_shards_build_places_elsewhere() {
+    let cluster = Rolling::start(2, 1);
+    let (mut moving, old) = (cluster.restart_as_moving_build(0), &cluster.ledger.nodes[1]);
+    // Either node may be the one that declares the event, and then the other stops.
+    let has_stopped = || cluster.says(MISPLACED) || log_tail(old).contains(MISPLACED);
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            wait_until("the event is answered or stops a node", || {
+                has_stopped()
+                    || old.request("POST", ADD, &cluster.add()).is_ok_and(|it| it.0 == 200)
+            })
+        });
+        wait_until("a node stops", has_stopped);
+        let _ = (moving.kill(), moving.wait());
+        cluster.ledger.kill_nodes();
+    });
 }

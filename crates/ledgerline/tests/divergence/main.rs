@@ -92,6 +92,8 @@ fn main() -> ExitCode {
     builds::a_build_that_places_one_stored_key_elsewhere_is_refused();
     builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();
     builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
+    builds::a_build_is_refused_for_a_key_of_any_shard();
+    builds::a_node_stops_at_a_key_that_another_shards_build_places_elsewhere();
     println!("test no build hides a row ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();

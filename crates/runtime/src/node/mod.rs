@@ -289,9 +289,7 @@ impl Node {
         let start = async {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
-            let (versions, slots) =
-                ((&self.application, application.version()), identity.layout.slots_of(id.shard));
-            placements::check(versions, (&self.own.name, &slots), &ledger.checkpoint_store).await?;
+            let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, &ledger.checkpoint_store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;

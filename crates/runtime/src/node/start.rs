@@ -16,7 +16,7 @@ use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
 use crate::answers::{Answers, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
@@ -54,6 +54,9 @@ impl Node {
         let restore =
             checkpoint::restore_with_keys(state_store, checkpoint_store, configuration, place);
         let Some((checkpoint, keys)) = restore.await? else { return Ok(None) };
+        let versions = (&self.application, application.version());
+        placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
+            .await?;
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {

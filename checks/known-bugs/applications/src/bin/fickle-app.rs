@@ -37,12 +37,17 @@ struct Add<const IS_SPREAD: bool> {
     by: i64,
     #[serde(default)]
     die: String,
+    /// How many more of the owner's accounts it declares.
+    #[serde(default)]
+    spare_keys: u64,
 }
 
 impl<const IS_SPREAD: bool> Event for Add<IS_SPREAD> {
     type Output = Account;
     fn declare(&self, keys: &mut Keys) {
-        keys.read_write(accounts(IS_SPREAD), &(self.owner, self.number));
+        for number in self.number..=self.number + self.spare_keys {
+            keys.read_write(accounts(IS_SPREAD), &(self.owner, number));
+        }
     }
     fn apply(&self, transaction: &mut Transaction) -> Result<Account, Rejection> {
         let kill = |signal: &str| {

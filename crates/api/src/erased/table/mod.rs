@@ -118,11 +118,16 @@ impl TableSchema {
         self.placement.0
     }
 
-    /// Whether this build would put a stored key into another slot. A key that does not read back
-    /// as it was written proves nothing.
+    /// Whether this build would put a stored key into another slot.
     pub fn moves(&self, key: &[u8]) -> bool {
+        self.moved(key).is_some()
+    }
+
+    /// A stored key as this build places it, if that is elsewhere. A key that does not read back as
+    /// it was written proves nothing.
+    pub fn moved(&self, key: &[u8]) -> Option<Vec<u8>> {
         let again = panics::contain(|| self.typed.store_again(self, key)).ok().flatten();
-        again.is_some_and(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
+        again.filter(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
     }
 
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.

@@ -13,13 +13,22 @@ Digests in the order log would also outlast a power cut or the loss of every dis
 
 **What it costs.** A hash of each outcome and changed row, a hop to a writing thread before each answer, and one small upload a second from each busy node. None of it was measured.
 A stalled disk delays answers once, by 250 ms, and is then left out. A stop takes up to 3 s longer. Payloads of outcomes have 8 more bytes, so the mesh's version rises, and all nodes must be upgraded together.
-The last second goes unchecked if all replicas of a cluster's shard lose their disks or power at once, and so do results from before this change.
+Results from before this change go unchecked.
 
 **The test.** The tests of `tests/divergence/replay.rs`. The simulation now checks that a batch has one digest on every replica and in every replay.
 
 **The attack.** The tests fail with the comparison, or the checkpoint at a stop, switched off. A real power cut of an embedded ledger, followed by a hotfix, still changed an answered result in 6 of 6 tries. An embedded ledger now syncs
 the digests before it answers, many at a time, and waits up to a minute for that. None of 6 tries then changed a result. It costs a second sync for each answer: one request at a time took 13 ms instead of 8 ms, on a loop device of a busy machine.
-`an_embedded_ledger_syncs_a_digest_before_it_answers` fails without it. A cluster does not sync them, which would put every node's disk in the way of each answer and still not cover lost disks. That gap is open, and
-`checks/known-bugs/scripts/replay_unchecked_after_losing_every_node_disk.py` shows it.
+`an_embedded_ledger_syncs_a_digest_before_it_answers` fails without it. A cluster does not sync them, which would put every node's disk in the way of each answer and still not cover lost disks. See below for that gap.
 A rolling restart with a harmless rebuild, and a start on a ledger from before this change, raised no alarm. A bad hotfix on one running node halted the cluster in 4 of 4 tries. Going back to the old build was enough in 3. In the fourth the hotfix had answered
 first, so the old build was refused too. The message and the docs now lead to `results accept-changes` for that.
+
+**The last second.** If every replica of a shard lost its disk or its power, the digests that were not yet uploaded were gone, and another build changed those results in silence. A cluster's node now records its run in the store before it answers: its build, a name for its
+folder that lasts until the machine restarts, and at a clean end that all digests are uploaded. A start finds a *gap* if that run was cut short and the folder is another or an older one, or if a sibling's uploads go further than its own digests.
+Another build then stops at the first logged batch that has no digest, unless a sibling without such a gap runs. The gap is carried from run to run until one has replayed the log. `results accept-changes` voids it. After `kill -9` of every node the folders are whole, so nothing changes there.
+The tests are those of `tests/divergence/gaps.rs`, and `a_gap_is_left_only_where_digests_may_be_missing`.
+
+It costs a few requests to the store at each start and one at a stop, and a node with a new disk or build needs a store that it can write. After such a loss under load, even a harmless rebuild must wait for the earlier build, and a fix for a poison event needs `results accept-changes`.
+
+**What is left.** A node that kept its disk cannot know that a sibling outlived it by less than an upload, answered more, and then lost its disk. `checks/known-bugs/scripts/replay_unchecked_by_a_sibling_just_behind.py` shows that.
+Closing it means that no new build starts after a crash until every sibling has come back, so a dead machine would block the fix of a poison event, or that each answer waits for a second copy of its digest.

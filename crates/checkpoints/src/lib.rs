@@ -89,6 +89,7 @@ use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
 
+pub use self::answers::AnsweringRun;
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
 pub use self::coordinators::SeenCoordinators;

@@ -144,6 +144,14 @@ pub enum Stop {
          results\" in docs/applications.md has the steps, and says what to do if there is none"
     )]
     Changed(String),
+    /// Another build may have answered this epoch, and its digest of the results is lost.
+    #[error(
+        "another build may have answered epoch {0}, and its digest of those results is not at hand, \
+         as a node lost its disk or its power or is still down. This build might change them unseen. \
+         Start the shard's other nodes, or let the earlier build catch up first; \"When a replay gives \
+         other results\" in docs/applications.md has the steps, and says what to do if it cannot"
+    )]
+    Unchecked(Epoch),
     /// Another shard's build is about to store a key of this table where this build would miss it.
     #[error(
         "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \

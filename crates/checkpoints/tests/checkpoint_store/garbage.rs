@@ -325,7 +325,8 @@ fn objects_of_others_among_the_notes_are_neither_obeyed_nor_deleted() {
         fs::write(path, "mine").unwrap();
     }
     let (store, newest) = (&ledger.checkpoint_store, ledger.newest());
-    wait(store.note_placements(7, &(0..SLOTS))).unwrap();
+    let checked = ledgerline_checkpoints::PlacementsChecked { through: newest, alone_in: None };
+    wait(store.note_placements(7, checked)).unwrap();
     assert!(!wait(store.review_damage(&(0..SLOTS))).unwrap());
     assert_eq!(Vec::from_iter(mine.iter().filter(|path| !path.exists())), [] as [&PathBuf; 0]);
     wait(store.settle_disputes("node")).unwrap();

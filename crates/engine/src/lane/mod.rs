@@ -45,6 +45,8 @@ pub(crate) struct Lane {
     read_to_end: bool,
     /// Whether it has been read to its end at least once.
     pub reached_end: bool,
+    /// Its last epoch when it first was.
+    pub first_end: Option<Epoch>,
 }
 
 /// A batch that counts.
@@ -66,6 +68,7 @@ impl Lane {
             reading: false,
             read_to_end: false,
             reached_end: false,
+            first_end: None,
         }
     }
 
@@ -137,6 +140,7 @@ impl Lane {
                 self.accept(batch, context);
             }
         }
+        self.first_end = self.first_end.or(at_end.then_some(self.head.epoch));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::jobs::forwarding;
 use crate::shard::Shard;
-use crate::{Report, Wait};
+use crate::{Epoch, Report, Wait};
 
 impl Replica {
     /// Describes the replica's state.
@@ -41,6 +41,12 @@ impl Replica {
         context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
             && self.lanes.iter().all(|lane| lane.reached_end)
             && others.all(|shard| exchange.peers.has_heard_from(shard))
+    }
+
+    /// No later epoch had been answered when this replica started, as an epoch needs a batch of every
+    /// lane. It is known once one of the shard's lanes has been read to its end.
+    pub fn end_of_replay(&self) -> Option<Epoch> {
+        self.lanes.iter().filter_map(|lane| lane.first_end).min()
     }
 
     fn waiting_for(&self) -> Vec<Wait> {

@@ -82,7 +82,7 @@ struct Rolling {
 }
 
 impl Rolling {
-    fn start(shards: u16, replicas: u8) -> Rolling {
+    fn start(shards: u16, replicas: u16) -> Rolling {
         let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
         let ledger = TestLedger::create(binary, shards, replicas, no_tables.path());
         ledger.start();

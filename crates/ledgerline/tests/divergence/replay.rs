@@ -54,7 +54,7 @@ pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn checkpoint_only_on_request(config: &Path) {
+pub(crate) fn checkpoint_only_on_request(config: &Path) {
     let mut table: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     let tuning = table.entry("tuning").or_insert_with(|| toml::Table::new().into());
     tuning.as_table_mut().unwrap().insert("checkpoint_interval_ms".into(), 3_600_000.into());

@@ -7,11 +7,14 @@
 //! A record is in the node's own `files` before the batch's answers leave, which covers any end of
 //! the process. Within about a second it is in the checkpoint store too, for the node's siblings,
 //! and in case the disk or the power is lost. A disk that fails or stalls is not waited for.
+//! What another build may do where records are missing is in `gaps`.
 //!
 //! An embedded ledger has no other disk, so it syncs each record, and waits as for its order log.
 
 mod files;
+mod gaps;
 mod record;
+mod uploader;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -21,20 +24,19 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender};
-use ledgerline_checkpoints::{CheckpointStore, Finding, patiently};
-use ledgerline_config::identity::Identity;
-use ledgerline_engine::{
-    AnswerDigest, Epoch, LogCommand, MeshCommand, Message, NodeId, Output, Stop,
-};
+use ledgerline_checkpoints::{AnsweringRun, Finding, patiently};
+use ledgerline_engine::{AnswerDigest, Epoch, LogCommand, MeshCommand, Message, Output, Stop};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::files::Files;
+pub(crate) use self::gaps::Siblings;
+use self::gaps::{Disk, Saved};
 use self::record::{Record, Records};
+pub(crate) use self::uploader::Uploader;
 
 /// Where a node keeps its records, within its folder.
 pub const ANSWERS_FOLDER: &str = "answers";
@@ -43,11 +45,6 @@ const DISK_PATIENCE: Duration = Duration::from_millis(250);
 const SYNC_PATIENCE: Duration = Duration::from_secs(60);
 /// Beyond this many, records for a stalled disk are dropped.
 const MOST_UNWRITTEN: usize = 4096;
-/// A busy replica uploads this often. A quiet one saves up turns, and uploads each record at once.
-const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
-const MOST_SAVED_TURNS: u32 = 10;
-/// A replica that has ended does not wait out an outage for its last upload.
-const LAST_UPLOAD_WITHIN: Duration = Duration::from_secs(1);
 
 enum Task {
     Append(Record),
@@ -71,44 +68,60 @@ pub(crate) struct Answers {
     unwritten: VecDeque<Duration>,
     /// Outputs that let answers out, each with how many records come before it.
     held: VecDeque<(u64, Output)>,
-    changed: watch::Sender<()>,
+    /// Whether another build may have answered batches of which there is no record.
+    has_gap: bool,
+    /// Tells the uploader of each new record, and whether the replay has ended.
+    changed: watch::Sender<bool>,
     /// Gets a message when [`Answers::next_released`] may have something new.
     pub wake: Receiver<()>,
 }
 
-/// Copies a replica's records to the checkpoint store.
-pub(crate) struct Uploader {
-    records: Arc<Mutex<Records>>,
-    changes: watch::Receiver<()>,
-    checkpoint_store: CheckpointStore,
-    node: NodeId,
-}
-
 impl Answers {
-    /// Reads what the shard's replicas have recorded after `checkpoint`. `dir` is the node's folder,
-    /// and `syncs` says whether answers wait for their records to be synced there.
+    /// Reads what the shard's replicas have recorded after `checkpoint`. `dir` is the node's folder.
     pub async fn open(
-        (identity, node): (&Identity, NodeId),
-        (dir, syncs): (&Path, bool),
-        checkpoint_store: &CheckpointStore,
+        siblings @ Siblings { config, identity, node, checkpoint_store }: Siblings<'_>,
+        dir: &Path,
         checkpoint: Epoch,
+        only_replays: bool,
     ) -> Result<(Answers, Uploader)> {
-        let folder = dir.join(ANSWERS_FOLDER);
+        let (folder, syncs) = (dir.join(ANSWERS_FOLDER), !config.is_cluster());
         let read = move || {
             let mut records = Records::default();
-            let files = Files::read(&folder, |record| records.add(record));
-            files
-                .map(|files| (files, records))
-                .with_context(|| format!("cannot read {}; check that disk", folder.display()))
+            let files = Files::read(&folder, |record| records.add(record))
+                .with_context(|| format!("cannot read {}; check that disk", folder.display()))?;
+            let newest = records.newest();
+            let disk = (!syncs).then(|| Disk { name: gaps::name_disk(&folder), newest });
+            anyhow::Ok((files, records, disk))
         };
-        let (files, mut records) = spawn_blocking(read).await??;
+        let (files, mut records, disk) = spawn_blocking(read).await??;
+        let changes = patiently(|| checkpoint_store.accepted_changes()).await?;
+        let (scope, build) =
+            ((identity.configuration.number, changes), crate::poison::build().await?);
+        let mut others = Vec::new();
         for replica in identity.layout.nodes_of(node.shard) {
+            // A run ends after its last upload, so it is read first.
+            let run = patiently(|| checkpoint_store.answering_run(replica)).await?;
             let saved = patiently(|| checkpoint_store.answer_digests(replica)).await?;
-            Record::read_all(&saved).for_each(|record| records.add(record));
+            let epochs = Record::read_all(&saved).inspect(|it| records.add(*it)).map(|it| it.epoch);
+            let newest = epochs.max().unwrap_or_default();
+            others.push(Saved { run: run.filter(|it| it.scope == scope), newest });
+        }
+        let own = others.remove(node.replica.into());
+        let mut run = disk.map(|disk| {
+            let gaps = gaps::find(&disk, checkpoint, &own, &others);
+            AnsweringRun { scope, build, disk: disk.name, has_ended: false, gaps }
+        });
+        // A replay for an export borrows the node's name, and no sibling compares with it.
+        if let Some(run) = run.as_mut().filter(|_| !only_replays) {
+            if gaps::has_gap_of_another_build(run) && siblings.have_witness().await? {
+                run.gaps.clear();
+            }
+            if own.run.as_ref() != Some(run) {
+                patiently(|| checkpoint_store.save_answering_run(node, run)).await?;
+            }
         }
         records.forget_through(checkpoint);
         let losses = patiently(|| checkpoint_store.log_losses()).await?.accepted;
-        let changes = patiently(|| checkpoint_store.accepted_changes()).await?;
         let cases = patiently(|| checkpoint_store.cases(&[])).await?;
         let rejected = cases.iter().filter(|case| case.finding == Some(Finding::Poison));
 
@@ -120,14 +133,15 @@ impl Answers {
             records: Arc::new(Mutex::new(records)),
             scope: [identity.ledger, losses, changes],
             verdicts: rejected.map(|case| case.call.epoch).collect(),
-            build: crate::poison::build().await?,
+            build,
             tasks,
             patience: if syncs { SYNC_PATIENCE } else { DISK_PATIENCE },
             sent: 0,
             written,
             unwritten: VecDeque::new(),
             held: VecDeque::new(),
-            changed: watch::Sender::new(()),
+            has_gap: run.as_ref().is_some_and(gaps::has_gap_of_another_build),
+            changed: watch::Sender::new(false),
             wake,
         };
         let uploader = Uploader {
@@ -135,12 +149,18 @@ impl Answers {
             changes: answers.changed.subscribe(),
             checkpoint_store: checkpoint_store.clone(),
             node,
+            run,
         };
         Ok((answers, uploader))
     }
 
-    /// Records what a batch has come to, unless it came to something else before.
-    pub fn check(&mut self, answered: AnswerDigest, now: Duration) -> Result<(), Stop> {
+    /// Records what a batch has come to, unless it came to something else before, or may have.
+    pub fn check(
+        &mut self,
+        answered: AnswerDigest,
+        end_of_replay: Option<Epoch>,
+        now: Duration,
+    ) -> Result<(), Stop> {
         let AnswerDigest { epoch, batch, digest } = answered;
         let verdicts = self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64;
         let [ledger, losses, changes] = self.scope;
@@ -156,14 +176,23 @@ impl Answers {
                  epoch was answered"
             )));
         }
+        if self.has_gap && end_of_replay.is_none_or(|end| epoch <= end) && !records.covers(&record)
+        {
+            return Err(Stop::Unchecked(epoch));
+        }
         records.add(record);
         drop(records);
-        self.changed.send_replace(());
+        self.changed.send_modify(|_| {});
         if self.tasks.try_send(Task::Append(record)).is_ok() {
             self.sent += 1;
             self.unwritten.push_back(now);
         }
         Ok(())
+    }
+
+    /// Every batch that was answered before this replica started has a record now.
+    pub fn note_replayed(&mut self) {
+        self.changed.send_if_modified(|has_replayed| !std::mem::replace(has_replayed, true));
     }
 
     /// No replay begins before this checkpoint any more.
@@ -232,37 +261,5 @@ fn write_all(
             let _ = waker.try_send(());
         }
         stored.into_iter().for_each(|checkpoint| files.note_stored(checkpoint));
-    }
-}
-
-impl Uploader {
-    /// Uploads while `replica` runs, and once more when it has ended.
-    pub async fn beside<T>(mut self, replica: impl Future<Output = T>) -> T {
-        let mut is_saved = true;
-        let keep_up = async {
-            let mut paid_until = Instant::now();
-            while !is_saved || self.changes.changed().await.is_ok() {
-                is_saved = false;
-                is_saved = self.upload().await;
-                let now = Instant::now();
-                paid_until = paid_until.max(now) + UPLOAD_INTERVAL;
-                sleep((paid_until - now).saturating_sub(UPLOAD_INTERVAL * MOST_SAVED_TURNS)).await;
-            }
-            std::future::pending().await
-        };
-        let ending = tokio::select! {
-            ending = replica => ending,
-            never = keep_up => never,
-        };
-        if !is_saved || self.changes.borrow().has_changed() {
-            let _ = timeout(LAST_UPLOAD_WITHIN, self.upload()).await;
-        }
-        ending
-    }
-
-    async fn upload(&self) -> bool {
-        let bytes = self.records.lock().encode().into();
-        let saved = self.checkpoint_store.save_answer_digests(self.node, bytes).await;
-        saved.inspect_err(|error| tracing::debug!(%error, "cannot save digests of results")).is_ok()
     }
 }

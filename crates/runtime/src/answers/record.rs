@@ -76,6 +76,16 @@ impl Records {
         (!agrees).then_some(first)
     }
 
+    /// Whether there is any record of the same batch.
+    pub fn covers(&self, &Record { epoch, key, .. }: &Record) -> bool {
+        self.0.range((epoch, key, 0)..=(epoch, key, u64::MAX)).next().is_some()
+    }
+
+    /// Epoch 0 if there is no record.
+    pub fn newest(&self) -> Epoch {
+        self.0.last_key_value().map(|(_, it)| it.epoch).unwrap_or_default()
+    }
+
     pub fn forget_through(&mut self, checkpoint: Epoch) {
         self.0 = self.0.split_off(&(checkpoint.next(), 0, 0));
     }

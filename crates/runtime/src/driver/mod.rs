@@ -163,7 +163,7 @@ impl Driver {
             }
             let output = match self.replica.poll(now)? {
                 Output::Answering(digest) => {
-                    let stop = answers.check(digest, now).err();
+                    let stop = answers.check(digest, self.replica.end_of_replay(), now).err();
                     stop.into_iter().for_each(|it| self.replica.handle(Input::Stop(it), now));
                     continue;
                 }
@@ -199,6 +199,11 @@ impl Driver {
             while let Some(output) = self.next_output() {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
+                if let Output::Done(trace) = &output
+                    && self.replica.end_of_replay().is_some_and(|end| end <= trace.epoch)
+                {
+                    self.shell.answers.note_replayed();
+                }
                 if let Output::Done(trace) = &output
                     && has_caught_up
                 {

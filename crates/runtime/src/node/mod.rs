@@ -34,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
+use crate::answers::Siblings;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
 use crate::log::order::check_log_holds_newest;
@@ -300,9 +301,15 @@ impl Node {
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
         let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
+        let is_last =
+            |ending: &_| stopping.is_cancelled() || matches!(ending, Ok(Ending::Stop(..)));
         let driving = async {
             // A replay for an export may run beside the node whose name it has.
-            if self.only_replays { driver.run().await } else { uploader.beside(driver.run()).await }
+            if self.only_replays {
+                driver.run().await
+            } else {
+                uploader.beside(driver.run(), is_last).await
+            }
         };
         let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
@@ -328,7 +335,14 @@ impl Node {
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
+        let checkpoint_store = &ledger.checkpoint_store;
+        let siblings = Siblings { config: &self.config, identity, node: id, checkpoint_store };
         match ending? {
+            Ending::Stop(Stop::Unchecked(_), _)
+                if !self.only_replays && siblings.await_witness().await =>
+            {
+                tracing::info!("replaying again, beside a sibling that has the digests of results");
+            }
             Ending::Dismissed => {}
             Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
             Ending::Stop(stop, trusted) => {

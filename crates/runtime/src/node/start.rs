@@ -17,7 +17,7 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
-use crate::answers::{Answers, Uploader};
+use crate::answers::{Answers, Siblings, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -76,9 +76,9 @@ impl Node {
             }
         }
 
-        let disk = (&*self.own.dir, !self.config.is_cluster());
+        let siblings = Siblings { config: &self.config, identity, node, checkpoint_store };
         let (answers, uploader) =
-            Answers::open((identity, node), disk, checkpoint_store, checkpoint.epoch).await?;
+            Answers::open(siblings, &self.own.dir, checkpoint.epoch, self.only_replays).await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;

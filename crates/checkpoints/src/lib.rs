@@ -92,6 +92,7 @@ use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
 
+pub use self::answers::AnsweringRun;
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
 pub use self::coordinators::SeenCoordinators;
@@ -112,6 +113,7 @@ use self::objects::Objects;
 pub use self::objects::block_on;
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
+pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};

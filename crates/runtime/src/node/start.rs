@@ -16,8 +16,8 @@ use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
-use crate::answers::{Answers, Uploader};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
+use crate::answers::{Answers, Siblings, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -54,6 +54,9 @@ impl Node {
         let restore =
             checkpoint::restore_with_keys(state_store, checkpoint_store, configuration, place);
         let Some((checkpoint, keys)) = restore.await? else { return Ok(None) };
+        let versions = (&self.application, application.version());
+        placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
+            .await?;
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {
@@ -73,9 +76,9 @@ impl Node {
             }
         }
 
-        let disk = (&*self.own.dir, !self.config.is_cluster());
+        let siblings = Siblings { config: &self.config, identity, node, checkpoint_store };
         let (answers, uploader) =
-            Answers::open((identity, node), disk, checkpoint_store, checkpoint.epoch).await?;
+            Answers::open(siblings, &self.own.dir, checkpoint.epoch, self.only_replays).await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;

@@ -53,13 +53,9 @@ impl CheckpointStore {
         self.record_damage(slots, &error.to_string()).await
     }
 
-    /// Records it if the newest checkpoint of `slots` lacks an index or a file, and says whether it
-    /// does. It reads no rows.
-    pub async fn look_for_lost_files(&self, slots: &Range<u16>) -> Result<bool> {
-        self.record_damage(slots, "").await
-    }
-
-    async fn record_damage(&self, slots: &Range<u16>, suspicion: &str) -> Result<bool> {
+    /// Records it if the newest checkpoint of `slots` lacks an index or a file, or needs a corrupt
+    /// file that `suspicion` names, and says whether it does.
+    pub(super) async fn record_damage(&self, slots: &Range<u16>, suspicion: &str) -> Result<bool> {
         // One look can lose a race with a collector too.
         if self.diagnose(slots, suspicion).await?.is_empty() {
             return Ok(false);

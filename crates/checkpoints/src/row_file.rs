@@ -175,6 +175,11 @@ pub(super) struct Block {
 }
 
 impl Block {
+    /// Checks the block as stored.
+    pub fn check(&self, stored: &[u8]) -> Result<(), &'static str> {
+        if xxh3_64(stored) == self.checksum { Ok(()) } else { Err("a block fails its checksum") }
+    }
+
     /// Checks the block as stored, and puts its encoded rows in `raw`.
     pub fn decode(
         &self,
@@ -182,9 +187,7 @@ impl Block {
         raw: &mut Vec<u8>,
         unpacker: &mut Unpacker,
     ) -> Result<(), &'static str> {
-        if xxh3_64(stored) != self.checksum {
-            return Err("a block fails its checksum");
-        }
+        self.check(stored)?;
         // Blocks differ a little in size, which must not double the buffer of each layer.
         raw.reserve_exact(
             (self.raw_bytes as usize).next_multiple_of(4096).saturating_sub(raw.len()),

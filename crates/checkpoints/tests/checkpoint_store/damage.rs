@@ -59,6 +59,37 @@ fn every_flipped_truncated_replaced_or_missing_file_is_noticed() {
 }
 
 #[test]
+fn a_patrol_finds_any_flipped_bit_in_one_pass_and_blames_no_whole_store() {
+    let mut ledger = Ledger::in_folder(1, 4);
+    // This file takes several requests.
+    let changes = ledger.random_changes(5000, 1000);
+    ledger.checkpoint(changes);
+    ledger.run(1);
+    let mut files = files_under(&ledger.folder().join("data"));
+    files.retain(|file| file.extension().is_some_and(|it| it == "rows"));
+    let (store, steps) = (&ledger.checkpoint_store, files.len());
+    let mut patrol = store.patrol(0..SLOTS);
+    // Each step reads one file.
+    let mut finds_damage = || {
+        (0..2 * steps).for_each(|_| wait(patrol.step(|_| 1)).unwrap());
+        store.damage()
+    };
+    for file in files {
+        let original = fs::read(&file).unwrap();
+        for at in [0, original.len() * 3 / 4, original.len() - 1] {
+            assert_eq!(finds_damage(), None);
+            let mut bytes = original.clone();
+            bytes[at] ^= 1;
+            fs::write(&file, bytes).unwrap();
+            assert!(finds_damage().unwrap().contains(file.to_str().unwrap()));
+            assert!(wait(store.review_damage(&(0..SLOTS))).unwrap(), "nothing may be deleted");
+            fs::write(&file, &original).unwrap();
+            assert!(!wait(store.review_damage(&(0..SLOTS))).unwrap());
+        }
+    }
+}
+
+#[test]
 fn a_ledger_that_lost_its_manifests_does_not_start_again_from_epoch_0() {
     let mut ledger = Ledger::in_folder(1, 2);
     ledger.run(2);

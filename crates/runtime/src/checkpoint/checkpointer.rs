@@ -119,6 +119,8 @@ impl Checkpointer {
             turns.clone(),
         );
         tasks.spawn(supervise(trim, checkpoint_store.clone(), inputs.clone()));
+        let patrol = compaction::patrol(checkpoint_store.clone(), slots.clone(), turns.clone());
+        tasks.spawn(supervise(patrol, checkpoint_store.clone(), inputs.clone()));
         let collect =
             compaction::collect(checkpoint_store.clone(), (node, slots), retention, turns);
         tasks.spawn(supervise(collect, checkpoint_store, inputs));

@@ -36,8 +36,11 @@ const SHARDS_AT_ONCE: u16 = 8;
 /// the order log grow meanwhile.
 const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
 const TRIM_AT_LEAST_EVERY: Duration = Duration::from_secs(10);
-/// How often a node of a small ledger looks for lost files. No merge reads a large base for hours.
+/// How often a node of a small ledger looks for lost files, and reads some files back.
 const LOOK_EVERY: Duration = Duration::from_secs(20);
+/// It reads back at this rate on average, or faster if a pass would take longer than a day.
+const LEAST_PATROL_BYTES_PER_SECOND: u64 = 3 << 20;
+const LONGEST_PATROL_SECONDS: u64 = 24 * 3600;
 
 /// The kind of [`damage_alert`].
 pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
@@ -162,15 +165,8 @@ pub(super) async fn trim(
     retire: Retire,
     mut turns: Turns,
 ) -> Result<(), Failure> {
-    let (mut retired, mut looked_at) = (None, tokio::time::Instant::now());
-    let look_every = LOOK_EVERY * u32::from(turns.checkpoints_per_turn);
+    let mut retired = None;
     loop {
-        if looked_at.elapsed() >= look_every && checkpoint_store.damage().is_none() {
-            if let Err(error) = checkpoint_store.look_for_lost_files(&slots).await {
-                tracing::debug!(%error, "cannot look for lost files in the checkpoint store");
-            }
-            looked_at = tokio::time::Instant::now();
-        }
         let start = checkpoint_store.start_of_order_log(retention, retired).await;
         if let Some(start) = unless_passing(start)?.flatten()
             && unless_passing(checkpoint_store.review_damage(&slots).await)? == Some(false)
@@ -180,6 +176,25 @@ pub(super) async fn trim(
         }
         if let Ok(Err(_stopped)) = timeout(TRIM_AT_LEAST_EVERY, turns.next(|| false)).await {
             return Ok(());
+        }
+    }
+}
+
+/// Looks for lost and corrupt files for as long as the replica runs, also while it is idle.
+pub(super) async fn patrol(
+    checkpoint_store: CheckpointStore,
+    slots: Range<u16>,
+    turns: Turns,
+) -> Result<(), Failure> {
+    let interval = LOOK_EVERY * u32::from(turns.checkpoints_per_turn);
+    let step_bytes = |all_bytes: u64| {
+        LEAST_PATROL_BYTES_PER_SECOND.max(all_bytes / LONGEST_PATROL_SECONDS) * interval.as_secs()
+    };
+    let mut patrol = checkpoint_store.patrol(slots);
+    loop {
+        sleep(interval).await;
+        if let Err(error) = patrol.step(step_bytes).await {
+            tracing::debug!(%error, "cannot look for damage in the checkpoint store");
         }
     }
 }

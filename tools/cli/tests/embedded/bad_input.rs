@@ -156,6 +156,40 @@ fn a_lost_base_that_no_merge_reads_raises_an_alert() {
 }
 
 #[test]
+fn a_corrupt_base_that_no_merge_reads_is_written_anew() {
+    let site = Site::with_vectors();
+    let mut server = site.serve();
+    // A restore that was still reading them would end the server.
+    assert_eq!(server.client.balance(1), 10_000);
+    let files = |folder: &str| {
+        let entries = fs::read_dir(site.dir().join("checkpoints").join(folder)).into_iter();
+        Vec::from_iter(entries.flatten().flatten().map(|it| it.path()))
+    };
+    let indexes = files("layers");
+    let mut bases = files("data/0000-4096");
+    bases.retain(|file| file.to_string_lossy().contains("_base_"));
+    for file in &bases {
+        let mut bytes = fs::read(file).unwrap();
+        bytes[10] ^= 1;
+        fs::write(file, bytes).unwrap();
+    }
+    eventually("the damage is found", || {
+        (!files("damaged").is_empty() || files("layers") != indexes).then_some(())
+    });
+    // The old bases go only once new ones stand in for them.
+    let mut sent = 0;
+    eventually("the store is mended", || {
+        sent += 1;
+        server.client.post(TRANSFER, transfer(&format!("t{sent}"), 1, 2, 1));
+        server.client.post("/v1/checkpoints", "");
+        (!bases.iter().any(|file| file.exists())).then_some(())
+    });
+    assert!(server.process.terminate().success());
+    fs::remove_dir_all(site.dir().join("store")).unwrap();
+    assert_eq!(site.serve().client.balance(1), 10_000 - sent);
+}
+
+#[test]
 fn rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger() {
     let flip = |file: &std::path::Path| {
         let mut bytes = fs::read(file)?;

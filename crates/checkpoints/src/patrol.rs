@@ -1,0 +1,111 @@
+//! Reading back what the newest checkpoint needs, a little at a time.
+//!
+//! Nothing else reads a large base until a merge replaces it, which can take days. Damage must be
+//! found while the nodes still have the tables to [mend](super::damage) it from.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::seq::SliceRandom;
+
+use super::row_file::RowFile;
+use super::{CheckpointStore, Result};
+
+/// So much is read in one request.
+const REQUEST_BYTES: u64 = 2 << 20;
+/// What a smaller file counts as, which bounds the number of requests.
+const LEAST_FILE_BYTES: u64 = 256 << 10;
+
+/// One node's way through the files of its slots, pass after pass.
+pub struct Patrol {
+    store: CheckpointStore,
+    slots: Range<u16>,
+    rows: Pass,
+}
+
+/// The paths that are yet to be read. Their order is random, so that a node that restarts often
+/// does not always read the same files.
+#[derive(Default)]
+pub(super) struct Pass(Vec<String>);
+
+impl Pass {
+    /// The next few of the files whose `sizes` these are. New files wait for the next pass.
+    pub fn next_few(
+        &mut self,
+        sizes: &BTreeMap<&str, u64>,
+        step_bytes: impl Fn(u64) -> u64,
+    ) -> Vec<String> {
+        self.0.retain(|path| sizes.contains_key(path.as_str()));
+        if self.0.is_empty() {
+            self.0.extend(sizes.keys().map(|&path| path.into()));
+            self.0.shuffle(&mut rand::rng());
+        }
+        let cost = |path: &str| sizes[path].max(LEAST_FILE_BYTES);
+        let (mut few, mut left_bytes) =
+            (Vec::new(), step_bytes(sizes.keys().map(|it| cost(it)).sum()));
+        while left_bytes > 0
+            && let Some(path) = self.0.pop()
+        {
+            left_bytes = left_bytes.saturating_sub(cost(&path));
+            few.push(path);
+        }
+        few
+    }
+}
+
+impl CheckpointStore {
+    /// Begins to patrol the files that hold these slots.
+    pub fn patrol(&self, slots: Range<u16>) -> Patrol {
+        Patrol { store: self.clone(), slots, rows: Pass::default() }
+    }
+}
+
+impl Patrol {
+    /// Looks for lost files, and reads the next few against their checksums. `step_bytes` says how
+    /// much to read, given the size of them all. Damage to rows is recorded.
+    pub async fn step(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
+        let Patrol { store, slots, rows } = self;
+        if store.damage().is_some() || store.record_damage(slots, "").await? {
+            return Ok(());
+        }
+        let newest = store.newest_manifest().await?;
+        let (chains, pin) = store.chains(slots.clone(), |_| None, &newest).await?;
+        // A file that is collected meanwhile is missing, and turns out not to be needed.
+        pin.release().await;
+        let files = chains.iter().flat_map(|chain| &chain.layers).flat_map(|layer| &layer.files);
+        let files = BTreeMap::from_iter(files.map(|file| (file.path.as_str(), file)));
+        let sizes = files.iter().map(|(&path, file)| (path, file.bytes)).collect();
+        let mut problems = Vec::new();
+        for path in rows.next_few(&sizes, step_bytes) {
+            match store.check_file(files[path.as_str()]).await {
+                Err(error) if error.is_damage() => problems.push(error.to_string()),
+                checked => checked?,
+            }
+        }
+        if !problems.is_empty() {
+            store.record_damage(slots, &problems.join("\n")).await?;
+        }
+        Ok(())
+    }
+}
+
+impl CheckpointStore {
+    /// Fails unless every byte of a row file is as it was written. It decompresses nothing.
+    async fn check_file(&self, file: &RowFile) -> Result<()> {
+        let corrupt = |problem| self.objects.corrupt(&file.path, problem);
+        let index = self.objects.get_range(&file.path, file.index_range()).await?;
+        let blocks = file.decode_index(&index).map_err(corrupt)?;
+        for blocks in
+            blocks.chunk_by(|a, b| a.range.start / REQUEST_BYTES == b.range.start / REQUEST_BYTES)
+        {
+            let (start, end) = (blocks[0].range.start, blocks[blocks.len() - 1].range.end);
+            let bytes = self.objects.get_range(&file.path, start..end).await?;
+            for block in blocks {
+                let within =
+                    (block.range.start - start) as usize..(block.range.end - start) as usize;
+                block.check(&bytes[within]).map_err(corrupt)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -11,7 +11,7 @@ The shard's replicas copy the table from the engine or RocksDB, slot by slot, an
 
 **What it costs.** One more listing for each collection. While the record stands, the order log and the store grow. A corrupt file is found only when it is read,
 and a node that restarts before then may lose its copy. For three checkpoints after the repair, a restore from an old disk may still choose the damaged delta, and then needs an empty
-folder; that was reasoned, not seen. Lost results and keys are not rebuilt. A corrupt object that holds no needed rows gives only warnings.
+folder; that was reasoned, not seen. Lost results and keys [came later](bug-lost-keys-keep-nodes-down.md). A corrupt object that holds no needed rows gives only warnings.
 
 **The test.** `a_base_whose_index_is_lost_or_emptied_keeps_its_files_until_that_is_put_back` in the suite `checkpoint_store`, and
 `rows_that_the_checkpoint_store_loses_are_written_back_from_the_running_ledger` in `embedded`.

@@ -14,7 +14,7 @@ use super::layer::LayerName;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::part::PartRecord;
 use super::uploads::Uploads;
-use super::{CheckpointStore, PARTS, Result};
+use super::{CheckpointStore, PARTS, Result, document};
 
 const FILE_BYTES: usize = 4 << 20;
 const FILES_AT_ONCE: usize = 4;
@@ -61,28 +61,45 @@ impl CheckpointStore {
         names.retain(|name| (oldest..=keys.epoch()).contains(&name.to));
         names.sort_by_key(|name| name.to);
 
-        let parts = stream::iter(names)
-            .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await });
-        let parts: Vec<_> = parts.buffered(REQUESTS_AT_ONCE).try_collect().await?;
-        let files = parts.into_iter().flatten().flat_map(|part| part.keys);
-        let files: Vec<_> = files.filter(|file| keys.needed_from(file.lane).is_some()).collect();
-        let read = |file: KeysFile| async move {
+        let parts = stream::iter(names).map(|name| async move {
+            Result::Ok((self.objects.find::<PartRecord>(&name.index_path()).await?, name))
+        });
+        let (mut parts, mut files) = (parts.buffered(REQUESTS_AT_ONCE), Vec::new());
+        while let Some((part, name)) = parts.try_next().await? {
+            let is_needed = |file: &KeysFile| keys.needed_from(file.lane).is_some();
+            let Some(part) = part.filter(|part| part.keys.iter().any(is_needed)) else { continue };
+            self.spares.lock().keys.keep(name.to, &name.index_path(), &document::encode(&part));
+            files.extend(part.keys.into_iter().filter(is_needed).map(|file| (name.to, file)));
+        }
+        let read = |(epoch, file): (Epoch, KeysFile)| async move {
             match self.objects.get_range(&file.path, file.range.clone()).await {
-                Err(error) if error.is_missing() => Ok((file, None)),
-                bytes => Result::Ok((file, Some(bytes?))),
+                Err(error) if error.is_missing() => Ok((epoch, file, None)),
+                bytes => Result::Ok((epoch, file, Some(bytes?))),
             }
         };
         let mut contents = stream::iter(files).map(read).buffered(FILES_AT_ONCE);
-        while let Some((file, bytes)) = contents.try_next().await? {
+        while let Some((epoch, file, bytes)) = contents.try_next().await? {
             let Some(bytes) = bytes else { continue };
-            let objects = self.objects.clone();
+            let (objects, spares) = (self.objects.clone(), self.spares.clone());
             let add = move || match file.add_to(&mut keys, &bytes) {
-                Ok(()) => Ok(keys),
+                Ok(()) => {
+                    spares.lock().keys.keep(epoch, &file.path, &bytes);
+                    Ok(keys)
+                }
                 Err(problem) => Err(objects.corrupt(&file.path, problem)),
             };
             keys = spawn_blocking(add).await?;
         }
         Ok(keys)
+    }
+
+    /// Keeps spares of a part's keys and document, whichever replica uploaded them. It blocks.
+    pub(super) fn keep_keys(&self, name: &LayerName, keys: &[KeyRecords], document: &[u8]) {
+        for (file, content) in keys_files(name, keys) {
+            let shelf = &mut self.spares.lock().keys;
+            shelf.keep(name.to, &file.path, &content);
+            shelf.keep(name.to, &name.index_path(), document);
+        }
     }
 }
 
@@ -117,18 +134,22 @@ pub(super) fn write_keys(
     name: &LayerName,
     keys: &[KeyRecords],
 ) -> Result<Vec<KeysFile>> {
+    let send = |(file, content): (KeysFile, Vec<u8>)| {
+        uploads.send(file.path.clone(), content.into()).map(|()| file)
+    };
+    keys_files(name, keys).map(send).collect()
+}
+
+fn keys_files(name: &LayerName, keys: &[KeyRecords]) -> impl Iterator<Item = (KeysFile, Vec<u8>)> {
     let mut sorted: Vec<&KeyRecords> = keys.iter().collect();
     sorted.sort_by_key(|records| (records.lane, records.epoch));
-    let (mut rest, mut files) = (sorted.into_iter().peekable(), Vec::new());
-    while let Some(lane) = rest.peek().map(|records| records.lane) {
-        let mut file = Vec::new();
+    let mut rest = sorted.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let (lane, mut file) = (rest.peek()?.lane, Vec::new());
         while let Some(records) = rest.next_if(|it| it.lane == lane && file.len() < FILE_BYTES) {
             records.encode(&mut file);
         }
         let (checksum, range) = (xxh3_64(&file), 0..file.len() as u64);
-        let path = name.file_path(checksum, "keys");
-        uploads.send(path.clone(), file.into())?;
-        files.push(KeysFile { lane, path, range, checksum });
-    }
-    Ok(files)
+        Some((KeysFile { lane, path: name.file_path(checksum, "keys"), range, checksum }, file))
+    })
 }

@@ -77,6 +77,7 @@ mod scratch;
 mod sharing;
 mod sorter;
 mod sources;
+mod spares;
 mod staging;
 mod uploads;
 mod vacancy;
@@ -117,6 +118,7 @@ pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
 pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
+use self::spares::Spares;
 pub use self::staging::StagedTable;
 
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
@@ -153,6 +155,7 @@ pub struct CheckpointStore {
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
     damage: Arc<Mutex<Damage>>,
+    spares: Arc<Mutex<Spares>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -161,8 +164,19 @@ impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, marks, bases_asked, late_shard, damage) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, damage, threads: 1 })
+        let (released, awaited, marks, bases_asked, late_shard, damage, spares) =
+            Default::default();
+        Ok(Self {
+            objects,
+            released,
+            awaited,
+            marks,
+            bases_asked,
+            late_shard,
+            damage,
+            spares,
+            threads: 1,
+        })
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.

@@ -128,6 +128,7 @@ impl CheckpointStore {
             None => {
                 self.save_marks().await?;
                 let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
+                let name = name.clone();
                 let first = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
                 self.objects.decode(&path, &first)?
             }
@@ -135,6 +136,10 @@ impl CheckpointStore {
         if let Some(what) = first.summary.difference(&summary) {
             let SortedPart { epoch, previous, .. } = *part;
             return Err(CheckpointStoreError::Diverged { shard, epoch, previous, what });
+        }
+        if !part.keys.is_empty() {
+            let (this, keys) = (self.clone(), part.keys.clone());
+            spawn_blocking(move || this.keep_keys(&name, &keys, &document::encode(&first))).await;
         }
         Ok(is_complete || self.complete(newest, shard, part).await?)
     }
@@ -200,7 +205,7 @@ fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerNam
 
 /// Writes the files and then the document, and returns the document that won.
 fn write(
-    CheckpointStore { objects, threads, .. }: &CheckpointStore,
+    CheckpointStore { objects, threads, spares, .. }: &CheckpointStore,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
@@ -213,7 +218,13 @@ fn write(
         let mut writer = LayerWriter::new(objects, name.clone());
         for task in iter::from_fn(|| tasks.lock().next()) {
             let Some(table) = task else {
-                let results = write_results(&mut writer.uploads, name, &part.results)?;
+                // Without keys there is no request to answer again.
+                let keep = |path: &str, file: &[u8]| {
+                    if !part.keys.is_empty() {
+                        spares.lock().results.keep(part.epoch, path, file);
+                    }
+                };
+                let results = write_results(&mut writer.uploads, name, &part.results, keep)?;
                 let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
                 let record = &mut *record.lock();
                 (record.results, record.keys) = (results, keys);

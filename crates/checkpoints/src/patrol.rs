@@ -21,6 +21,7 @@ pub struct Patrol {
     store: CheckpointStore,
     slots: Range<u16>,
     rows: Pass,
+    spares: Pass,
 }
 
 /// The paths that are yet to be read. Their order is random, so that a node that restarts often
@@ -56,15 +57,21 @@ impl Pass {
 impl CheckpointStore {
     /// Begins to patrol the files that hold these slots.
     pub fn patrol(&self, slots: Range<u16>) -> Patrol {
-        Patrol { store: self.clone(), slots, rows: Pass::default() }
+        Patrol { store: self.clone(), slots, rows: Pass::default(), spares: Pass::default() }
     }
 }
 
 impl Patrol {
     /// Looks for lost files, and reads the next few against their checksums. `step_bytes` says how
-    /// much to read, given the size of them all. Damage to rows is recorded.
+    /// much to read, given the size of them all. Damage to rows is recorded, and other files
+    /// are put back from [spares](CheckpointStore::keep_spares).
     pub async fn step(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
-        let Patrol { store, slots, rows } = self;
+        let mended = self.store.mend_from_spares(&mut self.spares, &step_bytes).await;
+        self.check_rows(step_bytes).await.and(mended)
+    }
+
+    async fn check_rows(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
+        let Patrol { store, slots, rows, .. } = self;
         if store.damage().is_some() || store.record_damage(slots, "").await? {
             return Ok(());
         }

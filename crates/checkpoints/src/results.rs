@@ -202,11 +202,12 @@ pub(super) fn digest_results(results: &[Results]) -> u64 {
     hasher.digest()
 }
 
-/// Uploads a part's results. It blocks.
+/// Uploads a part's results, and shows each file to `keep`. It blocks.
 pub(super) fn write_results(
     uploads: &mut Uploads,
     name: &LayerName,
     results: &[Results],
+    keep: impl Fn(&str, &[u8]),
 ) -> Result<Vec<ResultsSegment>> {
     let mut sorted: Vec<&Results> = results.iter().collect();
     sorted.sort_by_key(|results| (results.partition, results.first));
@@ -219,6 +220,7 @@ pub(super) fn write_results(
             segments.push(segment.expect("any bytes can be compressed"));
         }
         let path = name.file_path(xxh3_64(&file), "results");
+        keep(&path, &file);
         uploads.send(path.clone(), Bytes::from(file))?;
         segments[first_segment..].iter_mut().for_each(|segment| segment.path.clone_from(&path));
     }

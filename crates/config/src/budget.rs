@@ -100,6 +100,12 @@ impl Budget {
         self.buffer_bytes(1)
     }
 
+    /// Spare copies of the checkpoint store's files of keys, which take under a third of what their
+    /// index may, and of the results that answer them.
+    pub fn spare_bytes(self) -> (usize, usize) {
+        (self.memory_bytes / 24, (self.memory_bytes / 64).min(64 << 20))
+    }
+
     /// Results that Kafka has yet to take get a sixteenth.
     pub fn publisher(self) -> publisher::Settings {
         let ample = publisher::Settings::default();

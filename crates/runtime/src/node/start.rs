@@ -51,6 +51,8 @@ impl Node {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
         let place = (&identity.layout, node.shard);
+        let (key_bytes, result_bytes) = self.budget(role).spare_bytes();
+        checkpoint_store.keep_spares(key_bytes, result_bytes);
         let restore =
             checkpoint::restore_with_keys(state_store, checkpoint_store, configuration, place);
         let Some((checkpoint, keys)) = restore.await? else { return Ok(None) };

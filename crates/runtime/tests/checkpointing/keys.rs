@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{LedgerTime, SLOTS};
 use ledgerline_checkpoints::SortedPart;
 use ledgerline_engine::{
     Checkpoint, Epoch, KeyRecords, KeyWindow, RequestKey, RestoredKeys, Seal, ShardId, Ticket,
@@ -87,4 +87,35 @@ async fn keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again() {
     // A node that lacks them still refuses to start.
     let restored = restore_with_keys(&ledger.store("own"), store, 0, (layout, ShardId(0))).await;
     assert!(restored.is_err_and(|error| format!("{error:#}").contains("with the keys of")));
+}
+
+#[tokio::test]
+async fn a_node_puts_back_the_keys_that_it_has_read_or_made_if_they_are_lost_or_corrupt() {
+    let flip = |file: &PathBuf| {
+        let mut bytes = fs::read(file)?;
+        bytes[10] ^= 1;
+        fs::write(file, bytes)
+    };
+    for damage in [flip, |file: &PathBuf| fs::remove_file(file)] {
+        let folder = tempdir().unwrap();
+        let (other, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
+        let ledger = Ledger::open(folder.path(), 1);
+        let (store, layout) = (&ledger.checkpoint_store, &ledger.identity.layout);
+        store.keep_spares(1 << 20, 0);
+        let first = upload(&other, window, 1..=2).await;
+        store.keys_at(&first, layout, ShardId(0)).await.unwrap();
+        // Its sibling uploads the third checkpoint first, and it uploads the fourth.
+        upload(&other, &mut window.clone(), 3..=3).await;
+        let newest = upload(&ledger, window, 3..=4).await;
+
+        let parts = fs::read_dir(folder.path().join("checkpoints/parts")).unwrap();
+        let parts = parts.map(|entry| entry.unwrap().path());
+        let parts = parts.filter(|path| !path.to_string_lossy().contains("_base_"));
+        parts.chain(key_files(&ledger)).for_each(|file| damage(&file).unwrap());
+        let keys = || other.checkpoint_store.keys_at(&newest, layout, ShardId(0));
+        assert!(keys().await.is_err());
+        store.patrol(0..SLOTS).step(|all_bytes| all_bytes).await.unwrap();
+        assert!(keys().await.is_ok());
+        assert_eq!(store.damage(), None);
+    }
 }

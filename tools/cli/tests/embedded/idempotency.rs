@@ -219,3 +219,22 @@ fn at_the_bound_on_keys_new_requests_are_turned_away_and_known_ones_answered_unt
     // With no time on it, a copy from after the window is a new request.
     assert_eq!(json(&send("first").1)["reason"], "duplicate");
 }
+
+#[test]
+fn keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_ledger() {
+    let site = site();
+    let send = |server: &Server| {
+        server.client.post_with(TRANSFER, &[(KEY, "key")], &transfer("t", 1, 2, 1))
+    };
+    let mut server = site.serve();
+    let first = send(&server);
+    server.client.post("/v1/checkpoints", "");
+    let files = fs::read_dir(site.dir().join("checkpoints/data/0000-4096")).unwrap();
+    let mut lost = Vec::from_iter(files.map(|entry| entry.unwrap().path()));
+    lost.retain(|file| file.extension().is_some_and(|it| it == "keys" || it == "results"));
+    assert_eq!(lost.len(), 2);
+    lost.iter().for_each(|file| fs::remove_file(file).unwrap());
+    eventually("they are back", || lost.iter().all(|file| file.exists()).then_some(()));
+    assert!(server.process.terminate().success());
+    assert_eq!(send(&site.serve()), first);
+}

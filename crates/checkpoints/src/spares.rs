@@ -1,0 +1,108 @@
+//! Spare copies of the files that remember posted requests, in a node's memory.
+//!
+//! Lost rows can be written anew from a node's tables, but nothing else holds keys and results in
+//! their stored form, and no replica starts without its keys. They are small, and needed only for
+//! the idempotency window. So a node keeps what it has read or made, and puts back what is damaged.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use ledgerline_engine::Epoch;
+
+use super::part::PartRecord;
+use super::patrol::Pass;
+use super::{CheckpointStore, Manifest, PARTS, Result};
+
+/// About what the bookkeeping of one file takes.
+const ENTRY_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Spares {
+    /// Files of keys, and the documents of their parts.
+    pub keys: Shelf,
+    /// They have a bound of their own, as they can be far larger and matter less.
+    pub results: Shelf,
+}
+
+/// Files by their checkpoint and path. The oldest give way, as they are needed for the least time.
+#[derive(Default)]
+pub(super) struct Shelf {
+    files: BTreeMap<(Epoch, String), Bytes>,
+    bytes: usize,
+    most_bytes: usize,
+}
+
+impl Shelf {
+    pub fn keep(&mut self, epoch: Epoch, path: &str, content: &[u8]) {
+        let (name, bytes) = ((epoch, path.to_owned()), content.len() + ENTRY_BYTES);
+        if bytes <= self.most_bytes && !self.files.contains_key(&name) {
+            self.files.insert(name, Bytes::copy_from_slice(content));
+            self.bytes += bytes;
+            while self.bytes > self.most_bytes {
+                self.drop_oldest();
+            }
+        }
+    }
+
+    /// Drops the files from before `oldest`, and returns the others up to `newest`.
+    fn between(&mut self, oldest: Epoch, newest: Epoch) -> Vec<(String, Bytes)> {
+        while self.files.first_key_value().is_some_and(|((epoch, _), _)| *epoch < oldest) {
+            self.drop_oldest();
+        }
+        let files = self.files.iter().take_while(|((epoch, _), _)| *epoch <= newest);
+        files.map(|((_, path), content)| (path.clone(), content.clone())).collect()
+    }
+
+    fn drop_oldest(&mut self) {
+        self.bytes -= self.files.pop_first().map_or(0, |(_, it)| it.len() + ENTRY_BYTES);
+    }
+}
+
+impl CheckpointStore {
+    /// From now on keeps up to so many bytes of the keys, and of the results, that it reads or is
+    /// given. It forgets earlier ones, which may be from a history that was abandoned.
+    pub fn keep_spares(&self, key_bytes: usize, result_bytes: usize) {
+        let shelf = |most_bytes| Shelf { most_bytes, ..Shelf::default() };
+        *self.spares.lock() = Spares { keys: shelf(key_bytes), results: shelf(result_bytes) };
+    }
+
+    /// Puts back the files that are missing, and those of the next few of `pass` that are corrupt.
+    pub(super) async fn mend_from_spares(
+        &self,
+        pass: &mut Pass,
+        step_bytes: impl Fn(u64) -> u64,
+    ) -> Result<()> {
+        let needed = self.needed_spares(&self.newest_manifest().await?);
+        let folders = needed.keys().filter_map(|path| Some(path.rsplit_once('/')?.0));
+        let mut listed = BTreeSet::new();
+        for folder in BTreeSet::from_iter(folders) {
+            listed.extend(self.objects.list(folder).await?.into_iter().map(|it| it.path));
+        }
+        let sizes = needed.iter().map(|(path, content)| (path.as_str(), content.len() as u64));
+        let mut suspects = BTreeSet::from_iter(pass.next_few(&sizes.collect(), step_bytes));
+        suspects.extend(needed.keys().filter(|path| !listed.contains(*path)).cloned());
+        // Documents go first, since a collector deletes files that have none.
+        for path in suspects.iter().rev() {
+            let is_whole = |found: Bytes| match path.starts_with(PARTS) {
+                true => self.objects.decode::<PartRecord>(path, &found).is_ok(),
+                false => found == needed[path],
+            };
+            // It may have been collected since the first look at the manifest.
+            if !self.objects.get(path).await?.is_some_and(is_whole)
+                && self.needed_spares(&self.newest_manifest().await?).contains_key(path)
+            {
+                let object = self.objects.locate(path);
+                tracing::warn!("{object} was lost or corrupt; putting back this node's copy");
+                self.objects.upload(path, needed[path].clone()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn needed_spares(&self, newest: &Manifest) -> BTreeMap<String, Bytes> {
+        let oldest = newest.checkpoint.lanes.iter().filter_map(|lane| lane.keys.oldest_epoch());
+        let oldest = oldest.min().unwrap_or(newest.epoch().next());
+        let Spares { keys, results } = &mut *self.spares.lock();
+        [keys, results].into_iter().flat_map(|it| it.between(oldest, newest.epoch())).collect()
+    }
+}

@@ -219,9 +219,9 @@ impl Node {
         }
     }
 
-    /// Closes a state store that has jammed, so that the next replica starts as after a restart,
-    /// and says whether it did. A disk that still fails then is waited out, and so is a cluster's
-    /// disk that is full at the start. Other errors are passed on.
+    /// Closes a state store that has jammed, or a cluster's that is corrupt, so that the next
+    /// replica starts as after a restart, and says whether it did. A disk that still fails then is
+    /// waited out, and so is a cluster's disk that is full at the start. Other errors are passed on.
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
@@ -229,6 +229,8 @@ impl Node {
             _ if self.only_replays => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
+            // Opening it again sets its tables aside.
+            Some(StateStoreError::Corrupt { .. }) if self.config.is_cluster() => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
             _ => return Err(error),
         }

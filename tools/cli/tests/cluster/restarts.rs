@@ -86,6 +86,46 @@ fn rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start()
     assert_eq!(node.request("GET", wallet, "").unwrap(), before);
 }
 
+#[test]
+fn rows_that_prove_corrupt_while_a_node_runs_are_restored_by_that_same_process() {
+    use std::os::unix::fs::FileExt;
+
+    use crate::eventually;
+
+    // These are more rows than the node's memory holds, so reads go to its disk.
+    const WALLETS: u64 = 1_000_000;
+    let tables = TempDir::new().unwrap();
+    let wallets = String::from_iter((1..=WALLETS).map(|id| format!("{id},USD,{id}\n")));
+    fs::write(tables.path().join("wallets.csv"), format!("id,currency,balance\n{wallets}"))
+        .unwrap();
+    let ledger = TestLedger::create(BINARY, 1, 1, tables.path());
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let config = fs::read_to_string(&file).unwrap();
+    assert!(config.contains("memory_mib = 256"));
+    fs::write(file, config.replace("memory_mib = 256", "memory_mib = 64")).unwrap();
+    ledger.start();
+    let node = &ledger.nodes[0];
+    let (process, store) = (ledgerline_local::find(node).unwrap(), node.dir().join("store"));
+    for file in fs::read_dir(store.join("tables")).unwrap().map(|entry| entry.unwrap().path()) {
+        if file.extension().is_some_and(|it| it == "sst")
+            && let Ok(file) = fs::OpenOptions::new().write(true).open(file)
+        {
+            file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize / 2], 0).unwrap();
+        }
+    }
+    let last_id = std::cell::Cell::new(0);
+    eventually("the node answers from new tables", || {
+        assert!(process.is_alive(), "{}", ledgerline_local::log_tail(node));
+        let is_set_aside = store.join("set-aside/damage").exists();
+        let id = last_id.get() + 1;
+        last_id.set(id);
+        let answer = node.request("GET", &format!("/v1/tables/wallets/rows/{id}"), "");
+        let Ok((200, row)) = answer else { return false };
+        assert_eq!(crate::json(&row)["balance"], id);
+        is_set_aside
+    });
+}
+
 /// A limit on the size of the node's files fails one write, once the manifest is its largest file.
 #[cfg(target_os = "linux")]
 #[test]

@@ -33,8 +33,9 @@ const WRITER_BYTES: u64 = 16 << 20;
 /// The restoring threads together may use 1/N of the state store's memory. The share is small
 /// because the cache may already be full.
 const MEMORY_PARTS: u64 = 4;
-/// Changes up to this size pass through memory, which keeps the cache warm.
-const SMALL_PIECE_BYTES: u64 = 16 << 20;
+/// Changes up to this size pass through memory, which keeps the cache warm. It is their size as
+/// rows, which can be a thousand times what the checkpoint store holds.
+const SMALL_PIECE_BYTES: usize = 15 << 20;
 
 /// Brings the state store to the newest complete checkpoint, reading only what it lacks, and
 /// returns that checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to
@@ -229,15 +230,18 @@ fn load_patiently(
 }
 
 fn load(writer: &Writer, checkpoint_store: &CheckpointStore, piece: &Piece) -> Result<(), Failure> {
-    let mut rows = checkpoint_store.read(piece);
-    if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES {
-        let mut changes = Vec::new();
-        while let Some((key, value)) = rows.next_row()? {
-            put_row(&mut changes, key, value);
+    let (mut rows, mut changes) = (checkpoint_store.read(piece), Vec::new());
+    if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES as u64 {
+        while changes.len() < SMALL_PIECE_BYTES {
+            match rows.next_row()? {
+                Some((key, value)) => put_row(&mut changes, key, value),
+                None => return Ok(writer.change(piece.table, || rows_in(&changes))?),
+            }
         }
-        return Ok(writer.change(piece.table, || rows_in(&changes))?);
     }
     let mut load = writer.load(piece.table, piece.slots.clone(), piece.replaces)?;
+    rows_in(&changes).try_for_each(|(key, value)| load.push(key, value))?;
+    drop(changes);
     while let Some((key, value)) = rows.next_row()? {
         load.push(key, value)?;
     }

@@ -127,6 +127,45 @@ async fn a_restore_waits_out_an_outage_of_the_checkpoint_store() {
     check_holds(&state_store, 2);
 }
 
+/// Set in the process that the test below starts, so that no other test adds to its memory.
+const MEASURED_FOLDER: &str = "LEDGERLINE_TEST_MEASURED_FOLDER";
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn changes_that_compress_well_are_restored_in_little_memory() {
+    const CHECKPOINTS: u64 = 12;
+    let changes_at = |epoch: u64| -> Changes {
+        let row = |number| (key(0, number), Some(vec![number as u8; 40_000]));
+        (epoch * 1000..(epoch + 1) * 1000).map(row).collect()
+    };
+    if let Some(folder) = std::env::var_os(MEASURED_FOLDER) {
+        let ledger = Ledger::open(folder.as_ref(), 1);
+        let state_store = open(&ledger.folder.join("own"), &ledger.identity, 32 << 20).unwrap();
+        assert_eq!(ledger.restore(&state_store).await, CHECKPOINTS);
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+        let peak_mib = peak.parse::<u64>().unwrap() >> 10;
+        println!("restoring 458 MiB of rows took {peak_mib} MiB");
+        assert!(peak_mib < 350);
+        for epoch in 1..=CHECKPOINTS {
+            let (keys, rows): (Vec<_>, Vec<_>) = changes_at(epoch).into_iter().unzip();
+            assert!(keys.chunks(50).flat_map(|keys| fetch(&state_store, keys)).eq(rows));
+        }
+        return;
+    }
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.restore(&ledger.store("own")).await;
+    for epoch in 1..=CHECKPOINTS {
+        ledger.upload_changes(epoch, &changes_at(epoch)).await;
+    }
+    let mut measured = Command::new(std::env::current_exe().unwrap());
+    measured.arg("changes_that_compress_well").env(MEASURED_FOLDER, folder.path());
+    let output = measured.arg("--show-output").output().unwrap();
+    println!("{}", String::from_utf8_lossy(&output.stdout));
+    assert!(output.status.success());
+}
+
 /// Set in the process that the test below starts and kills.
 const VICTIM_FOLDER: &str = "LEDGERLINE_TEST_VICTIM_FOLDER";
 

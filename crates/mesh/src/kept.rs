@@ -3,6 +3,9 @@
 //! The engine's thread only looks up and inserts. A thread of its own, the keeper, moves the oldest
 //! payloads to disk, reads them back and frees what is retired. A payload leaves memory only once
 //! it is written, so a full disk costs memory, up to the engine's own bound, and loses nothing.
+//!
+//! One epoch can send gigabytes, faster than any disk takes them. So the engine's thread
+//! [waits](Kept::has_room_within) while the keeper is far behind. The keeper waits for nobody.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
@@ -19,6 +22,8 @@ use super::{MeshReport, Shared};
 /// About how much one write takes, so that reads get their turn in between.
 const SPILL_BYTES: u64 = 4 << 20;
 const SPILL_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// The engine waits once the payloads in memory are this many times their share.
+const MOST_SHARES: u64 = 2;
 /// Requests for spilled payloads beyond this many are dropped; their peers ask again.
 const WANTED_NAMES: usize = 1 << 16;
 
@@ -29,6 +34,7 @@ struct Keep {
     mesh: Arc<Shared>,
     state: Mutex<State>,
     has_work: Condvar,
+    has_room: Condvar,
 }
 
 #[derive(Default)]
@@ -41,13 +47,16 @@ struct State {
     wanted: BTreeSet<(Name, NodeId)>,
     /// When to retire which epochs, earliest first.
     retirements: VecDeque<(Instant, Epoch)>,
+    /// When the last write failed, unless one has succeeded since.
+    failed_at: Option<Instant>,
     stopped: bool,
 }
 
 impl Kept {
     pub fn start(mesh: Arc<Shared>, dir: &Path) -> anyhow::Result<Kept> {
-        let keep = Arc::new(Keep { mesh, state: Mutex::default(), has_work: Condvar::new() });
-        let keeper = Keeper { keep: keep.clone(), spill: Spill::new(dir.into()), failed_at: None };
+        let (state, has_work, has_room) = Default::default();
+        let keep = Arc::new(Keep { mesh, state, has_work, has_room });
+        let keeper = Keeper { keep: keep.clone(), spill: Spill::new(dir.into()) };
         std::thread::Builder::new()
             .name("keeper".into())
             .spawn(move || keeper.run())
@@ -65,6 +74,17 @@ impl Kept {
         if state.memory_bytes > self.0.mesh.limits.kept_memory_bytes {
             self.0.has_work.notify_one();
         }
+    }
+
+    /// A disk that refuses writes is not waited for. What fills it may be payloads that go only
+    /// after the next checkpoint, which needs the engine.
+    pub fn has_room_within(&self, patience: Duration) -> bool {
+        let most_bytes = self.0.mesh.limits.kept_memory_bytes.saturating_mul(MOST_SHARES);
+        let is_behind =
+            |state: &mut State| state.memory_bytes > most_bytes && state.failed_at.is_none();
+        let mut state = self.0.state.lock();
+        !is_behind(&mut state)
+            || !self.0.has_room.wait_while_for(&mut state, is_behind, patience).timed_out()
     }
 
     pub fn resend(&self, peer: NodeId, names: Vec<Name>) {
@@ -102,8 +122,6 @@ impl Drop for Kept {
 struct Keeper {
     keep: Arc<Keep>,
     spill: Spill,
-    /// When the last write failed, unless one has succeeded since.
-    failed_at: Option<Instant>,
 }
 
 impl Keeper {
@@ -114,12 +132,14 @@ impl Keeper {
             let now = Instant::now();
             let too_much = state.memory_bytes > keep.mesh.limits.kept_memory_bytes;
             let spill_at =
-                too_much.then(|| self.failed_at.map_or(now, |at| at + SPILL_AGAIN_AFTER));
+                too_much.then(|| state.failed_at.map_or(now, |at| at + SPILL_AGAIN_AFTER));
             let retire_at = state.retirements.front().map(|&(due, _)| due);
             if let Some((_, epoch)) = state.retirements.pop_front_if(|(due, _)| *due <= now) {
                 retire(&mut state, epoch);
+                keep.has_room.notify_all();
             } else if spill_at.is_some_and(|at| at <= now) {
                 self.spill_oldest(&mut state);
+                keep.has_room.notify_all();
             } else if let Some((name, peer)) = state.wanted.pop_first() {
                 self.send_spilled(&mut state, name, peer);
             } else if let Some(next) = spill_at.into_iter().chain(retire_at).min() {
@@ -141,7 +161,7 @@ impl Keeper {
         }
         match MutexGuard::unlocked(state, || self.spill.write(&oldest)) {
             Ok(places) => {
-                self.failed_at = None;
+                state.failed_at = None;
                 for (payload, place) in oldest.iter().zip(places) {
                     state.memory.remove(&payload.name);
                     state.disk.insert(payload.name, place);
@@ -150,7 +170,7 @@ impl Keeper {
                 state.disk_bytes += bytes;
                 MutexGuard::unlocked(state, || drop(oldest));
             }
-            Err(error) if self.failed_at.replace(Instant::now()).is_none() => {
+            Err(error) if state.failed_at.replace(Instant::now()).is_none() => {
                 let dir = self.spill.dir.display();
                 MutexGuard::unlocked(state, || {
                     tracing::warn!(

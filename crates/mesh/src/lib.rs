@@ -168,6 +168,12 @@ impl Mesh {
         }
     }
 
+    /// Whether the engine may go on, which it may not while the disk is far behind the payloads
+    /// that it keeps. This blocks for up to `patience`.
+    pub fn has_room_within(&self, patience: Duration) -> bool {
+        self.kept.has_room_within(patience)
+    }
+
     /// Describes the mesh's state.
     pub fn report(&self) -> MeshReport {
         let mut report = MeshReport::default();

@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ledgerline_engine::{Epoch, MeshCommand, Message};
+use ledgerline_engine::{Epoch, MeshCommand, Message, Payload};
 
 use crate::harness::{Node, Site, id, name, payload};
 
@@ -48,6 +48,23 @@ fn kept_payloads_are_resent_from_memory_and_from_disk() {
     let report = a.mesh.report();
     assert_eq!(report.kept_bytes + report.spilled_bytes, 90 * BODY_BYTES as u64);
     assert_resends(&a, &b, 1..=90);
+}
+
+/// Keeping a payload costs the sender nothing, so it is far quicker than any disk.
+#[test]
+fn a_sender_that_waits_for_room_never_outruns_the_disk_and_does_not_wait_for_a_broken_one() {
+    let site = small_site();
+    let (a, b) = site.pair();
+    fs::write(b.dir.path().join("kept"), "a file where the folder belongs").unwrap();
+    let (template, patience) = (payload(0, BODY_BYTES), Duration::from_secs(120));
+    for epoch in 1..=500 {
+        for node in [&a, &b] {
+            assert!(node.mesh.has_room_within(patience));
+            node.mesh.handle(MeshCommand::Keep(Payload { name: name(epoch), ..template.clone() }));
+        }
+        let kept_bytes = a.mesh.report().kept_bytes;
+        assert!(kept_bytes <= 2 * MEMORY_BYTES + BODY_BYTES as u64, "{kept_bytes} bytes");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The engine's thread: it gives the replica its inputs and the time, and hands out its outputs.
 //!
 //! The thread sleeps only when the replica has nothing to do. Everything that it hands out goes
-//! into a queue, so no disk, socket or client can hold it up.
+//! into a queue, so no disk, socket or client can hold it up, unless memory is running out.
 
 mod imager;
 mod pool;
@@ -11,10 +11,10 @@ mod threads;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use crossbeam_channel::{Receiver, RecvError, select_biased};
+use crossbeam_channel::{Receiver, RecvError, TryRecvError, select_biased};
 use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::{Epoch, Fetch, Input, Job, Output, Replica, Report, Stop};
 use ledgerline_mesh::Mesh;
@@ -39,6 +39,8 @@ const INPUTS_PER_POLL: usize = 32;
 /// A fetch of this many bytes means that rows are large, since a fetch has about a thousand keys at
 /// most.
 const LARGE_FETCH_BYTES: usize = 2 << 20;
+/// While the replica waits for room, it answers questions this often.
+const ROOM_POLL: Duration = Duration::from_millis(20);
 
 /// Where a replica's outputs go.
 pub(crate) struct Shell {
@@ -175,13 +177,33 @@ impl Driver {
         }
     }
 
+    /// Holds the replica while its memory is being freed. A slow disk can make that long, so the
+    /// node still reports and can be shut down.
+    fn wait_for_room(&self) -> ControlFlow<Ending> {
+        self.shell.memory.wait_for_room();
+        while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
+            loop {
+                match self.questions.try_recv() {
+                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => {
+                        return ControlFlow::Break(Ending::Dismissed);
+                    }
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
-            self.shell.memory.wait_for_room();
+            if let ControlFlow::Break(ending) = self.wait_for_room() {
+                return Ok(ending);
+            }
             for input in
                 first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
             {

@@ -1,0 +1,12 @@
+# Payloads that are kept for peers outran a slow disk
+
+**How it showed.** Two shards had `memory_mib = 512`, and disks that write 60 MB/s. One batch that only read large rows took a node to 1,505 MiB, and so did each replay. The same burst had passed the bound on overloaded cores with a quick disk.
+
+**The cause.** A thread moves kept payloads to disk, and nothing slowed the engine when that fell behind, whether for want of disk or of a core. Backpressure holds only new epochs, and one epoch can send gigabytes in slices.
+
+**The fix.** The engine's thread takes no input while kept payloads fill twice their share. It still answers for `status`, and can be shut down. The thread that it waits for depends only on the disk, so there is no cycle.
+A disk that refuses writes is not waited for, since what fills it may go only after a checkpoint. Payloads then stay in memory, as before. Dropping them was rejected: a peer that has missed one could not get it again.
+
+**What it costs.** Such a burst runs at the disk's speed. A replica whose disk hangs stops once those shares are full, and its sibling carries on.
+
+**The test.** `a_sender_that_waits_for_room_never_outruns_the_disk_and_does_not_wait_for_a_broken_one` in the suite `mesh`. That the engine's thread waits was shown only by the bug's script, which now peaks at 454 MiB.

@@ -54,13 +54,9 @@ impl CheckpointStore {
         self.record_damage(slots, &error.to_string()).await
     }
 
-    /// Records it if the newest checkpoint of `slots` lacks an index or a file, and says whether it
-    /// does. It reads no rows.
-    pub async fn look_for_lost_files(&self, slots: &Range<u16>) -> Result<bool> {
-        self.record_damage(slots, "").await
-    }
-
-    async fn record_damage(&self, slots: &Range<u16>, suspicion: &str) -> Result<bool> {
+    /// Records it if the newest checkpoint of `slots` lacks an index or a file, or needs a corrupt
+    /// file that `suspicion` names, and says whether it does.
+    pub(super) async fn record_damage(&self, slots: &Range<u16>, suspicion: &str) -> Result<bool> {
         // A slow node can lose race after race with a collector. Only damage takes the same object
         // from two looks at one checkpoint that is still kept after them.
         let newest = self.newest_manifest().await?;

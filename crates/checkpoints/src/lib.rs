@@ -68,6 +68,7 @@ mod order_log;
 mod overdue;
 mod part;
 mod patience;
+mod patrol;
 mod pin;
 mod placements;
 mod plan;
@@ -78,6 +79,7 @@ mod scratch;
 mod sharing;
 mod sorter;
 mod sources;
+mod spares;
 mod staging;
 mod testimonies;
 mod uploads;
@@ -114,12 +116,14 @@ pub use self::objects::block_on;
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
 pub use self::placements::PlacementsChecked;
+pub use self::patrol::Patrol;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
 pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
+use self::spares::Spares;
 pub use self::staging::StagedTable;
 pub use self::testimonies::Testimony;
 
@@ -157,6 +161,7 @@ pub struct CheckpointStore {
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
     damage: Arc<Mutex<Damage>>,
+    spares: Arc<Mutex<Spares>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -165,8 +170,19 @@ impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, marks, bases_asked, late_shard, damage) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, damage, threads: 1 })
+        let (released, awaited, marks, bases_asked, late_shard, damage, spares) =
+            Default::default();
+        Ok(Self {
+            objects,
+            released,
+            awaited,
+            marks,
+            bases_asked,
+            late_shard,
+            damage,
+            spares,
+            threads: 1,
+        })
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.

@@ -343,7 +343,8 @@ fn a_node_that_keeps_losing_races_with_a_collector_finds_no_damage() {
     ledger.run(2);
     let checkpoint_store = open_folder(ledger.folder());
     for period in 3..6 {
-        let mut look = pin!(checkpoint_store.look_for_lost_files(&(0..SLOTS)));
+        let mut patrol = checkpoint_store.patrol(0..SLOTS);
+        let mut look = pin!(patrol.step(|all_bytes| all_bytes));
         let mut requests = 0;
         let interrupted = poll_fn(|context| {
             let outcome = look.as_mut().poll(context);
@@ -357,6 +358,8 @@ fn a_node_that_keeps_losing_races_with_a_collector_finds_no_damage() {
             }
             outcome
         });
-        assert!(!wait(interrupted).unwrap(), "{:?}", checkpoint_store.damage());
+        // A step that loses a race may fail, and is then repeated later.
+        let _ = wait(interrupted);
+        assert_eq!(checkpoint_store.damage(), None);
     }
 }

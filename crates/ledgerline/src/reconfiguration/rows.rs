@@ -31,7 +31,7 @@ impl Reconfiguration<'_> {
         let mut since = None;
         // The first pass may take long, and the second has only the rows that changed meanwhile.
         for _ in 0..2 {
-            snapshot::take_checkpoint(&self.running.configure(self.config)).await?;
+            snapshot::take_checkpoint(&self.running, self.config).await?;
             let compared = compare_versions(store, (current, next), 0..SLOTS, since).await;
             since = Some(compared.context("nothing is activated, and the ledger stays as it was")?);
         }

@@ -361,7 +361,7 @@ impl Node {
         let siblings = Siblings { config: &self.config, identity, node: id, checkpoint_store };
         match ending? {
             Ending::Stop(Stop::Unchecked(_), _)
-                if !self.only_replays && siblings.await_witness().await =>
+                if !self.only_replays() && siblings.await_witness().await =>
             {
                 tracing::info!("replaying again, beside a sibling that has the digests of results");
             }

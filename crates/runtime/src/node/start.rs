@@ -80,7 +80,7 @@ impl Node {
 
         let siblings = Siblings { config: &self.config, identity, node, checkpoint_store };
         let (answers, uploader) =
-            Answers::open(siblings, &self.own.dir, checkpoint.epoch, self.only_replays).await?;
+            Answers::open(siblings, &self.own.dir, checkpoint.epoch, self.only_replays()).await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;

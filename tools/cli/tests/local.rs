@@ -146,6 +146,41 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
 }
 
 #[test]
+fn down_and_up_find_the_processes_of_a_moved_folder_and_spare_those_of_a_copied_one() {
+    let folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    let at = |name: &str| folder.root.path().join(name);
+    let local = |command: &str, name: &str| {
+        Command::new(LEDGERLINE).args(["local", command, "--dir"]).arg(at(name)).output().unwrap()
+    };
+    let flags = "--shards 1 --replicas 1 --brokers 0 --from tables --port-base";
+    assert_succeeds(folder.local("up", &format!("{flags} {}", folder.ports.base())));
+    fs::create_dir(at("copy")).unwrap();
+    for file in ["local.json", "cluster.json"] {
+        fs::copy(folder.dir().join(file), at("copy").join(file)).unwrap();
+    }
+    assert_succeeds(local("down", "copy"));
+    assert!(!folder.nothing_listens());
+
+    // The folder is moved back before any assertion, so that a failure leaves no process behind.
+    let while_moved = |command| {
+        fs::rename(folder.dir(), at("moved")).unwrap();
+        let outcome = (local(command, "moved"), folder.nothing_listens());
+        // A process that was still running may have made some of its folders again.
+        let _ = fs::remove_dir_all(folder.dir());
+        fs::rename(at("moved"), folder.dir()).unwrap();
+        outcome
+    };
+    let (down, is_down) = while_moved("down");
+    assert_succeeds(down);
+    assert!(is_down);
+
+    assert_succeeds(while_moved("up").0);
+    assert_succeeds(folder.local("up", ""));
+    assert_succeeds(folder.local("down", ""));
+    assert!(folder.nothing_listens());
+}
+
+#[test]
 fn up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder() {
     let mut folder = Folder::new("1,USD,1000\n2,USD,0\n");
     folder.ports = Ports::reserve(Servers::port_count(3) + 8).unwrap();
@@ -303,4 +338,27 @@ fn a_java_that_cannot_start_is_reported_with_what_it_said() {
     let output = Folder::new("").up_with_broken_java();
     assert_fails(output.clone(), "exit status: 3");
     assert_fails(output, "no heap");
+}
+
+#[test]
+fn a_lone_broker_of_kafka_3_9_does_not_start_on_an_empty_disk_unless_told_that_it_may() {
+    let root = TempDir::new().unwrap();
+    // The jars cannot be had there, so a broker that gets past the guard fails too.
+    fs::write(root.path().join("file"), "").unwrap();
+    let is_refused = |more: &str| {
+        let mut command = Command::new(LEDGERLINE);
+        command.current_dir(&root).env("LEDGERLINE_KAFKA", "3.9");
+        command.env(ledgerline_local::JARS_VARIABLE, root.path().join("file/jars"));
+        let words =
+            "local broker --dir b --host 127.0.0.1 --port 1 --controllers 127.0.0.1:2 --id 0";
+        let output = command.args(words.split(' ')).args(more.split(' ')).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("kafka lost-disk")
+    };
+    assert!(is_refused("--brokers 3"));
+    assert!(!is_refused("--brokers 3 --empty-disk-is-safe") && !is_refused("--brokers 1"));
+    assert!(is_refused("--brokers 3"));
+    fs::create_dir_all(root.path().join("b/data/payments-0")).unwrap();
+    fs::write(root.path().join("b/data/meta.properties"), "").unwrap();
+    assert!(!is_refused("--brokers 3"));
 }

@@ -1,0 +1,391 @@
+//! A table without its types: its columns, and conversions between stored bytes and cells.
+//!
+//! Every conversion goes through the application's own key and row types, so what they refuse
+//! never reaches storage.
+
+mod export;
+mod upgrade;
+
+use std::any::{Any, TypeId};
+use std::fmt::Display;
+use std::time::Duration;
+
+use serde_json::Value;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
+use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
+use crate::{Placement, Record, Rejection, Table, panics, stored};
+
+type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
+type Visit<'v> = &'v mut dyn FnMut(Cell);
+
+/// One of an application's tables.
+pub struct TableSchema {
+    id: TableId,
+    name: &'static str,
+    name_hash: u64,
+    /// That of its [`Table`].
+    types: TypeId,
+    columns: Vec<Column>,
+    /// One for each column.
+    pub(crate) stored_forms: Vec<StoredForm>,
+    key_column_count: usize,
+    lifetime: Option<Duration>,
+    typed: Box<dyn TypedTable>,
+    pub(crate) generator: Option<Generator>,
+    /// Whether it has a placement of its own, and its [sample keys](Self::sample_keys). A function
+    /// can't be compared, and a row that a changed one looks for in another slot seems absent.
+    pub(crate) placement: (bool, Vec<Option<Vec<u8>>>),
+}
+
+impl TableSchema {
+    pub(crate) fn new<K: Record, R: Record>(
+        id: TableId,
+        table: Table<K, R>,
+    ) -> Result<Self, String> {
+        if table.lifetime.is_some_and(|lifetime| lifetime < Duration::from_millis(1)) {
+            return Err("rows must live for at least a millisecond".into());
+        }
+        let columns = columns::trace::<K, R>(table.key_columns)?;
+        let of_key = (0..table.key_columns.len()).map(StoredForm::of::<K>);
+        let of_row = (0..columns.len() - of_key.len()).map(StoredForm::of::<R>);
+        let mut schema = Self {
+            id,
+            name: table.name,
+            name_hash: table.name_hash,
+            types: TypeId::of::<Table<K, R>>(),
+            columns,
+            stored_forms: of_key.chain(of_row).collect(),
+            key_column_count: table.key_columns.len(),
+            lifetime: table.lifetime,
+            typed: Box::new(table),
+            generator: None,
+            placement: Default::default(),
+        };
+        schema.placement = (table.placement.is_some(), schema.sample_keys(&schema));
+        if schema.placement.1 != schema.sample_keys(&schema) {
+            return Err("its key's stored form and placement must depend on the key alone".into());
+        }
+        Ok(schema)
+    }
+
+    /// How this table stores and places some keys that are made up for the columns of `other`.
+    fn sample_keys(&self, other: &TableSchema) -> Vec<Option<Vec<u8>>> {
+        let key = |seed: u8| {
+            let columns = other.key_columns().iter().zip(0u8..);
+            let cells = columns.map(|(column, index)| column.sample(xxh3_64(&[seed, index])));
+            let text = Vec::from_iter(cells).join(",");
+            panics::reporting(false, || self.key_from_text(&text)).ok()
+        };
+        (0..=u8::MAX).map(key).collect()
+    }
+
+    /// The first byte of this table's stored keys.
+    #[inline]
+    pub fn id(&self) -> TableId {
+        self.id
+    }
+
+    /// The table's name.
+    pub fn name(&self) -> &'static str {
+        self.name
+    }
+
+    /// All columns, those of the key first.
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// The columns of the key.
+    pub fn key_columns(&self) -> &[Column] {
+        &self.columns[..self.key_column_count]
+    }
+
+    /// How long a row lives after it is written, if the table expires.
+    #[inline]
+    pub fn lifetime(&self) -> Option<Duration> {
+        self.lifetime
+    }
+
+    /// What makes this table's starting rows from a recipe, if anything does.
+    pub fn generator(&self) -> Option<Generator> {
+        self.generator
+    }
+
+    /// Whether the application places its rows, by [`Table::placed_by`].
+    pub fn is_placed(&self) -> bool {
+        self.placement.0
+    }
+
+    /// Whether this build would put a stored key into another slot.
+    pub fn moves(&self, key: &[u8]) -> bool {
+        self.moved(key).is_some()
+    }
+
+    /// A stored key as this build places it, if that is elsewhere. A key that does not read back as
+    /// it was written proves nothing.
+    pub fn moved(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let again = panics::contain(|| self.typed.store_again(self, key)).ok().flatten();
+        again.filter(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
+    }
+
+    /// Replaces `key` and `row` with the stored form of `cells`, one for each column.
+    /// A [`Cell::Text`] is parsed if its column holds numbers or booleans.
+    pub fn encode<'c>(
+        &self,
+        cells: impl IntoIterator<Item = Cell<'c>>,
+        key: &mut Vec<u8>,
+        row: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let mut cells = cells.into_iter();
+        self.typed.encode_key(self, &mut cells, key)?;
+        self.typed.encode_row(self, &mut cells, row)?;
+        expect_end(cells, &self.columns)
+    }
+
+    /// Like [`encode`](Self::encode), for the fields of a CSV line.
+    /// An empty field of a nullable column is null.
+    pub fn encode_text<'c>(
+        &self,
+        fields: impl IntoIterator<Item = &'c str>,
+        key: &mut Vec<u8>,
+        row: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let nullable = |index: usize| self.columns.get(index).is_some_and(|column| column.nullable);
+        let cells = fields.into_iter().enumerate().map(|(index, field)| match field {
+            "" if nullable(index) => Cell::Null,
+            text => Cell::Text(text),
+        });
+        self.encode(cells, key, row)
+    }
+
+    /// Calls `visit` with each column's index and cell, in order. A cell is of its column's kind,
+    /// or null.
+    pub fn decode(
+        &self,
+        key: &[u8],
+        row: &[u8],
+        mut visit: impl FnMut(usize, Cell),
+    ) -> Result<(), RowError> {
+        let mut index = 0;
+        let mut visit = |cell: Cell| {
+            visit(index, cell);
+            index += 1;
+        };
+        self.typed.decode_key(self, key, &mut visit)?;
+        self.typed.decode_row(self, row, &mut visit)
+    }
+
+    /// The stored key for text from a URL. The columns of a composite key are separated by commas,
+    /// of which only the last column may hold more.
+    pub fn key_from_text(&self, text: &str) -> Result<Vec<u8>, RowError> {
+        self.key_from_cells(text.splitn(self.key_column_count, ',').map(Cell::Text))
+    }
+
+    /// The text that [`key_from_text`](Self::key_from_text) turns into this stored key.
+    pub fn key_to_text(&self, key: &[u8]) -> Result<String, RowError> {
+        let mut cells = Vec::new();
+        self.typed.decode_key(self, key, &mut |cell| cells.push(cell.to_string()))?;
+        Ok(cells.join(","))
+    }
+
+    /// The stored key for a JSON scalar, an array of the key's columns, or an object naming them.
+    pub fn key_from_json(&self, json: &Value) -> Result<Vec<u8>, RowError> {
+        let values: Vec<&Value> = match json {
+            Value::Array(values) => values.iter().collect(),
+            Value::Object(_) => {
+                self.key_columns().iter().map(|column| &json[column.name]).collect()
+            }
+            scalar => vec![scalar],
+        };
+        let cells: Result<Vec<Cell>, RowError> = values.into_iter().map(Cell::from_json).collect();
+        self.key_from_cells(cells?.into_iter())
+    }
+
+    /// Appends a JSON object with a member for each column.
+    pub fn row_to_json(&self, key: &[u8], row: &[u8], json: &mut Vec<u8>) -> Result<(), RowError> {
+        self.decode(key, row, |index, cell| {
+            // Column names were checked to need no escaping.
+            json.extend_from_slice(if index == 0 { b"{\"" } else { b",\"" });
+            json.extend_from_slice(self.columns[index].name.as_bytes());
+            json.extend_from_slice(b"\":");
+            serde_json::to_writer(&mut *json, &cell).expect("a cell can be written to memory");
+        })?;
+        json.push(b'}');
+        Ok(())
+    }
+
+    fn key_from_cells<'c>(
+        &self,
+        mut cells: impl Iterator<Item = Cell<'c>>,
+    ) -> Result<Vec<u8>, RowError> {
+        let mut key = Vec::new();
+        panics::contain(|| self.typed.encode_key(self, &mut cells, &mut key))
+            .map_err(|_| RowError::new("the application panicked on this key"))??;
+        expect_end(cells, self.key_columns())?;
+        Ok(key)
+    }
+
+    fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
+        let key = match key {
+            [table, _, _, key @ ..] if *table == self.id.0 => stored::read(key),
+            _ => None,
+        };
+        key.ok_or_else(|| misfit("key", self))
+    }
+
+    fn row_columns(&self) -> &[Column] {
+        &self.columns[self.key_column_count..]
+    }
+
+    /// The application's table with this name and these types.
+    #[inline]
+    pub(crate) fn of<K: Record, R: Record>(
+        tables: &[TableSchema],
+        table: Table<K, R>,
+    ) -> Result<&TableSchema, Rejection> {
+        let named = tables.iter().find(|schema| schema.name_hash == table.name_hash);
+        let typed = named.filter(|schema| schema.types == TypeId::of::<Table<K, R>>());
+        typed.ok_or_else(|| unregistered(table.name))
+    }
+
+    /// Appends the stored form of a key of this table's types. The registered table places it, so
+    /// that no look-alike can put a row in the wrong slot.
+    #[inline]
+    pub(crate) fn append_key<K: Record, R: Record>(
+        &self,
+        key: &K,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Rejection> {
+        let (start, name) = (out.len(), self.name);
+        out.extend_from_slice(&[self.id.0, 0, 0]);
+        let unstorable = |error: &dyn Display| {
+            Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
+        };
+        stored::append(key, out).map_err(|error| unstorable(&error))?;
+        let stored = &mut out[start..];
+        if stored.len() > MAX_KEY_BYTES {
+            let what = format!("a key of {name}");
+            return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
+        }
+        stored::check_readable::<K>(&stored[KEY_PREFIX_BYTES..]).map_err(|it| unstorable(&it))?;
+        let typed: &dyn Any = &*self.typed;
+        let table: &Table<K, R> = typed.downcast_ref().expect("these are the table's types");
+        let placement = match table.placement {
+            Some(place) => place(key),
+            None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
+        };
+        stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
+        Ok(())
+    }
+}
+
+#[cold]
+fn unregistered(name: &str) -> Rejection {
+    Rejection::new(Rejection::UNDECLARED_ACCESS)
+        .with_detail(format!("the application has no table {name} with this key and row type"))
+}
+
+#[cold]
+fn misfit(what: &str, schema: &TableSchema) -> RowError {
+    RowError::new(format!("a stored {what} does not fit table {}", schema.name))
+}
+
+fn expect_end(mut cells: impl Iterator, columns: &[Column]) -> Result<(), RowError> {
+    match cells.next() {
+        None => Ok(()),
+        Some(_) => Err(RowError::new(format!("expected only {} values", columns.len()))),
+    }
+}
+
+/// Hides a table's key and row types.
+trait TypedTable: Any + Send + Sync {
+    fn encode_key(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError>;
+    fn encode_row(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError>;
+    fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
+    fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
+    fn export(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError>;
+    fn lacks_defaults(&self, stored_fields: usize) -> bool;
+    fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
+}
+
+impl<K: Record, R: Record> TypedTable for Table<K, R> {
+    fn encode_key(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let key: K = columns::read(schema.key_columns(), cells)?;
+        out.clear();
+        schema
+            .append_key::<K, R>(&key, out)
+            .map_err(|rejection| RowError::new(rejection.detail.unwrap_or_default()))
+    }
+
+    fn encode_row(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let row: R = columns::read(schema.row_columns(), cells)?;
+        out.clear();
+        columns::append_row(&row, out)?;
+        match out.len() {
+            ..=MAX_ROW_BYTES => Ok(()),
+            bytes => Err(RowError::new(format!(
+                "the row has {bytes} bytes, and the limit is {MAX_ROW_BYTES}"
+            ))),
+        }
+    }
+
+    fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {
+        let key: K = schema.read_key(key)?;
+        columns::write(&key, (schema.key_columns(), Purpose::Display), visit).map(drop)
+    }
+
+    fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
+        let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
+        columns::write(&row, (schema.row_columns(), Purpose::Display), visit).map(drop)
+    }
+
+    fn export(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError> {
+        let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
+        let (of_key, of_row) = schema.stored_forms.split_at(schema.key_column_count);
+        export::write(&schema.read_key::<K>(key)?, (schema.key_columns(), of_key), visit)?;
+        export::write(&row, (schema.row_columns(), of_row), visit)
+    }
+
+    fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
+        let (key, mut out) = (stored::read::<K>(key.get(KEY_PREFIX_BYTES..)?)?, Vec::new());
+        schema.append_key::<K, R>(&key, &mut out).ok().map(|()| out)
+    }
+
+    fn lacks_defaults(&self, stored_fields: usize) -> bool {
+        columns::lacks_defaults::<R>(stored_fields)
+    }
+}

@@ -193,21 +193,26 @@ impl Tables {
             table.status.lock().is_leaving = true;
             check(false, "the table no longer fits in memory")?;
         }
-        background::share(self.cores.min(index.blocks.len()), &index.blocks, |block| {
-            let bytes = read(block.place.clone())?;
-            check(xxh3_64(&bytes) == block.checksum, "a block fails its checksum")?;
-            let bytes =
-                lz4_flex::block::decompress_size_prepended(&bytes).map_err(io::Error::other)?;
-            let mut rest = &bytes[..];
-            for slot in block.slots.clone() {
-                let (length, after) = rest.split_first_chunk().expect("a block holds its slots");
-                let (records, after) = after.split_at(u32::from_le_bytes(*length) as usize);
-                let rows = PackedRows::of(&Records(records.into()), slot.into());
-                table.edit(slot, |held| *held = Some(rows));
-                rest = after;
-            }
-            io::Result::Ok(())
-        })?;
+        background::share(
+            self.loading_threads().min(index.blocks.len()),
+            &index.blocks,
+            |block| {
+                let bytes = read(block.place.clone())?;
+                check(xxh3_64(&bytes) == block.checksum, "a block fails its checksum")?;
+                let bytes =
+                    lz4_flex::block::decompress_size_prepended(&bytes).map_err(io::Error::other)?;
+                let mut rest = &bytes[..];
+                for slot in block.slots.clone() {
+                    let (length, after) =
+                        rest.split_first_chunk().expect("a block holds its slots");
+                    let (records, after) = after.split_at(u32::from_le_bytes(*length) as usize);
+                    let rows = PackedRows::of(&Records(records.into()), slot.into());
+                    table.edit(slot, |held| *held = Some(rows));
+                    rest = after;
+                }
+                io::Result::Ok(())
+            },
+        )?;
         tracing::debug!(table = id.0, from = %index.from, image_bytes, "loaded an image");
         table.status.lock().image_bytes = image_bytes;
         Ok(index.from)

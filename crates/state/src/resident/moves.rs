@@ -97,6 +97,11 @@ impl Tables {
         (self.memory_for_rows() / 4 * 3).saturating_sub(others_bytes)
     }
 
+    /// A thread that loads a slot holds it up to three times over, however small it was on disk.
+    pub(super) fn loading_threads(&self) -> usize {
+        self.cores.min(self.cache.memory_bytes() / (8 * MOST_RESIDENT_SLOT_BYTES)).max(1)
+    }
+
     fn load_slots(&self, id: TableId, is_stopped: &AtomicBool) -> Result<(), Refusal> {
         let table = self.residents.of(id);
         let is_pressing = |(_, it): (_, &Table)| {
@@ -110,7 +115,7 @@ impl Tables {
             if table.status.lock().is_in_engine || self.residents.all().any(is_pressing) {
                 return Err(Refusal::Interrupted);
             }
-            background::share(self.cores, slots, |&slot| {
+            background::share(self.loading_threads(), slots, |&slot| {
                 // A change takes the slot after RocksDB, so the scan or the slot has it.
                 table.edit(slot, |rows| {
                     if is_stopped.load(SeqCst) {

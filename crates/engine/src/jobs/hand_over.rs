@@ -22,9 +22,10 @@ pub(super) struct HandOver {
 }
 
 impl HandOver {
-    /// Gives a row's value, once, and says whether any transaction has changed it.
+    /// Gives a row's value, once, and says whether any transaction has changed it. Returns how many
+    /// bytes it had to allocate.
     #[inline]
-    pub fn give(&self, value: Option<&[u8]>, is_changed: bool) {
+    pub fn give(&self, value: Option<&[u8]>, is_changed: bool) -> usize {
         let (bytes, mut words) = (value.unwrap_or_default(), [[0; 8]; WORDS]);
         match words.as_flattened_mut().get_mut(..bytes.len()) {
             Some(room) => room.copy_from_slice(bytes),
@@ -35,6 +36,7 @@ impl HandOver {
         }
         let flags = GIVEN + CHANGED * u64::from(is_changed) + PRESENT * u64::from(value.is_some());
         self.head.store((bytes.len() as u64) << LENGTH_SHIFT | flags, Release);
+        if bytes.len() > size_of_val(&words) { bytes.len() } else { 0 }
     }
 
     #[inline]

@@ -7,7 +7,8 @@
 //! their rows and outcomes.
 //!
 //! Nodes differ in their cores, and compare their payloads. So tracks give up if a serial run might
-//! have ended its slice or deferred a read, and the slice then runs serially.
+//! have ended its slice or deferred a read, and the slice then runs serially. They also do once a
+//! track has handed over more than a slice holds.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
@@ -100,6 +101,8 @@ struct Track {
     weights: Vec<usize>,
     /// Likewise of their [writes](Ran::writes).
     writes: Vec<u64>,
+    /// What the rows that it has handed over take. They stay until all tracks end.
+    given_bytes: usize,
 }
 
 /// Why the tracks cannot finish.
@@ -318,8 +321,11 @@ impl Track {
                 }
                 let writes = std::mem::take(&mut self.runner.writes);
                 self.writes[index] = self.writes[index].wrapping_add(writes);
-                self.hand_over(steps, run);
                 check_room([&*self].into_iter(), caller.setup)?;
+                self.hand_over(steps, run);
+                if self.given_bytes > caller.setup.layout.limits.slice_bytes {
+                    return Err(Failure::GivenUp);
+                }
                 self.steps += steps.len();
             }
             self.place = (index, count + 1, stretch.transactions.len() - rest.0.len());
@@ -348,11 +354,12 @@ impl Track {
     }
 
     #[inline]
-    fn hand_over(&self, steps: &[Step], run: &Run) {
+    fn hand_over(&mut self, steps: &[Step], run: &Run) {
         let Runner { rows, declared, .. } = &self.runner;
         for (step, &row) in steps.iter().zip(declared) {
             if let Some(number) = step.hand_over {
-                run.hand_overs[number as usize].give(rows.get(row), rows.is_changed(row));
+                let hand_over = &run.hand_overs[number as usize];
+                self.given_bytes += hand_over.give(rows.get(row), rows.is_changed(row));
             }
         }
     }

@@ -28,6 +28,7 @@ const CASES: &[Case] = &[
     ("only_its_own_size_rejects_an_event", 1024, 1024, only_its_own_size_rejects_an_event),
     ("the_largest_events_with_the_least_memory", 512, 640, only_its_own_size_rejects_an_event),
     ("millions_of_new_rows_in_one_epoch", 512, 640, millions_of_new_rows_in_one_epoch),
+    ("large_rows_that_pass_between_tracks", 2048, 2048, large_rows_that_pass_between_tracks),
 ];
 
 /// Small events first, so that batches are as large as they get when the burst comes.
@@ -136,6 +137,26 @@ fn millions_of_new_rows_in_one_epoch(site: &mut Site) {
     };
     site.send((0..1000).map(|number| chore(number, 999 - number)));
     site.crash();
+    site.check();
+}
+
+/// One conflict group, in which a writer keeps rewriting 7 MB for three readers. Each reader has
+/// small rows of its own, which keep it on another track.
+fn large_rows_that_pass_between_tracks(site: &mut Site) {
+    let rewrite = |writes| Chore { writes, ..write_large_row(0) };
+    let reader = |number: u64, reads| {
+        let writes = 1000 * number..1000 * number + 200;
+        Chore { reads, writes, row_bytes: 1, ..Chore::default() }
+    };
+    site.send(vec![Chore::default(); 16_000]);
+    site.check();
+    let mut chores = vec![rewrite(0..111)];
+    chores.extend((1..4).map(|number| reader(number, 0..0)));
+    while chores.len() < 9000 {
+        chores.extend((1..4).flat_map(|number| [reader(number, 0..110), rewrite(0..110)]));
+        chores.extend(vec![Chore { reads: 110..111, ..Chore::default() }; 50]);
+    }
+    site.send(chores);
     site.check();
 }
 

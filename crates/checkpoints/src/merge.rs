@@ -34,6 +34,9 @@ const LARGE_DELTA_BYTES: u64 = 2 << 20;
 /// spares their rows a level of merging. A further replica waits twice as long again, as such a
 /// merge is spread over many checkpoints.
 const LARGE_DELTAS_FACTOR: usize = 16;
+/// A merge holds a block or two of each layer. Any number of deltas can pile up while merges are slow
+/// or fail, above all if checkpoints are frequent, so they are merged this many at a time.
+const MOST_LAYERS: usize = 300;
 /// A base is rewritten sooner, because its overwritten rows are most of the wasted space.
 const USUAL: Growth = Growth { layer: 5.0, base: 1.75 };
 /// For layers whose merging would drop few rows, and so only save a reader requests.
@@ -109,6 +112,12 @@ impl CheckpointStore {
             false => self.choose(chain, &running, due),
         });
         let mut merges: Vec<_> = merges.filter_map(Result::transpose).collect::<Result<_>>()?;
+        let is_partial = merges.iter().any(|chain| chain.layers.len() > MOST_LAYERS);
+        for chain in merges.iter_mut().filter(|chain| chain.layers.len() > MOST_LAYERS) {
+            let first = chain.layers.iter().position(is_delta).unwrap_or(0);
+            let first = first.min(chain.layers.len() - MOST_LAYERS);
+            chain.keep_only(first..first + MOST_LAYERS);
+        }
         // A pin would keep the order log for as long as the merge takes. Without one, a layer goes
         // only once somebody else has merged it.
         block_on(pin.release());
@@ -129,7 +138,9 @@ impl CheckpointStore {
         });
         match outcome {
             Err(Some(error)) => return Err(error),
-            // A request for new bases stays pending until a merge that began after it has succeeded.
+            // A request for new bases stays pending until a whole merge that began after it has
+            // succeeded.
+            Ok(()) if is_partial => {}
             Ok(()) => _ = self.bases_asked.compare_exchange(asked, 0, Relaxed, Relaxed),
             Err(None) => {}
         }

@@ -259,6 +259,12 @@ impl Chain {
         Piece::new(self.table, self.time, slots, self.replaces(), layers)
     }
 
+    /// Cuts it down to some of its layers. They may end before its checkpoint, so no row of theirs
+    /// counts as expired.
+    pub fn keep_only(&mut self, layers: Range<usize>) {
+        (self.layers, self.time) = (self.layers[layers].to_vec(), None);
+    }
+
     pub fn replaces(&self) -> bool {
         self.layers.first().is_some_and(|layer| layer.name.from.is_none())
     }

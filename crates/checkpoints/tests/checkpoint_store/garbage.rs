@@ -91,6 +91,24 @@ fn bases_that_are_asked_for_are_written_once_though_none_is_due() {
     ledger.assert_kept_checkpoints_restore();
 }
 
+/// A merge takes memory for each layer that it reads.
+#[test]
+fn deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time() {
+    let mut ledger = Ledger::in_folder(1, 21);
+    for _ in 0..320 {
+        let changes = ledger.random_changes(1, 20);
+        ledger.checkpoint(changes);
+    }
+    ledger.checkpoint_store.ask_for_bases();
+    assert_eq!(ledger.merge(SHARD).layers, 2);
+    assert!(ledger.checkpoint_store.wants_bases(), "it took all the deltas at once");
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
+    ledger.merge(SHARD);
+    assert!(!ledger.checkpoint_store.wants_bases());
+    ledger.compact_and_collect(IMPATIENT);
+    ledger.assert_kept_checkpoints_restore();
+}
+
 #[test]
 fn a_merge_that_is_spread_over_time_hurries_once_bases_are_asked_for() {
     let ledger = ledger_with_a_long_merge_due();

@@ -1,0 +1,15 @@
+# An embedded ledger with checkpoints every 20 ms passed its memory
+
+**How it showed.** One such ledger reached 654 MiB with 512 set. It was seen once, and its load was not kept. Eight steady loads at that interval stayed under 470 MiB, on a machine so busy that it made at most 15 checkpoints a second.
+When merges were kept from running for 2,745 checkpoints of large rows, the next merge took the node from 402 MiB to 1,040. That this is what happened the first time is likely, and not proved.
+
+**The cause.** A merge read all of a table's unmerged deltas side by side, and holds a block of about 130 KiB of each. At 50 checkpoints a second, thousands pile up behind one slow merge.
+
+**The fix.** A merge takes at most 300 layers, beginning with the oldest delta, and the next takes more. Such a merge drops no expired rows, as it ends before the checkpoint whose time it knows. A request for new bases stays until a whole merge has met it.
+
+**What it costs.** Rows of such a pile are merged twice.
+
+**What is left.** A restore from nothing still reads all layers at once, so one that meets thousands of unmerged deltas of large rows can pass the bound. That was reasoned, and not seen.
+Applying them in stages would put older rows on a disk whose label names a newer checkpoint.
+
+**The test.** `deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time` in the suite `checkpoint_store`.

@@ -29,7 +29,9 @@
 //! answers/       digests of the results since the newest checkpoint, which a replay must match
 //! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
+//! testimonies/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
+//! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
@@ -79,6 +81,7 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
+mod testimonies;
 mod uploads;
 mod vacancy;
 
@@ -91,6 +94,7 @@ use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
 
+pub use self::answers::AnsweringRun;
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
 pub use self::coordinators::SeenCoordinators;
@@ -112,6 +116,7 @@ pub use self::objects::block_on;
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
 pub use self::patrol::Patrol;
+pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
@@ -120,6 +125,7 @@ pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
 use self::spares::Spares;
 pub use self::staging::StagedTable;
+pub use self::testimonies::Testimony;
 
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 

@@ -144,6 +144,20 @@ pub enum Stop {
          results\" in docs/applications.md has the steps, and says what to do if there is none"
     )]
     Changed(String),
+    /// Another build may have answered this epoch, and its digest of the results is lost.
+    #[error(
+        "another build may have answered epoch {0}, and its digest of those results is not at hand, \
+         as a node lost its disk or its power or is still down. This build might change them unseen. \
+         Start the shard's other nodes, or let the earlier build catch up first; \"When a replay gives \
+         other results\" in docs/applications.md has the steps, and says what to do if it cannot"
+    )]
+    Unchecked(Epoch),
+    /// Another shard's build is about to store a key of this table where this build would miss it.
+    #[error(
+        "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \
+         build's does. Undo that edit, and run one build on every node"
+    )]
+    Misplaced(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]
     Corrupt(String),
@@ -153,7 +167,8 @@ pub enum Stop {
 #[derive(Clone, Debug)]
 pub enum LogCommand {
     /// Send [`Input::Source`] for this partition from this position on, until paused. A reader that
-    /// is already past `from` goes on from where it is. It is first said once the lane is at its end.
+    /// is already past `from` goes on from where it is, unless their trails contradict each other.
+    /// It is first said once the lane is at its end.
     Follow {
         /// The partition to read.
         partition: Partition,

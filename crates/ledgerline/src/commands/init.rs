@@ -95,8 +95,12 @@ impl Init {
                         "name the old ledger's configuration file and no --epoch, and the copy \
                          will hold every event. {MAY_LACK_EVENTS}"
                     );
-                    snapshot::open_up_to_date(&application, &Config::load(Path::new(named))?)
-                        .await?;
+                    snapshot::open_up_to_date(
+                        &application,
+                        &Config::load(Path::new(named))?,
+                        false,
+                    )
+                    .await?;
                 }
                 Origin::Store(old, self.epoch)
             }
@@ -114,7 +118,11 @@ impl Init {
             );
             return Ok(());
         };
-        let prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
+        let mut prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
+        // The records that `latest` passes over have not run, so they are not ours to delete.
+        if self.start != Some(Start::Latest) {
+            exported.bequeath_sources(&mut prepared.identity);
+        }
         self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
         let trimmed = &prepared.identity.created_sources;
         let starts_at = async |positions| {

@@ -3,8 +3,10 @@
 //! The test starts this same executable as its nodes, so it has no test harness.
 
 mod builds;
+mod gaps;
 mod replay;
 mod salvage;
+mod upgrades;
 
 use std::process::ExitCode;
 
@@ -69,6 +71,9 @@ fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
 
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
+        if let Some(application) = upgrades::application() {
+            return ledgerline::main(application);
+        }
         let first = version(1, MARKS).build().unwrap();
         return ledgerline::main(match builds::marks_of_second_version() {
             Some(marks) => version(2, marks).upgrades(first).build().unwrap(),
@@ -84,11 +89,19 @@ fn main() -> ExitCode {
     replay::an_embedded_ledger_syncs_a_digest_before_it_answers();
     replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay();
     replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build();
+    gaps::a_rebuild_waits_for_the_earlier_build_to_replay_what_lost_its_digests();
+    gaps::a_rebuild_starts_on_a_new_disk_beside_a_sibling_that_has_kept_its_own();
     println!("test replays change no result ... ok");
     builds::a_build_that_places_one_stored_key_elsewhere_is_refused();
     builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();
     builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
+    builds::a_build_is_refused_for_a_key_of_any_shard();
+    builds::a_node_stops_at_a_key_that_another_shards_build_places_elsewhere();
     println!("test no build hides a row ... ok");
+    upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
+    upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
+    upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
+    println!("test no build misreads a row ... ok");
     salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
     println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS

@@ -3,6 +3,9 @@
 //! Every conversion goes through the application's own key and row types, so what they refuse
 //! never reaches storage.
 
+mod export;
+mod upgrade;
+
 use std::any::{Any, TypeId};
 use std::fmt::Display;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
-use crate::columns::{self, Cell, Column, RowError};
+use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
 
 type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
@@ -25,6 +28,8 @@ pub struct TableSchema {
     /// That of its [`Table`].
     types: TypeId,
     columns: Vec<Column>,
+    /// One for each column.
+    pub(crate) stored_forms: Vec<StoredForm>,
     key_column_count: usize,
     lifetime: Option<Duration>,
     typed: Box<dyn TypedTable>,
@@ -42,12 +47,16 @@ impl TableSchema {
         if table.lifetime.is_some_and(|lifetime| lifetime < Duration::from_millis(1)) {
             return Err("rows must live for at least a millisecond".into());
         }
+        let columns = columns::trace::<K, R>(table.key_columns)?;
+        let of_key = (0..table.key_columns.len()).map(StoredForm::of::<K>);
+        let of_row = (0..columns.len() - of_key.len()).map(StoredForm::of::<R>);
         let mut schema = Self {
             id,
             name: table.name,
             name_hash: table.name_hash,
             types: TypeId::of::<Table<K, R>>(),
-            columns: columns::trace::<K, R>(table.key_columns)?,
+            columns,
+            stored_forms: of_key.chain(of_row).collect(),
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
             typed: Box::new(table),
@@ -109,11 +118,16 @@ impl TableSchema {
         self.placement.0
     }
 
-    /// Whether this build would put a stored key into another slot. A key that does not read back
-    /// as it was written proves nothing.
+    /// Whether this build would put a stored key into another slot.
     pub fn moves(&self, key: &[u8]) -> bool {
+        self.moved(key).is_some()
+    }
+
+    /// A stored key as this build places it, if that is elsewhere. A key that does not read back as
+    /// it was written proves nothing.
+    pub fn moved(&self, key: &[u8]) -> Option<Vec<u8>> {
         let again = panics::contain(|| self.typed.store_again(self, key)).ok().flatten();
-        again.is_some_and(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
+        again.filter(|it| it != key && it[KEY_PREFIX_BYTES..] == key[KEY_PREFIX_BYTES..])
     }
 
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.
@@ -202,38 +216,6 @@ impl TableSchema {
         Ok(())
     }
 
-    /// Checks that this table can read whatever `earlier` stored.
-    pub(crate) fn check_follows(&self, earlier: &TableSchema) -> Result<(), String> {
-        let (name, kept) = (self.name, earlier.row_columns());
-        if self.key_column_count != earlier.key_column_count {
-            return Err(format!("table {name} must keep the columns of its key"));
-        }
-        for (index, column) in earlier.columns.iter().enumerate() {
-            if !self.columns.get(index).is_some_and(|it| it.follows(column)) {
-                return Err(format!(
-                    "column {} of table {name} must keep its place and its type; add columns \
-                     only at the end, and likewise an enum's variants",
-                    column.name
-                ));
-            }
-        }
-        let (was_placed, old_keys) = &earlier.placement;
-        let mut keys = old_keys.iter().zip(self.sample_keys(earlier));
-        if self.placement.0 != *was_placed || keys.any(|(old, new)| old.is_some() && *old != new) {
-            return Err(format!(
-                "table {name} must keep its placement and the stored form of its keys, or its \
-                 rows could not be found; add a new table"
-            ));
-        }
-        if self.lifetime.is_some() != earlier.lifetime.is_some() {
-            return Err(format!("table {name} can't begin or cease to expire; add a new table"));
-        }
-        if self.typed.lacks_defaults(kept.len()) {
-            return Err(format!("each column added to table {name} needs #[serde(default)]"));
-        }
-        Ok(())
-    }
-
     fn key_from_cells<'c>(
         &self,
         mut cells: impl Iterator<Item = Cell<'c>>,
@@ -243,6 +225,14 @@ impl TableSchema {
             .map_err(|_| RowError::new("the application panicked on this key"))??;
         expect_end(cells, self.key_columns())?;
         Ok(key)
+    }
+
+    fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
+        let key = match key {
+            [table, _, _, key @ ..] if *table == self.id.0 => stored::read(key),
+            _ => None,
+        };
+        key.ok_or_else(|| misfit("key", self))
     }
 
     fn row_columns(&self) -> &[Column] {
@@ -325,6 +315,13 @@ trait TypedTable: Any + Send + Sync {
     ) -> Result<(), RowError>;
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
+    fn export(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
 }
@@ -361,16 +358,26 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     }
 
     fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {
-        let key: Option<K> = match key {
-            [table, _, _, key @ ..] if *table == schema.id.0 => stored::read(key),
-            _ => None,
-        };
-        columns::write(&key.ok_or_else(|| misfit("key", schema))?, schema.key_columns(), visit)
+        let key: K = schema.read_key(key)?;
+        columns::write(&key, (schema.key_columns(), Purpose::Display), visit).map(drop)
     }
 
     fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
         let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
-        columns::write(&row, schema.row_columns(), visit)
+        columns::write(&row, (schema.row_columns(), Purpose::Display), visit).map(drop)
+    }
+
+    fn export(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError> {
+        let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
+        let (of_key, of_row) = schema.stored_forms.split_at(schema.key_column_count);
+        export::write(&schema.read_key::<K>(key)?, (schema.key_columns(), of_key), visit)?;
+        export::write(&row, (schema.row_columns(), of_row), visit)
     }
 
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {

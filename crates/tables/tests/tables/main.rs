@@ -1,5 +1,7 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
+mod own_exports;
+
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -87,7 +89,8 @@ fn convert(
     };
     futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &starting))
         .unwrap();
-    let snapshot = tables::export_newest(application, &checkpoint_store, out.path(), to).unwrap();
+    let snapshot = tables::export_newest(application, &checkpoint_store, out.path(), to)
+        .map_err(|error| format!("{error:#}"))?;
     Ok((out, snapshot))
 }
 
@@ -348,9 +351,12 @@ fn no_changed_bit_of_snapshot_json_changes_what_it_says() {
     let out = exported_notes(2, Format::Csv);
     let path = out.path().join("snapshot.json");
     let mut snapshot = tables::Snapshot::of_folder(out.path()).unwrap().unwrap();
-    let position = ledgerline_engine::Position { leader_epoch: 3, offset: 1200 };
+    let position = ledgerline_engine::Position::new(3, 1200);
     let (topic, topic_id, partitions) = ("notes".into(), "id".into(), [(0, position)].into());
-    snapshot.sources.insert("notes".into(), tables::TopicPositions { topic, topic_id, partitions });
+    snapshot.sources.insert(
+        "notes".into(),
+        tables::TopicPositions { topic, topic_id, partitions, is_trimmed: true },
+    );
     snapshot.write(out.path()).unwrap();
     let whole = fs::read(&path).unwrap();
     for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {

@@ -372,6 +372,25 @@ fn going_on_without_a_server_is_refused_if_another_has_lost_even_one_lane() {
 }
 
 #[test]
+fn a_retired_lane_that_has_lost_its_majority_holds_nothing_up_and_status_says_so() {
+    let mut cluster = Cluster::serving();
+    let file = cluster.root.path().join("ledgerline.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap() + "[order_log]\nlanes = 7\n").unwrap();
+    cluster.run("layout apply").unwrap();
+    cluster.kill(&LOG_SERVERS);
+    for name in &LOG_SERVERS[..2] {
+        fs::remove_dir_all(cluster.root.path().join(name).join("lanes/lane-7")).unwrap();
+    }
+    cluster.start(&LOG_SERVERS);
+    cluster.takes_events();
+    cluster.until("status says that it serves", |it| {
+        let status = it.status();
+        status["serving"] == true
+            && status["findings"].to_string().contains("lane 7, which the layout")
+    });
+}
+
+#[test]
 fn status_with_an_old_file_goes_by_the_ledgers_own_layout() {
     let mut cluster = Cluster::serving();
     cluster.write(&LOG_SERVERS, &[0, 1]);

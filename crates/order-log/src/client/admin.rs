@@ -273,7 +273,13 @@ impl Client {
         }
         let attempt = async || {
             let status = self.status().await;
-            let stuck = stuck_lanes(&status)?;
+            let mut stuck = stuck_lanes(&status)?;
+            // Only another lane's leader can show that a half-created lane has nothing to lose.
+            let best = status.lanes.iter().filter_map(|lane| status.best_copy(lane.lane));
+            let counted = best.map(|(_, copy)| copy.lanes).min().unwrap_or(0);
+            if stuck.iter().any(|&lane| lane < counted) {
+                stuck.retain(|&lane| lane < counted);
+            }
             for is_trial in [true, false] {
                 let asked = stuck.iter().map(|&lane| {
                     let request = Request::RecoverWithout { lane, names: names.to_vec(), is_trial };

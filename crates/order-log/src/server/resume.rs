@@ -39,6 +39,8 @@ enum Terms<'a> {
     Without {
         names: &'a [String],
         is_trial: bool,
+        /// The lane has never held a record, so no disk of it matters.
+        is_unused: bool,
     },
     AcceptDataLoss,
 }
@@ -194,9 +196,11 @@ async fn found_again(
         check_disks(lane, membership, &reports)?;
     }
 
-    if let Terms::Without { is_trial, .. } = terms {
-        check_other_disks(lane, membership, &reports, given_up)?;
-        check_disks(lane, membership, &reports)?;
+    if let Terms::Without { is_trial, is_unused, .. } = terms {
+        if !is_unused {
+            check_other_disks(lane, membership, &reports, given_up)?;
+            check_disks(lane, membership, &reports)?;
+        }
         if is_trial {
             return Ok(absent);
         }
@@ -414,7 +418,10 @@ pub(super) async fn go_on_without(
 ) -> Result<(), Obstacle> {
     let mut reports = survey(shared, copy).await;
     reports.retain(|name, _| !names.contains(name) || *name == shared.config.name);
-    found_again(shared, copy, reports, Terms::Without { names, is_trial }, false).await.map(drop)
+    let is_unused = !copy.store.has_held_records() && shared.is_uncounted(copy.lane).await;
+    found_again(shared, copy, reports, Terms::Without { names, is_trial, is_unused }, false)
+        .await
+        .map(drop)
 }
 
 /// Founds a new lane's group on empty copies, or finishes doing so.

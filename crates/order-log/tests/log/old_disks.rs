@@ -102,3 +102,30 @@ async fn a_lane_that_was_founded_again_without_its_first_founder_resumes_after_a
     assert_eq!(cluster.whole().await.lanes[1].members.len(), 3);
     assert!(cluster.client.history(1).await.end() > offset);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_whose_founder_died_at_once_does_not_keep_the_log_from_going_on_without_a_server() {
+    let mut cluster = Cluster::of_three(1).await;
+    let servers = cluster.members.clone();
+    for server in 0..3 {
+        cluster.back_up(server).await;
+    }
+    cluster.client.add_lanes(1..2, &servers, 3, PATIENCE).await.unwrap();
+    // Only the first server has anything of the new lane, and the third never returns.
+    let (lane, first) = (cluster.folder(0).join("lane-1"), cluster.folder(0).with_extension("1"));
+    (0..3).for_each(|server| cluster.kill(server));
+    fs::rename(&lane, &first).unwrap();
+    (0..3).for_each(|server| cluster.restore(server));
+    fs::rename(&first, &lane).unwrap();
+    (0..2).for_each(|server| cluster.start(server));
+    cluster
+        .until("both have read their lanes", |status| {
+            status.servers[..2].iter().all(|it| it.status.as_ref().is_ok_and(|it| !it.opening))
+        })
+        .await;
+
+    cluster.client.go_on_without(&[servers[2].name.clone()], PATIENCE).await.unwrap();
+    for lane in 0..2 {
+        commit(&cluster.new_client(), lane, 0, "later".into()).await;
+    }
+}

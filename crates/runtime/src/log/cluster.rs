@@ -40,15 +40,16 @@ pub(crate) struct Setup {
     pub shard: ShardId,
     pub bulletins: Bulletins,
     /// A replay for an export reads no source, so no fault of Kafka's settings stops it.
-    pub replay: Option<Replay>,
+    pub only_replays: bool,
+    pub replay: Replay,
     /// The checkpoint that it resumes from.
     pub checkpoint: Checkpoint,
     pub checkpoint_store: CheckpointStore,
     pub inputs: Inputs,
 }
 
-/// How a replay for an export checks a lane that has resumed.
-#[derive(Clone)]
+/// How a replay for an export checks a lane that has resumed. A real node has the default.
+#[derive(Clone, Default)]
 pub struct Replay {
     /// The nodes whose notes of the order log it has been given.
     pub at_hand: Vec<String>,
@@ -107,7 +108,7 @@ impl ClusterLog {
                 )
                 .await;
                 match (log, waiting.upgrade()) {
-                    (Err(error), _) if setup.replay.is_some() => {
+                    (Err(error), _) if setup.only_replays => {
                         tracing::warn!("the replay goes on without Kafka: {error:#}");
                     }
                     (log, Some(kafka)) => kafka.hand_over_to(log?),

@@ -59,7 +59,8 @@ pub struct Node {
     own: NodeConfig,
     gateway: Arc<Gateway>,
     memory: MemoryGauge,
-    replay: Option<Replay>,
+    only_replays: bool,
+    replay: Replay,
 }
 
 /// What outlasts a state sync.
@@ -81,16 +82,20 @@ impl Node {
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
         let gateway =
             Arc::new(Gateway::new(application.clone(), name, id, config.idempotency_window()));
-        Ok(Node { application, config, own, gateway, memory, replay: None })
+        Ok(Node {
+            application,
+            config,
+            own,
+            gateway,
+            memory,
+            only_replays: false,
+            replay: Replay::default(),
+        })
     }
 
     /// Makes it a node that reads no source, and whose peers are all in this process.
     pub fn only_replaying(self, replay: Replay) -> Node {
-        Node { replay: Some(replay), ..self }
-    }
-
-    fn only_replays(&self) -> bool {
-        self.replay.is_some()
+        Node { only_replays: true, replay, ..self }
     }
 
     /// Where clients' requests go.
@@ -122,7 +127,7 @@ impl Node {
             shutdown.await;
             tracing::info!("shutting down");
             let _ = timeout(SHUTDOWN_STEP, drain()).await;
-            if !self.only_replays() {
+            if !self.only_replays {
                 let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
             }
             stopping.cancel();
@@ -137,7 +142,7 @@ impl Node {
     }
 
     fn guard_sidelines(&self) -> Result<Option<AbortOnDropHandle<()>>> {
-        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays()) else {
+        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays) else {
             return Ok(None);
         };
         let names = TopicNames::new(kafka, &self.application);
@@ -169,7 +174,7 @@ impl Node {
     /// Spares a lane that resumes the wait for this node, for as long as it has no replica. If that
     /// fails, only time is lost.
     async fn stand_down(&self, ledger: &Ledger) {
-        if self.config.is_cluster() && !self.only_replays() {
+        if self.config.is_cluster() && !self.only_replays {
             let told = stand_down(&self.own, ledger.id, &ledger.checkpoint_store);
             let _ = timeout(SHUTDOWN_STEP, told).await;
         }
@@ -181,7 +186,7 @@ impl Node {
         first.check(&self.application, &self.config)?;
         let first_slots = first.slots_of(&self.own.name);
         // A replay for an export borrows a node's name, and so cannot claim anything under it.
-        if !self.only_replays() {
+        if !self.only_replays {
             if self.config.is_cluster() && patiently(|| checkpoint_store.will_discard()).await? {
                 check_log_holds_newest(&self.config, &checkpoint_store).await?;
             }
@@ -206,14 +211,14 @@ impl Node {
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
-            if !self.only_replays() {
+            if !self.only_replays {
                 identity.check_not_ended()?;
             }
             let (configuration, id) =
                 (identity.configuration.number, identity.configuration.id_of(&self.own.name));
             let before = before.replace((configuration, id));
             // A replay starts new nodes for each configuration.
-            if self.only_replays() && before.is_some_and(|(number, _)| number != configuration) {
+            if self.only_replays && before.is_some_and(|(number, _)| number != configuration) {
                 return Ok(());
             }
             self.note_configuration(&identity, before);
@@ -242,7 +247,7 @@ impl Node {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
             // Nobody is going to make room in a command's temporary folder.
-            _ if self.only_replays() => return Err(error),
+            _ if self.only_replays => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
@@ -319,11 +324,7 @@ impl Node {
         let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
         let driving = async {
             // A replay for an export may run beside the node whose name it has.
-            if self.only_replays() {
-                driver.run().await
-            } else {
-                uploader.beside(driver.run()).await
-            }
+            if self.only_replays { driver.run().await } else { uploader.beside(driver.run()).await }
         };
         let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
@@ -344,9 +345,7 @@ impl Node {
         let has_diverged = match &ending {
             Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
             // A sibling may lack the record that this node has, and must not go on either.
-            Ok(Ending::Stop(Stop::Changed(_), _)) => {
-                self.config.is_cluster() && !self.only_replays()
-            }
+            Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
             _ => false,
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);

@@ -119,7 +119,7 @@ impl Node {
             )?,
             filter: state_store.key_filter(),
         };
-        if self.only_replays() {
+        if self.only_replays {
             setup.settings.source_buffer_bytes = 0;
         }
         if !setup.settings.publishes {
@@ -173,6 +173,7 @@ impl Node {
                 own: self.own.clone(),
                 shard: id.shard,
                 bulletins: bulletins.clone(),
+                only_replays: self.only_replays,
                 replay: self.replay.clone(),
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),
@@ -196,7 +197,7 @@ impl Node {
         let folder = self.own.dir.join(KEPT_PAYLOADS_FOLDER);
         let mut config = role.identity.configure(&self.config);
         // The nodes' certificates need not name the loopback address.
-        config.security.mesh.take_if(|_| self.only_replays());
+        config.security.mesh.take_if(|_| self.only_replays);
         let start =
             || Mesh::start(&config, (role.identity, cases), bulletins, &folder, inputs.clone());
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))

@@ -130,12 +130,12 @@ pub fn log_server_trouble(status: &ServerStatus) -> Vec<String> {
 /// What an operator should know about the order log, the gravest first.
 pub(super) fn findings(
     servers: &[LogServerOverview],
-    lanes: &[LaneOverview],
+    (lanes, unused): (&[LaneOverview], &[LaneOverview]),
     replication: usize,
 ) -> Vec<String> {
     let those =
         |are: fn(&&LaneOverview) -> bool| listed(lanes.iter().filter(are).map(|it| it.lane));
-    let short = lanes.iter().filter(|lane| (1..replication).contains(&lane.assigned));
+    let short = lanes.iter().chain(unused).filter(|lane| (1..replication).contains(&lane.assigned));
     let short = listed(short.map(|it| it.lane)).map(|lanes| {
         format!(
             "The order log has fewer than {replication} log servers in {lanes}. Start those that \
@@ -163,11 +163,19 @@ pub(super) fn findings(
              \"Losing a majority\" in docs/order-log.md."
         )
     });
+    let idle = listed(unused.iter().filter(|it| !it.has_majority()).map(|it| it.lane));
+    let idle = idle.map(|lanes| {
+        format!(
+            "The order log has no leader with a majority in {lanes}, which the layout does not use. \
+             No event waits for that, but a change of the lanes or of the log servers does. See \
+             \"Losing a majority\" in docs/order-log.md."
+        )
+    });
     let remarks = servers.iter().flat_map(|server| {
         let trouble = server.status.iter().flat_map(log_server_trouble);
         server.error.iter().cloned().chain(trouble).map(|it| format!("{}: {it}", server.name))
     });
-    [lost, missing, stuck, short].into_iter().flatten().chain(remarks).collect()
+    [lost, missing, stuck, idle, short].into_iter().flatten().chain(remarks).collect()
 }
 
 fn listed(lanes: impl Iterator<Item = u16>) -> Option<String> {

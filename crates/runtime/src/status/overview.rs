@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::future::join_all;
 use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::identity::Identity;
 use ledgerline_config::security::{Role, SecurityConfig};
 use ledgerline_config::{Config, LogServerConfig, LogServers, NodeConfig};
 use ledgerline_order_log::ServerStatus;
@@ -26,7 +27,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Overview {
     /// Whether every node and log server is ready.
     pub healthy: bool,
-    /// Whether every shard has a node that is, and every lane a majority.
+    /// Whether every shard has a node that is, and every lane in use a majority.
     pub serving: bool,
     /// The newest epoch that any node has done.
     pub epoch: Option<u64>,
@@ -90,11 +91,8 @@ impl Surveyor {
     /// Asks the nodes that the ledger has now, since `config` may be older or newer than that.
     pub async fn survey_ledger(config: &Config) -> anyhow::Result<Overview> {
         let surveyor = Surveyor::new(config)?;
-        let current = async {
-            let identity = surveyor.checkpoint_store.as_ref()?.current_identity();
-            Some(timeout(STORE_PATIENCE, identity).await.ok()?.ok()?.configure(config))
-        };
-        Ok(surveyor.survey(&current.await.as_ref().unwrap_or(config).nodes).await)
+        let current = surveyor.identity().await.map(|identity| identity.configure(config));
+        Ok(surveyor.survey(&current.as_ref().unwrap_or(config).nodes).await)
     }
 
     /// Takes a few seconds at most, whichever nodes are down.
@@ -106,29 +104,27 @@ impl Surveyor {
             let ask = async |it| LogServerOverview::new(it, self.ask_log_server(it).await);
             (join_all(current.iter().map(ask)).await, recorded.replication.unwrap_or(0))
         };
-        let (nodes, (servers, replication), halt) =
-            tokio::join!(join_all(nodes), servers, self.halt());
+        let (nodes, (servers, replication), identity, halt) =
+            tokio::join!(join_all(nodes), servers, self.identity(), self.halt());
         let copies = servers.iter().flat_map(|it| &it.status).flat_map(|status| &status.lanes);
         let lanes = copies.map(|copy| copy.lanes).max().unwrap_or(self.lanes);
+        let lanes = (lanes, identity.as_ref().map_or(lanes, |it| it.layout.lanes.min(lanes)));
         let mut overview = Overview::of(nodes, servers, lanes, self.replication.max(replication));
-        overview.findings.splice(..0, halt);
+        let ended = identity.and_then(|it| it.check_not_ended().err()).map(|it| it.to_string());
+        overview
+            .findings
+            .splice(..0, ended.or(halt).map(|why| format!("No node may run, as {why}.")));
         overview
     }
 
-    /// Why the ledger is halted or has ended, if so. No node is left to say so.
+    async fn identity(&self) -> Option<Identity> {
+        timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.current_identity()).await.ok()?.ok()
+    }
+
+    /// Why the ledger is halted, if it is. No node is left to say so.
     async fn halt(&self) -> Option<String> {
-        let store = self.checkpoint_store.as_ref()?;
-        let (identity, checked) = tokio::join!(
-            timeout(STORE_PATIENCE, store.current_identity()),
-            timeout(STORE_PATIENCE, store.check_not_halted()),
-        );
-        if let Ok(Ok(identity)) = identity
-            && let Err(ended) = identity.check_not_ended()
-        {
-            return Some(format!("No node may run, as {ended}."));
-        }
-        let halted = checked.ok()?.err().filter(|error| !error.is_retryable())?;
-        Some(format!("No node may run, as {halted}."))
+        let checked = timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.check_not_halted());
+        checked.await.ok()?.err().filter(|error| !error.is_retryable()).map(|it| it.to_string())
     }
 
     async fn recorded_log_servers(&self) -> Option<LogServers> {
@@ -165,13 +161,13 @@ pub async fn listening(addresses: impl Iterator<Item = &String>) -> Vec<String> 
 impl Overview {
     /// The overview of an embedded ledger, whose only node has this status.
     pub fn of_embedded(node: &NodeConfig, status: Status) -> Overview {
-        Overview::of(vec![NodeOverview::new(node, Ok(status))], Vec::new(), 0, 0)
+        Overview::of(vec![NodeOverview::new(node, Ok(status))], Vec::new(), (0, 0), 0)
     }
 
     fn of(
         mut nodes: Vec<NodeOverview>,
         mut log_servers: Vec<LogServerOverview>,
-        lanes: u16,
+        (lanes, in_use): (u16, u16),
         replication: usize,
     ) -> Overview {
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
@@ -192,16 +188,20 @@ impl Overview {
             log_servers[index].safe_to_restart =
                 status.is_some() && lanes.iter().all(|lane| lane.can_spare(name, &log_servers));
         }
+        let (used, unused) = lanes.split_at(in_use.into());
         let is_log_whole = log_servers.iter().all(|it| it.ready)
             && lanes.iter().all(|lane| lane.is_whole() && lane.assigned >= replication);
         Overview {
             healthy: nodes.iter().all(|node| node.ready) && is_log_whole,
             serving: nodes.iter().all(|node| is_served(node.shard))
-                && lanes.iter().all(LaneOverview::has_majority),
+                && used.iter().all(LaneOverview::has_majority),
             epoch,
             kafka: KafkaTimes::merged(nodes.iter().flat_map(|it| &it.status).map(|it| &it.kafka)),
-            findings: [order_log::findings(&log_servers, &lanes, replication), findings(&nodes)]
-                .concat(),
+            findings: [
+                order_log::findings(&log_servers, (used, unused), replication),
+                findings(&nodes),
+            ]
+            .concat(),
             nodes,
             log_servers,
             lanes,

@@ -59,6 +59,8 @@ pub(super) struct Judge {
     pub lanes: BTreeMap<LaneId, Lane>,
     /// The newest checkpoint that the log is known to hold.
     checkpoint: Epoch,
+    /// How many lanes that checkpoint has in use.
+    lanes_in_use: usize,
     /// The newest epoch that is known to have run, and a witness of that.
     ran: (Epoch, String),
 }
@@ -91,14 +93,17 @@ impl Judge {
         };
         let lanes = try_join_all(lanes.iter().map(|&lane| open(lane))).await?.into_iter().collect();
         let (client, ran) = (client.clone(), Default::default());
-        Ok(Judge { client, ledger, lanes, checkpoint: checkpoint.epoch, ran })
+        let lanes_in_use = checkpoint.lanes.len();
+        Ok(Judge { client, ledger, lanes, checkpoint: checkpoint.epoch, lanes_in_use, ran })
     }
 
     /// Judges the claim that a record was read. It may be of any lane.
     pub async fn read(&self, position: LogPosition, witness: &str) -> Result<()> {
         let LogPosition { lane, timeline, leader, offset } = position;
         let holds = |history: &History| history.holds(offset, Origin { timeline, leader });
-        if self.lanes.get(&lane).is_some_and(|known| holds(&known.history))
+        // The checkpoint has all that a retired lane ever ran, so the ledger must not wait for that.
+        if usize::from(lane.0) >= self.lanes_in_use
+            || self.lanes.get(&lane).is_some_and(|known| holds(&known.history))
             || holds(&self.client.history(lane.0).await)
         {
             return Ok(());

@@ -7,6 +7,8 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -30,14 +32,15 @@ pub(super) struct LastRead {
     pub path: PathBuf,
     pub ledger: u64,
     /// How many losses of the order log operators have accepted so far.
-    pub accepted_losses: u64,
+    pub accepted_losses: Arc<AtomicU64>,
 }
 
 impl LastRead {
     /// The lane, the timeline, the leader, the offset and a checksum.
     fn encode(&self, LogPosition { lane, timeline, leader, offset }: LogPosition) -> [[u8; 8]; 5] {
         let (lane, offset) = (lane.0.into(), offset as u64);
-        let facts = [VERSION, self.ledger, self.accepted_losses, lane, timeline, leader, offset];
+        let accepted_losses = self.accepted_losses.load(Relaxed);
+        let facts = [VERSION, self.ledger, accepted_losses, lane, timeline, leader, offset];
         let checksum = xxh3_64(facts.map(u64::to_le_bytes).as_flattened());
         [lane, timeline, leader, offset, checksum].map(u64::to_le_bytes)
     }

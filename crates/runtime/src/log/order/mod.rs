@@ -88,7 +88,9 @@ impl OrderLog {
         let last_read = LastRead {
             path: own.dir.join(LAST_READ_FILE),
             ledger: identity.ledger,
-            accepted_losses: patiently(|| checkpoint_store.log_losses()).await?.accepted,
+            accepted_losses: Arc::new(
+                patiently(|| checkpoint_store.log_losses()).await?.accepted.into(),
+            ),
         };
         last_read.create().await?;
         let on_disk = last_read.load().await?;
@@ -102,7 +104,7 @@ impl OrderLog {
             provenance: noted,
             checked: watch::Sender::default(),
             wanted,
-            accepted_losses: last_read.accepted_losses,
+            accepted_losses: last_read.accepted_losses.clone(),
             judged: watch::Sender::default(),
             awaited: watch::Sender::default(),
         });
@@ -119,7 +121,7 @@ impl OrderLog {
             let (appender, own) = (client.clone(), setup.clone());
             tasks.spawn(async move {
                 // A replay may be of a backup, and must not have the real store left behind.
-                if own.replay.is_none() {
+                if !own.only_replays {
                     store_moves::claim(&appender, id, &own.checkpoint_store, mark).await?;
                 }
                 append_packed(appender, id, batches).await
@@ -133,7 +135,7 @@ impl OrderLog {
         let retired = watch::Sender::default();
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
-        if setup.replay.is_none() {
+        if !setup.only_replays {
             tasks.spawn(store_copies::announce(setup.clone()));
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));

@@ -6,6 +6,7 @@
 //! one that has stopped cleanly, is restoring its tables or has never run: what those remember is in
 //! their testimonies. An operator can give up the others by name.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -92,7 +93,8 @@ pub(crate) async fn stand_down(
     store: &CheckpointStore,
 ) -> Result<()> {
     let accepted_losses = store.log_losses().await?.accepted;
-    let last_read = LastRead { path: own.dir.join(LAST_READ_FILE), ledger, accepted_losses };
+    let path = own.dir.join(LAST_READ_FILE);
+    let last_read = LastRead { path, ledger, accepted_losses: Arc::new(accepted_losses.into()) };
     let idle = Testimony::Idle(last_read.load().await?);
     if store.testimony(&own.name, accepted_losses).await? != idle {
         store.testify(&own.name, accepted_losses, &idle).await?;

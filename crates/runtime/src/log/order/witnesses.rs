@@ -10,6 +10,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -51,8 +52,8 @@ pub(super) struct Witnesses {
     pub checked: watch::Sender<BTreeSet<u64>>,
     /// Records that were read from other timelines than those.
     pub wanted: mpsc::UnboundedSender<LogPosition>,
-    /// How many losses of the order log operators had accepted when the replica started.
-    pub accepted_losses: u64,
+    /// How many losses of the order log operators had accepted at the last check. The notes carry it.
+    pub accepted_losses: Arc<AtomicU64>,
     /// The timelines that the latest check is about. It is empty until that has asked the lanes.
     pub judged: watch::Sender<BTreeSet<u64>>,
     pub awaited: watch::Sender<Awaited>,
@@ -82,9 +83,9 @@ impl Witnesses {
     /// Why the lanes take no events, if they wait for a witness.
     pub fn problems(&self) -> Vec<String> {
         let Awaited { kafka_or_store, replicas } = &*self.awaited.borrow();
-        let unchecked = kafka_or_store.then(|| match self.setup.replay {
-            Some(_) => format!("{UNCHECKED}; {WITHOUT_KAFKA}"),
-            None => UNCHECKED.to_owned(),
+        let unchecked = kafka_or_store.then(|| match self.setup.only_replays {
+            true => format!("{UNCHECKED}; {WITHOUT_KAFKA}"),
+            false => UNCHECKED.to_owned(),
         });
         unchecked.into_iter().chain((!replicas.is_empty()).then(|| waiting_for(replicas))).collect()
     }
@@ -190,9 +191,11 @@ impl Witnesses {
         let go_on = async {
             self.awaited.send_modify(|it| it.kafka_or_store = !unused.is_empty());
             // A replay borrows a node's name, and answers no client.
-            if self.setup.replay.is_none() {
+            if !self.setup.only_replays {
                 let reading = Testimony::Reading(current.iter().map(|it| it.1).collect());
-                let accepted = self.accepted_losses;
+                // A node that was cut off while a loss was accepted must go on counting as a witness.
+                let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
+                self.accepted_losses.store(accepted, Relaxed);
                 patiently(|| checkpoint_store.testify(&own.name, accepted, &reading)).await?;
             }
             if has_resumed {
@@ -224,8 +227,7 @@ impl Witnesses {
     ) -> Result<()> {
         let Setup { identity, own, shard, checkpoint_store, replay, .. } = &*self.setup;
         let others = async {
-            let spares_kafka = replay.as_ref().is_some_and(|it| it.spares_kafka);
-            let patience = if spares_kafka { REPLAY_PATIENCE } else { Duration::MAX };
+            let patience = if replay.spares_kafka { REPLAY_PATIENCE } else { Duration::MAX };
             let _ = timeout(patience, heard.cancelled()).await;
             self.awaited.send_modify(|it| it.kafka_or_store = false);
             Ok(())
@@ -238,9 +240,9 @@ impl Witnesses {
                 for (position, node) in read {
                     judge.lock().await.read(position, &format!("node {node}")).await?;
                 }
-                awaited.retain(|node| match replay {
-                    Some(replay) => !replay.at_hand.contains(node),
-                    None => *node != own.name,
+                awaited.retain(|node| match self.setup.only_replays {
+                    true => !replay.at_hand.contains(node),
+                    false => *node != own.name,
                 });
                 let is_done = awaited.is_empty();
                 self.awaited.send_modify(|it| it.replicas = awaited);

@@ -37,6 +37,11 @@ impl Application {
         std::iter::successors(Some(self), |version| version.earlier.as_ref())
     }
 
+    /// The version that this one [upgrades](ApplicationBuilder::upgrades).
+    pub fn earlier(&self) -> Option<&Application> {
+        self.earlier.as_deref()
+    }
+
     /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes
     /// and placements.
     pub fn fingerprint(&self) -> u64 {
@@ -46,6 +51,12 @@ impl Application {
         let streams = Vec::from_iter(self.streams.iter().map(|it| (&it.name, it.partitions)));
         let definition = postcard::to_stdvec(&(&self.name, self.version, tables, streams));
         xxh3_64(&definition.expect("names and numbers can be serialized"))
+    }
+
+    /// A hash of how each column is stored, which the [fingerprint](Self::fingerprint) leaves out.
+    pub fn stored_forms(&self) -> u64 {
+        let forms = Vec::from_iter(self.tables.iter().map(|it| &it.stored_forms));
+        xxh3_64(&postcard::to_stdvec(&forms).expect("names and numbers can be serialized"))
     }
 
     /// The tables whose rows [expire](Table::expires_after).
@@ -66,6 +77,12 @@ impl Application {
     /// The table with this name.
     pub fn table_named(&self, name: &str) -> Option<&TableSchema> {
         self.tables.iter().find(|table| table.name() == name)
+    }
+
+    /// The table of a stored key, if the application [places](Table::placed_by) its rows.
+    #[inline]
+    pub fn placed_table_of(&self, key: &[u8]) -> Option<&TableSchema> {
+        self.tables.get(usize::from(*key.first()?)).filter(|table| table.is_placed())
     }
 
     /// Lets one of the tables start from a `TABLE.recipe` file, which `generator` turns into rows.

@@ -54,7 +54,7 @@ pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn checkpoint_only_on_request(config: &Path) {
+pub(crate) fn checkpoint_only_on_request(config: &Path) {
     let mut table: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     let tuning = table.entry("tuning").or_insert_with(|| toml::Table::new().into());
     tuning.as_table_mut().unwrap().insert("checkpoint_interval_ms".into(), 3_600_000.into());
@@ -71,10 +71,15 @@ pub(crate) struct Embedded {
 
 impl Embedded {
     pub(crate) fn new() -> Embedded {
+        Self::of(|_| std::env::current_exe().unwrap())
+    }
+
+    /// `binary` is given a folder, and returns the executable that makes the ledger.
+    pub(crate) fn of(binary: impl FnOnce(&Path) -> PathBuf) -> Embedded {
         let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
-        let binary = std::env::current_exe().unwrap();
+        let folder = TempDir::new().unwrap();
         let mut site =
-            Embedded { binary, server: None, ports, reaper, folder: TempDir::new().unwrap() };
+            Embedded { binary: binary(folder.path()), server: None, ports, reaper, folder };
         site.restart().unwrap();
         checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
         site.restart().unwrap();

@@ -11,6 +11,7 @@
 
 mod placements;
 mod start;
+mod upgrade;
 mod warm_up;
 
 use std::pin::pin;
@@ -33,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
+use crate::answers::Siblings;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
 use crate::log::cluster::Replay;
@@ -184,6 +186,7 @@ impl Node {
         let checkpoint_store = CheckpointStore::open(&self.config.checkpoints)?;
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
+        self.gateway.ledger.get_or_init(|| first.ledger);
         let first_slots = first.slots_of(&self.own.name);
         // A replay for an export borrows a node's name, and so cannot claim anything under it.
         if !self.only_replays {
@@ -240,9 +243,9 @@ impl Node {
         }
     }
 
-    /// Closes a state store that has jammed, so that the next replica starts as after a restart,
-    /// and says whether it did. A disk that still fails then is waited out, and so is a cluster's
-    /// disk that is full at the start. Other errors are passed on.
+    /// Closes a state store that has jammed, or a cluster's that is corrupt, so that the next
+    /// replica starts as after a restart, and says whether it did. A disk that still fails then is
+    /// waited out, and so is a cluster's disk that is full at the start. Other errors are passed on.
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
@@ -250,6 +253,8 @@ impl Node {
             _ if self.only_replays => return Err(error),
             Some(StateStoreError::Jammed { .. }) => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
+            // Opening it again sets its tables aside.
+            Some(StateStoreError::Corrupt { .. }) if self.config.is_cluster() => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
             _ => return Err(error),
         }
@@ -310,9 +315,8 @@ impl Node {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
             self.stand_down(ledger).await;
-            let (versions, slots) =
-                ((&self.application, application.version()), identity.layout.slots_of(id.shard));
-            placements::check(versions, (&self.own.name, &slots), &ledger.checkpoint_store).await?;
+            let slots = identity.layout.slots_of(id.shard);
+            upgrade::check((identity, application), slots, &ledger.checkpoint_store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
@@ -322,9 +326,15 @@ impl Node {
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
         let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
+        let is_last =
+            |ending: &_| stopping.is_cancelled() || matches!(ending, Ok(Ending::Stop(..)));
         let driving = async {
             // A replay for an export may run beside the node whose name it has.
-            if self.only_replays { driver.run().await } else { uploader.beside(driver.run()).await }
+            if self.only_replays {
+                driver.run().await
+            } else {
+                uploader.beside(driver.run(), is_last).await
+            }
         };
         let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
@@ -350,7 +360,14 @@ impl Node {
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
+        let checkpoint_store = &ledger.checkpoint_store;
+        let siblings = Siblings { config: &self.config, identity, node: id, checkpoint_store };
         match ending? {
+            Ending::Stop(Stop::Unchecked(_), _)
+                if !self.only_replays && siblings.await_witness().await =>
+            {
+                tracing::info!("replaying again, beside a sibling that has the digests of results");
+            }
             Ending::Dismissed => {}
             Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
             Ending::Stop(stop, trusted) => {

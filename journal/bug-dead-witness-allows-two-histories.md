@@ -5,11 +5,11 @@ had paid them, and the ledger halted only when that node returned. By reading, a
 
 **The cause.** A witness's silence was taken for consent.
 
-**The fix.** A replica writes a *testimony* to the checkpoint store before it reads a timeline, once it has checked that against its own notes. A lane that has resumed takes no batch while a replica
+**The fix.** A replica writes a *deposition* to the checkpoint store before it reads a timeline, once it has checked that against its own notes. A lane that has resumed takes no batch while a replica
 of its shard was last known to read another timeline. An alert names it. `order-log recover --without NODE` gives it up, until it runs again. (`runtime/src/log/order/replicas.rs`)
 
-A node that stops cleanly, or is about to restore its tables, puts its notes in its testimony instead, and the others judge those. So neither maintenance nor a long restore holds a lane. Nor does a node that has never run, or any after
-`--accept-data-loss`. A failover, or the restart of a minority, begins no timeline and waits for nobody. A replay needs each replica's folder or testimony, and Kafka unless `--accept-missing-results` is given.
+A node that stops cleanly, or is about to restore its tables, puts its notes in its deposition instead, and the others judge those. So neither maintenance nor a long restore holds a lane. Nor does a node that has never run, or any after
+`--accept-data-loss`. A failover, or the restart of a minority, begins no timeline and waits for nobody. A replay needs each replica's folder or deposition, and Kafka unless `--accept-missing-results` is given.
 
 A node that was cut off while a loss was halted and accepted is awaited in the same way. If it is given up, it checks the new timeline on its return, against what it has in memory.
 
@@ -17,7 +17,7 @@ We looked for a proof that would spare the wait for a node that crashed long ago
 A lease in the store would do, but then an outage of the store would stop the ledger.
 
 **What it costs.** If a node has crashed and a majority of log servers then restarts, the ledger waits for that node or for an operator. The same holds for a node that cannot reach the store. Each start of a replica makes about
-ten small requests to the store, two of them writes. After a restart of the log servers, an export without Kafka needs a flag. Nodes of an earlier release have left no testimony, so the first resumption after an upgrade gives them one second, as before.
+ten small requests to the store, two of them writes. After a restart of the log servers, an export without Kafka needs a flag. Nodes of an earlier release have left no deposition, so the first resumption after an upgrade gives them one second, as before.
 
 **The test.** `no_client_is_answered_from_a_restored_log_while_its_only_witness_is_down`, `a_whole_log_waits_for_a_dead_replica_until_that_returns_or_is_given_up`, `a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly`,
 and for the export `without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_risk`. Three tests of `witnesses.rs` restart the log while a node is away, and now give that node up. So does

@@ -29,7 +29,7 @@
 //! answers/       digests of the results since the newest checkpoint, which a replay must match
 //! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
-//! testimonies/   one per node: whether it reads the order log, and in which timelines
+//! depositions/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
@@ -49,6 +49,7 @@ mod configurations;
 mod coordinators;
 mod damage;
 mod delta;
+mod depositions;
 mod disputes;
 mod document;
 mod error;
@@ -81,7 +82,6 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
-mod testimonies;
 mod uploads;
 mod vacancy;
 
@@ -101,6 +101,7 @@ pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
 pub use self::damage::Salvage;
 pub use self::delta::Delta;
+pub use self::depositions::Deposition;
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
@@ -125,7 +126,6 @@ pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
 use self::spares::Spares;
 pub use self::staging::StagedTable;
-pub use self::testimonies::Testimony;
 
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use ledgerline_checkpoints::{CheckpointStore, Testimony, block_on};
+use ledgerline_checkpoints::{CheckpointStore, Deposition, block_on};
 use ledgerline_config::Config;
 use ledgerline_local::{Ports, Process, Reaper};
 use rdkafka::consumer::{BaseConsumer, Consumer};
@@ -90,9 +90,9 @@ impl Cluster {
         names.iter().filter_map(|name| self.process(name)).for_each(|process| process.kill());
     }
 
-    fn testimony(&self, node: &str) -> Testimony {
+    fn deposition(&self, node: &str) -> Deposition {
         let config = Config::load(&self.path("ledgerline.toml")).unwrap();
-        block_on(CheckpointStore::open(&config.checkpoints).unwrap().testimony(node, 0)).unwrap()
+        block_on(CheckpointStore::open(&config.checkpoints).unwrap().deposition(node, 0)).unwrap()
     }
 
     fn listed(&self, name: &str) -> Value {
@@ -347,7 +347,7 @@ fn a_whole_log_waits_for_a_dead_replica_until_that_returns_or_is_given_up() {
     let restart_logs = || (cluster.kill(&LOGS), cluster.launch(&LOGS));
     let lose_replica = |round| {
         cluster.transfer(dead, round);
-        eventually("it reads", || matches!(cluster.testimony(dead), Testimony::Reading(_)));
+        eventually("it reads", || matches!(cluster.deposition(dead), Deposition::Reading(_)));
         cluster.kill(&[dead]);
         restart_logs();
         cluster.assert_waits(node, &format!("--without {dead}"));
@@ -376,7 +376,7 @@ fn a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly() {
         }
         cluster.transfer(stopped, "first");
         cluster.process(stopped).unwrap().stop(PATIENCE);
-        matches!(cluster.testimony(stopped), Testimony::Idle(read) if !read.is_empty())
+        matches!(cluster.deposition(stopped), Deposition::Idle(read) if !read.is_empty())
     });
     cluster.kill(&LOGS);
     cluster.launch(&LOGS);

@@ -1,16 +1,16 @@
 //! Hearing every replica of a shard before one of its lanes goes on in a new timeline.
 //!
 //! Any one replica may be the only witness of batches that the lane has lost, and may have answered
-//! clients from them. So a replica [testifies](Testimony) in the checkpoint store before it reads a
+//! clients from them. So a replica leaves a [`Deposition`] in the checkpoint store before it reads a
 //! timeline, and the lane waits for each that was last known to read another. It does not wait for
 //! one that has stopped cleanly, is restoring its tables or has never run: what those remember is in
-//! their testimonies. An operator can give up the others by name.
+//! their depositions. An operator can give up the others by name.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_checkpoints::{CheckpointStore, Testimony, patiently};
+use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{LogPosition, ShardId};
@@ -42,12 +42,13 @@ impl Hearing {
         let mut hearing = Hearing::default();
         for member in identity.configuration.members.iter().filter(|it| it.id.shard == shard) {
             let name = &member.name;
-            match patiently(|| store.testimony(name, accepted)).await? {
-                Testimony::Idle(read) => {
+            match patiently(|| store.deposition(name, accepted)).await? {
+                Deposition::Idle(read) => {
                     hearing.read.extend(read.into_iter().map(|it| (it, name.clone())));
                 }
-                Testimony::Reading(checked) if timelines.iter().all(|it| checked.contains(it)) => {}
-                Testimony::Reading(_) => hearing.awaited.push(name.clone()),
+                Deposition::Reading(checked) if timelines.iter().all(|it| checked.contains(it)) => {
+                }
+                Deposition::Reading(_) => hearing.awaited.push(name.clone()),
             }
         }
         Ok(hearing)
@@ -95,9 +96,9 @@ pub(crate) async fn stand_down(
     let accepted_losses = store.log_losses().await?.accepted;
     let path = own.dir.join(LAST_READ_FILE);
     let last_read = LastRead { path, ledger, accepted_losses: Arc::new(accepted_losses.into()) };
-    let idle = Testimony::Idle(last_read.load().await?);
-    if store.testimony(&own.name, accepted_losses).await? != idle {
-        store.testify(&own.name, accepted_losses, &idle).await?;
+    let idle = Deposition::Idle(last_read.load().await?);
+    if store.deposition(&own.name, accepted_losses).await? != idle {
+        store.depose(&own.name, accepted_losses, &idle).await?;
     }
     Ok(())
 }
@@ -111,7 +112,7 @@ pub async fn go_on_without_node(
     let identity = store.current_identity().await?;
     let (id, node) = identity.configure(config).member(name).map(|(id, it)| (id, it.clone()))?;
     let accepted = store.log_losses().await?.accepted;
-    if let Testimony::Idle(_) = store.testimony(name, accepted).await? {
+    if let Deposition::Idle(_) = store.deposition(name, accepted).await? {
         return Ok(());
     }
     // A node that has checked the lanes would read on, with nobody waiting for it the next time.
@@ -123,5 +124,5 @@ pub async fn go_on_without_node(
             node.http
         );
     }
-    Ok(store.testify(name, accepted, &Testimony::Idle(Vec::new())).await?)
+    Ok(store.depose(name, accepted, &Deposition::Idle(Vec::new())).await?)
 }

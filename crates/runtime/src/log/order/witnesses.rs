@@ -17,7 +17,7 @@ use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
-use ledgerline_checkpoints::{CheckpointStore, Testimony, patiently};
+use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
 use ledgerline_engine::{LaneId, LogPosition};
 use ledgerline_kafka_connector::{Provenance, Published};
 use ledgerline_order_log::{Client, History, Origin};
@@ -135,7 +135,7 @@ impl Witnesses {
         }
     }
 
-    /// It also ends a check that still waits, as the siblings will now testify to the new timeline.
+    /// It also ends a check that still waits, as the siblings will now speak of the new timeline.
     async fn until_resumed(&self) {
         let _ = self.judged.subscribe().wait_for(|it| !it.is_empty()).await;
         let judged = self.judged.borrow().clone();
@@ -192,11 +192,11 @@ impl Witnesses {
             self.awaited.send_modify(|it| it.kafka_or_store = !unused.is_empty());
             // A replay borrows a node's name, and answers no client.
             if !self.setup.only_replays {
-                let reading = Testimony::Reading(current.iter().map(|it| it.1).collect());
+                let reading = Deposition::Reading(current.iter().map(|it| it.1).collect());
                 // A node that was cut off while a loss was accepted must go on counting as a witness.
                 let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
                 self.accepted_losses.store(accepted, Relaxed);
-                patiently(|| checkpoint_store.testify(&own.name, accepted, &reading)).await?;
+                patiently(|| checkpoint_store.depose(&own.name, accepted, &reading)).await?;
             }
             if has_resumed {
                 tracing::info!("the order log has resumed; checking it against its witnesses");

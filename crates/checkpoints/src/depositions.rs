@@ -1,7 +1,7 @@
 //! What each node has said of its reading of the order log, so that a lane that resumes knows whom to wait for.
 //!
 //! ```text
-//! testimonies/NODE/NUMBER.json   only the highest number counts, so a request that comes late spoils nothing
+//! depositions/NODE/NUMBER.json   only the highest number counts, so a request that comes late spoils nothing
 //! ```
 
 use ledgerline_engine::LogPosition;
@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 use super::objects::{Listed, is_number};
 use super::{CheckpointStore, CheckpointStoreError, Result, document};
 
-const TESTIMONIES: &str = "testimonies";
+const DEPOSITIONS: &str = "depositions";
 
 /// What a node knows of the order log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Testimony {
-    /// It reads nothing, and remembers these records. It testifies again before it reads any more.
+pub enum Deposition {
+    /// It reads nothing, and remembers these records. It makes another before it reads any more.
     Idle(Vec<LogPosition>),
     /// These timelines hold all that it had read before. It may have read any part of them since.
     Reading(Vec<u64>),
@@ -23,42 +23,42 @@ pub enum Testimony {
 
 #[derive(Serialize, Deserialize)]
 struct Document {
-    /// How many losses of the order log had been accepted. The next makes the testimony void.
+    /// How many losses of the order log had been accepted. The next makes the deposition void.
     accepted_losses: u64,
-    testimony: Testimony,
+    deposition: Deposition,
 }
 
 fn path(node: &str, number: u64) -> String {
-    format!("{TESTIMONIES}/{node}/{number:020}.json")
+    format!("{DEPOSITIONS}/{node}/{number:020}.json")
 }
 
 impl CheckpointStore {
-    /// A node's latest testimony. One that has never read, or not since `accepted_losses` became what
-    /// it is, has nothing to say. One whose testimony is corrupt may have read anything.
-    pub async fn testimony(&self, node: &str, accepted_losses: u64) -> Result<Testimony> {
+    /// A node's latest deposition. One that has never read, or not since `accepted_losses` became what
+    /// it is, has nothing to say. One whose deposition is corrupt may have read anything.
+    pub async fn deposition(&self, node: &str, accepted_losses: u64) -> Result<Deposition> {
         loop {
-            let Some(number) = self.testimony_numbers(node).await?.pop() else {
-                return Ok(Testimony::Idle(Vec::new()));
+            let Some(number) = self.deposition_numbers(node).await?.pop() else {
+                return Ok(Deposition::Idle(Vec::new()));
             };
             return match self.objects.find::<Document>(&path(node, number)).await {
                 Ok(None) => continue,
-                Ok(Some(it)) if it.accepted_losses >= accepted_losses => Ok(it.testimony),
-                Ok(Some(_)) => Ok(Testimony::Idle(Vec::new())),
-                Err(CheckpointStoreError::Corrupt { .. }) => Ok(Testimony::Reading(Vec::new())),
+                Ok(Some(it)) if it.accepted_losses >= accepted_losses => Ok(it.deposition),
+                Ok(Some(_)) => Ok(Deposition::Idle(Vec::new())),
+                Err(CheckpointStoreError::Corrupt { .. }) => Ok(Deposition::Reading(Vec::new())),
                 Err(error) => Err(error),
             };
         }
     }
 
-    /// Replaces a node's testimony.
-    pub async fn testify(&self, node: &str, accepted_losses: u64, said: &Testimony) -> Result<()> {
-        let wanted = document::encode(&Document { accepted_losses, testimony: said.clone() });
-        let mut numbers = self.testimony_numbers(node).await?;
+    /// Replaces a node's deposition.
+    pub async fn depose(&self, node: &str, accepted_losses: u64, said: &Deposition) -> Result<()> {
+        let wanted = document::encode(&Document { accepted_losses, deposition: said.clone() });
+        let mut numbers = self.deposition_numbers(node).await?;
         loop {
             let number = numbers.last().map_or(0, |last| last.saturating_add(1));
             let is_ours = self.objects.create(&path(node, number), wanted.clone()).await? == wanted;
             // The number may have been free only because a later writer had deleted it.
-            numbers = self.testimony_numbers(node).await?;
+            numbers = self.deposition_numbers(node).await?;
             if is_ours && numbers.pop_if(|last| *last == number).is_some() {
                 return self
                     .objects
@@ -69,8 +69,8 @@ impl CheckpointStore {
     }
 
     /// Lowest first.
-    async fn testimony_numbers(&self, node: &str) -> Result<Vec<u64>> {
-        let listed = self.objects.list(&format!("{TESTIMONIES}/{node}")).await?;
+    async fn deposition_numbers(&self, node: &str) -> Result<Vec<u64>> {
+        let listed = self.objects.list(&format!("{DEPOSITIONS}/{node}")).await?;
         let is_ours = |it: &&Listed| {
             is_number(it.stem(), 20, 10) && it.path.ends_with(&format!("/{}.json", it.stem()))
         };

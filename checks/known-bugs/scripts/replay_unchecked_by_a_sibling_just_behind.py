@@ -1,6 +1,7 @@
 """A node that has kept its disk takes its digests of results for complete, unless a sibling has uploaded later ones. If
 the sibling answered alone for less than its upload takes, and then lost its disk, a build with other logic changes those
 results in silence. $LEDGERLINE must be `fickle-app`."""
+import rig as module
 from rig import *
 os.environ["FICKLE"] = ""
 with Rig() as rig:
@@ -16,6 +17,8 @@ with Rig() as rig:
     rig.kill("node0"), shutil.rmtree(rig.dir / "node0")
     # As if the node had died before its upload.
     (rig.dir / "store/answers/0-0.digests").unlink(missing_ok=True)
+    module.BIN = shutil.copy(module.BIN, rig.dir / "new")
+    with open(module.BIN, "ab") as file: file.write(b"\0")
     os.environ["FICKLE"] = "fee"
     rig.start("node1")
     seen = []

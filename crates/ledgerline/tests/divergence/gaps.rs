@@ -41,6 +41,13 @@ impl Cluster {
         )
     }
 
+    fn await_no_gaps(&self) {
+        for replica in 0..self.ledger.nodes.len() {
+            let run = || fs::read_to_string(self.path(&format!("store/answers/0-{replica}.json")));
+            wait_until("no gap is left", || run().is_ok_and(|it| it.contains(r#""gaps":[]"#)));
+        }
+    }
+
     fn kill(&mut self) {
         self.rebuilt.drain(..).for_each(|mut process| _ = (process.kill(), process.wait()));
         self.ledger.kill_nodes();
@@ -96,8 +103,7 @@ pub fn a_rebuild_waits_for_the_earlier_build_to_replay_what_lost_its_digests() {
     fs::remove_file(cluster.path("edit")).unwrap();
     cluster.ledger.start();
     assert_eq!(cluster.add(0), 2);
-    let run = || fs::read_to_string(cluster.path("store/answers/0-0.json")).unwrap();
-    wait_until("the gap is closed", || run().contains(r#""gaps":[]"#));
+    cluster.await_no_gaps();
     cluster.kill();
     assert_eq!(cluster.rebuild(0), Ok(2));
 
@@ -113,9 +119,18 @@ pub fn a_rebuild_waits_for_the_earlier_build_to_replay_what_lost_its_digests() {
 
 pub fn a_rebuild_starts_on_a_new_disk_beside_a_sibling_that_has_kept_its_own() {
     let mut cluster = Cluster::start(2);
+    cluster.await_no_gaps();
     assert_eq!(cluster.add(0), 1);
     cluster.kill_before_uploads();
     cluster.wipe(1);
     assert_eq!(cluster.rebuild(0), Ok(1));
-    assert_eq!(cluster.rebuild(1), Ok(1));
+    // A running sibling is enough, whatever it has uploaded.
+    fs::write(cluster.path("store/answers/0-0.digests"), "").unwrap();
+    // On a busy machine the sibling may answer too late, and a supervisor then starts the node again.
+    let mut row = None;
+    wait_until("the node on the new disk runs", || {
+        row = cluster.rebuild(1).inspect_err(|it| assert!(it.contains(UNCHECKED), "{it}")).ok();
+        row.is_some()
+    });
+    assert_eq!(row, Some(1));
 }

@@ -192,7 +192,7 @@ impl Answers {
 
     /// Every batch that was answered before this replica started has a record now.
     pub fn note_replayed(&mut self) {
-        self.changed.send_if_modified(|has_replayed| !std::mem::replace(has_replayed, true));
+        self.changed.send_replace(true);
     }
 
     /// No replay begins before this checkpoint any more.

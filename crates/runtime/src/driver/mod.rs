@@ -177,6 +177,7 @@ impl Driver {
 
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
+        let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
         loop {
             let woke_at = self.started.elapsed();
@@ -199,10 +200,8 @@ impl Driver {
             while let Some(output) = self.next_output() {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
-                if let Output::Done(trace) = &output
-                    && self.replica.end_of_replay().is_some_and(|end| end <= trace.epoch)
-                {
-                    self.shell.answers.note_replayed();
+                if let Output::Done(trace) = &output {
+                    done = trace.epoch;
                 }
                 if let Output::Done(trace) = &output
                     && has_caught_up
@@ -221,6 +220,10 @@ impl Driver {
                 if may_yield && !self.inputs.is_empty() {
                     break;
                 }
+            }
+            if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
+                has_replayed = true;
+                self.shell.answers.note_replayed();
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

@@ -29,7 +29,9 @@
 //! answers/       digests of the results since the newest checkpoint, which a replay must match
 //! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
+//! testimonies/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
+//! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
@@ -66,6 +68,7 @@ mod order_log;
 mod overdue;
 mod part;
 mod patience;
+mod patrol;
 mod pin;
 mod placements;
 mod plan;
@@ -76,7 +79,9 @@ mod scratch;
 mod sharing;
 mod sorter;
 mod sources;
+mod spares;
 mod staging;
+mod testimonies;
 mod uploads;
 mod vacancy;
 
@@ -110,6 +115,7 @@ use self::objects::Objects;
 pub use self::objects::block_on;
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
+pub use self::patrol::Patrol;
 pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
@@ -117,7 +123,9 @@ pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
 pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
+use self::spares::Spares;
 pub use self::staging::StagedTable;
+pub use self::testimonies::Testimony;
 
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 
@@ -153,6 +161,7 @@ pub struct CheckpointStore {
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
     damage: Arc<Mutex<Damage>>,
+    spares: Arc<Mutex<Spares>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -161,8 +170,19 @@ impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, marks, bases_asked, late_shard, damage) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, damage, threads: 1 })
+        let (released, awaited, marks, bases_asked, late_shard, damage, spares) =
+            Default::default();
+        Ok(Self {
+            objects,
+            released,
+            awaited,
+            marks,
+            bases_asked,
+            late_shard,
+            damage,
+            spares,
+            threads: 1,
+        })
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.

@@ -6,15 +6,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use ledgerline_security::resources::is_shortage;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
 use raft_log::{RaftLog, RaftLogRecord};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::MAX_RECORD_BYTES;
-use crate::raft::{LogId, Payload, Snapshot, Vote, record_of};
+use crate::raft::{LogId, Payload, Snapshot, SnapshotMeta, Vote, record_of};
 use crate::wire::frame::invalid;
+use crate::{History, Label, MAX_RECORD_BYTES, Member};
 
 const WAL: &str = "wal";
 const DISK_ID: &str = "disk-id";
@@ -30,8 +31,7 @@ impl raft_log::Types for WalTypes {
     type LogId = Stored<LogId>;
     type LogPayload = Stored<Payload>;
     type Vote = Stored<Vote>;
-    /// The snapshot, and the last entry that is known to be committed.
-    type UserData = Stored<(Snapshot, Option<LogId>)>;
+    type UserData = Stored<Summary>;
     type Callback = mpsc::SyncSender<io::Result<()>>;
 
     fn log_index(id: &Self::LogId) -> u64 {
@@ -40,6 +40,32 @@ impl raft_log::Types for WalTypes {
 
     fn payload_size(payload: &Self::LogPayload) -> u64 {
         record_of(&payload.0).map_or(1, |record| record.len() as u64)
+    }
+}
+
+/// A snapshot, and the last entry that is known to be committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Summary {
+    snapshot: (SnapshotMeta, u64, Vec<Member>, u16, History),
+    committed: Option<LogId>,
+    /// Format 3 ends before this.
+    #[serde(deserialize_with = "zero_if_absent")]
+    label: Label,
+}
+
+fn zero_if_absent<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Label, D::Error> {
+    Ok(Label::deserialize(deserializer).unwrap_or(0))
+}
+
+impl Summary {
+    pub fn new(snapshot: Snapshot, committed: Option<LogId>) -> Summary {
+        let Snapshot { meta, first, assigned, lanes, history, label } = snapshot;
+        Summary { snapshot: (meta, first, assigned, lanes, history), committed, label }
+    }
+
+    pub fn into_parts(self) -> (Snapshot, Option<LogId>) {
+        let Summary { snapshot: (meta, first, assigned, lanes, history), committed, label } = self;
+        (Snapshot { meta, first, assigned, lanes, history, label }, committed)
     }
 }
 
@@ -111,10 +137,15 @@ pub(super) fn sync(wal: &mut Wal) -> io::Result<impl FnOnce() -> io::Result<()> 
     Ok(move || result.recv().unwrap_or(Err(io::ErrorKind::BrokenPipe.into())))
 }
 
-/// The number that names this copy. It is drawn anew if it is missing, or the copy is empty.
+/// The number that names this copy. It is drawn anew if it is missing or garbled, or the copy is
+/// empty. A new one says that the copy may have lost entries, so a failed read must not draw one.
 pub(super) fn disk_id(dir: &Path, is_empty: bool) -> io::Result<u64> {
     let path = dir.join(DISK_ID);
-    let found = fs::read_to_string(&path).ok().and_then(|text| text.trim().parse().ok());
+    let found = match fs::read(&path) {
+        Ok(bytes) => String::from_utf8_lossy(&bytes).trim().parse().ok(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        Err(error) => return Err(error),
+    };
     if let Some(id) = found.filter(|_| !is_empty) {
         return Ok(id);
     }
@@ -133,6 +164,7 @@ pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, Other, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | Other | UnexpectedEof)
+        && !is_shortage(error)
 }
 
 /// Cuts the log off before its first bad record. Says whether that was only a torn write.

@@ -50,6 +50,20 @@ fn reopened(dir: &Path) -> (u64, u64) {
     (store.disk, entries.len() as u64)
 }
 
+#[test]
+fn a_shortage_is_taken_neither_for_damage_nor_for_a_bad_disk() {
+    use rustix::io::Errno;
+    for code in [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN] {
+        // That is how raft-log passes some errors on.
+        let wrapped = io::Error::other(format!("{}; when:(open)", io::Error::from(code)));
+        for error in [code.into(), wrapped] {
+            assert!(!files::is_damage(&error));
+            let advice = crate::Error::of_folder(Path::new("lanes"), error).to_string();
+            assert!(advice.contains("ulimit") && !advice.contains("empty folder"), "{advice}");
+        }
+    }
+}
+
 fn cases() -> ProptestConfig {
     // Each case makes a dozen fsyncs.
     ProptestConfig::with_cases(ProptestConfig::default().cases / 8)
@@ -110,4 +124,16 @@ fn a_copy_that_lacks_a_segment_loses_its_identity() {
         fs::remove_file(&segments[missing]).unwrap();
         assert_ne!(reopened(&dir).0, disk);
     }
+}
+
+#[test]
+fn a_snapshot_of_format_3_is_read_with_no_label() {
+    let snapshot = Snapshot { first: 7, lanes: 2, label: 9, ..Snapshot::default() };
+    let committed = Some(LogId::new(LeaderId { term: 1, node_id: 1 }, 8));
+    let read = |bytes: Vec<u8>| postcard::from_bytes::<Summary>(&bytes).unwrap().into_parts();
+    let new = postcard::to_stdvec(&Summary::new(snapshot.clone(), committed)).unwrap();
+    assert_eq!(read(new), (snapshot.clone(), committed));
+    let Snapshot { meta, first, assigned, lanes, history, .. } = snapshot.clone();
+    let old = postcard::to_stdvec(&(meta, first, assigned, lanes, history, committed)).unwrap();
+    assert_eq!(read(old), (Snapshot { label: 0, ..snapshot }, committed));
 }

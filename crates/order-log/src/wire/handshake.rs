@@ -1,8 +1,8 @@
 //! The first bytes on a connection.
 //!
-//! The dialler sends one plain byte that says whether the connection is for heartbeats, because
-//! the server must choose a thread for it before TLS begins. Under TLS it then says whom it
-//! expects, and the server gives a verdict. A refusal reveals nothing about the server.
+//! The dialler sends one plain byte that says whether the connection is for heartbeats, which
+//! have a thread of their own. Under TLS it then says whom it expects, and the server gives a
+//! verdict. A refusal reveals nothing about the server.
 
 use std::io;
 use std::time::Duration;
@@ -25,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAGIC: [u8; 8] = *b"LDGRRAFT";
 /// Covers the frames and the messages in them. Every version starts with a hello of this shape.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 const WELCOME: u64 = 0;
 
 /// The verdicts from 1 up, in the order of the hello's words.

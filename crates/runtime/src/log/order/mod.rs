@@ -9,13 +9,14 @@ mod last_read;
 mod packing;
 mod reader;
 mod recover;
+mod replicas;
 mod servers;
 mod store_copies;
+mod store_moves;
 mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -36,6 +37,8 @@ pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub(crate) use self::recover::check_log_holds_newest;
 pub use self::recover::{Recovery, recover};
+pub(crate) use self::replicas::stand_down;
+pub use self::replicas::{awaited_replicas, go_on_without_node};
 pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
 use self::store_copies::Elsewhere;
 use self::witnesses::{Witnesses, watch_for_halt};
@@ -48,10 +51,6 @@ const MAX_QUEUED_BATCHES: usize = 32;
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
 const TRIM_RETRY: Duration = Duration::from_secs(5);
-const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
-                         until it has been checked against Kafka and the checkpoint store; bring \
-                         back every results partition and the store, as \"When old disks come back\" \
-                         in docs/order-log.md describes";
 
 /// The lanes of one shard.
 pub struct OrderLog {
@@ -63,6 +62,8 @@ pub struct OrderLog {
     /// For each of those lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
     elsewhere: watch::Receiver<Elsewhere>,
+    /// What the store lacks, if it is a copy that was left behind.
+    missing_marks: watch::Receiver<Vec<String>>,
     store_url: String,
 }
 
@@ -89,6 +90,7 @@ impl OrderLog {
             ledger: identity.ledger,
             accepted_losses: patiently(|| checkpoint_store.log_losses()).await?.accepted,
         };
+        last_read.create().await?;
         let on_disk = last_read.load().await?;
         let read = on_disk.iter().map(|&position| (position.lane, position)).collect();
         let (noted, provenance) =
@@ -100,18 +102,28 @@ impl OrderLog {
             provenance: noted,
             checked: watch::Sender::default(),
             wanted,
-            is_waiting: Default::default(),
+            accepted_losses: last_read.accepted_losses,
+            judged: watch::Sender::default(),
+            awaited: watch::Sender::default(),
         });
         tasks.spawn(last_read.keep(provenance.clone()));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
         tasks.spawn(watch_for_halt(checkpoint_store.clone()));
 
         let caught_up = CaughtUp::new(identity.layout.lanes);
+        let mark = rand::random();
         let lanes = identity.layout.lanes_of(*shard).map(|id| {
             let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
             // A replica asks again only once it has its answer, which bounds this queue.
             let (reads, requests) = mpsc::unbounded_channel();
-            tasks.spawn(append_packed(client.clone(), id, batches));
+            let (appender, own) = (client.clone(), setup.clone());
+            tasks.spawn(async move {
+                // A replay may be of a backup, and must not have the real store left behind.
+                if own.replay.is_none() {
+                    store_moves::claim(&appender, id, &own.checkpoint_store, mark).await?;
+                }
+                append_packed(appender, id, batches).await
+            });
             let reader =
                 Reader { witnesses: witnesses.clone(), lane: id, caught_up: caught_up.clone() };
             tasks.spawn(reader.run(requests));
@@ -121,11 +133,17 @@ impl OrderLog {
         let retired = watch::Sender::default();
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
-        if !setup.only_replays {
+        if setup.replay.is_none() {
             tasks.spawn(store_copies::announce(setup.clone()));
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));
-        tasks.spawn(trim_retired(witnesses.clone(), retired.subscribe(), elsewhere.clone()));
+        let (missed, missing_marks) = watch::channel(Vec::new());
+        tasks.spawn(trim_retired(
+            witnesses.clone(),
+            retired.subscribe(),
+            elsewhere.clone(),
+            missed,
+        ));
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {
@@ -136,6 +154,7 @@ impl OrderLog {
             provenance,
             retired,
             elsewhere,
+            missing_marks,
             store_url,
         })
     }
@@ -183,14 +202,17 @@ impl OrderLog {
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
-        let unchecked = self.witnesses.is_waiting.load(Relaxed).then(|| UNCHECKED.to_owned());
+        let unchecked = self.witnesses.problems();
         let problems = self.client.problems().into_iter().chain(unchecked).map(|message| Alert {
             kind: "order_log".into(),
             subject: "log servers".into(),
             message,
         });
         let elsewhere = self.elsewhere.borrow().clone().into_iter().flatten();
-        problems.chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
+        let moved = store_moves::alert(&self.store_url, &self.missing_marks.borrow());
+        problems
+            .chain(elsewhere.map(|node| store_copies::alert(&self.store_url, node)))
+            .chain(moved)
     }
 }
 
@@ -245,12 +267,23 @@ async fn trim_retired(
     witnesses: Arc<Witnesses>,
     mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
     mut elsewhere: watch::Receiver<Elsewhere>,
+    missing_marks: watch::Sender<Vec<String>>,
 ) -> Result<()> {
+    let Setup { identity, shard, checkpoint_store, .. } = &*witnesses.setup;
     while retired.changed().await.is_ok() {
         // A trim would hide what a restored log holds in place of the checkpoint's batches.
         witnesses.admit(None).await;
         let _ = elsewhere.wait_for(|nodes| nodes.as_ref().is_some_and(Vec::is_empty)).await;
         let lanes = retired.borrow_and_update().clone();
+        let own = identity.layout.lanes_of(*shard);
+        missing_marks.send_replace(
+            store_moves::signs_of_a_move(&witnesses.client, own, checkpoint_store).await?,
+        );
+        if !missing_marks.borrow().is_empty() {
+            tokio::time::sleep(TRIM_RETRY).await;
+            retired.mark_changed();
+            continue;
+        }
         let trims = lanes.into_iter().map(async |(lane, offset)| {
             witnesses.client.trim(lane.0, offset).await.inspect_err(|error| {
                 tracing::warn!("the retired records of lane {lane} stay for now: {error}");

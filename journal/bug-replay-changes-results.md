@@ -19,7 +19,7 @@ Results from before this change go unchecked.
 
 **The attack.** The tests fail with the comparison, or the checkpoint at a stop, switched off. A real power cut of an embedded ledger, followed by a hotfix, still changed an answered result in 6 of 6 tries. An embedded ledger now syncs
 the digests before it answers, many at a time, and waits up to a minute for that. None of 6 tries then changed a result. It costs a second sync for each answer: one request at a time took 13 ms instead of 8 ms, on a loop device of a busy machine.
-`an_embedded_ledger_syncs_a_digest_before_it_answers` fails without it. A cluster does not sync them, which would put every node's disk in the way of each answer and still not cover lost disks. See below for that gap.
+`an_embedded_ledger_syncs_a_digest_before_it_answers` fails without it. A cluster does not sync them, which would put every node's disk in the way of each answer and still not cover lost disks.
 A rolling restart with a harmless rebuild, and a start on a ledger from before this change, raised no alarm. A bad hotfix on one running node halted the cluster in 4 of 4 tries. Going back to the old build was enough in 3. In the fourth the hotfix had answered
 first, so the old build was refused too. The message and the docs now lead to `results accept-changes` for that.
 

@@ -42,7 +42,7 @@ That is safe only if nothing has acted on such a batch. Three things had, and no
 - **422 `key_reused`** was said as soon as a rival was logged. It now waits until the rival has run.
 - **An operator's decision** was acknowledged when it was logged. The acknowledgement now waits until its epoch is done, so one that is dropped has to be repeated.
 - **An executor that borrows no row** could run an epoch beyond the end, since only owners held back. A verdict on a poison event names an epoch and a position, which could then be another event's.
-  It now waits for the plans of all earlier epochs. No test shows this one: we found it by reading.
+  It now waits for the plans of all earlier epochs. We found it by reading, and `engine/tests/held_calls.rs` now shows it.
 
 A node that sleeps through the change could also take the new epochs in Kafka for proof that its old lanes had lost batches. It looks for a newer deal before it halts the ledger. No planted bug shows that a test needs this.
 

@@ -44,16 +44,26 @@ impl InFlight {
         }
     }
 
-    /// Whether to declare a batch of this epoch now. One that is being declared may be of any size.
-    pub fn has_room(&self, epoch: Epoch, context: &Context) -> bool {
-        let most = context.layout().declared_bytes();
-        let all = self.batches.values().map(|stay| match &stay.stage {
-            Stage::Declaring => most,
-            Stage::Running(declared) => declared.event_bytes.min(most) + declared.batch_bytes,
-            _ => 0,
-        });
-        context.open.contains_key(&epoch)
-            && (epoch == context.done.next() || all.sum::<usize>() < context.settings().ahead_bytes)
+    /// Whether to declare a lane's batch of this epoch now.
+    ///
+    /// Only the batches before it count, and each as the most that it may yet take. So the answer
+    /// can only change to yes, and does not depend on the order in which lanes are read. A verdict
+    /// on a poison event needs that, as the replay must get as far as the first run did.
+    pub fn has_room(&self, (epoch, lane): (Epoch, LaneId), context: &Context) -> bool {
+        if !context.open.contains_key(&epoch) {
+            return false;
+        }
+        let most_keys = context.layout().declared_bytes();
+        let most = most_keys.saturating_add(context.settings().batch_bytes);
+        let bytes = |batch| match self.batches.get(&batch).map(|stay| &stay.stage) {
+            None | Some(Stage::Declaring) => most,
+            Some(Stage::Running(it)) => most.min(it.event_bytes.min(most_keys) + it.batch_bytes),
+            Some(_) => 0,
+        };
+        let of_epoch = |&epoch: &Epoch| self.released.keys().map(move |&lane| (epoch, lane));
+        let earlier = context.open.keys().flat_map(of_epoch).take_while(|&it| it < (epoch, lane));
+        epoch == context.done.next()
+            || earlier.map(bytes).fold(0, usize::saturating_add) < context.settings().ahead_bytes
     }
 
     /// Has a batch declared.
@@ -125,6 +135,11 @@ impl InFlight {
 
     pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {
         self.released.iter().map(|(&lane, &epoch)| (lane, epoch))
+    }
+
+    pub fn unreleased(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        let batches = self.batches.iter().filter(|(_, it)| !matches!(it.stage, Stage::Released(_)));
+        batches.map(|(&(epoch, _), stay)| (epoch, stay.state_after.digest))
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {

@@ -95,6 +95,8 @@ struct Track {
     steps: usize,
     /// The stretch that it is in, and how many transactions and bytes of that it has passed.
     place: (usize, u32, usize),
+    /// Whether it has come to a call that is held, or has given up.
+    has_failed: bool,
     outcomes: Vec<u8>,
     /// Its part of each stretch's [weight](Ran::weight).
     weights: Vec<usize>,
@@ -141,8 +143,11 @@ impl Tracks {
         let joined = self.deal.schedule(setup).ok_or(Failure::GivenUp).and_then(|schedule| {
             let run = self.run.get_or_init(|| self.start(schedule, setup));
             let run = run.as_ref().ok_or(Failure::GivenUp)?;
-            let is_last = self.take_turns(home, run, schedule, caller)?;
-            is_last.then(|| self.join(run, schedule, setup)).transpose()
+            let is_last = self.take_turns(home, run, schedule, caller);
+            if matches!(is_last, Err(Failure::Held)) {
+                self.run_what_is_not_held(run, schedule, caller);
+            }
+            is_last?.then(|| self.join(run, schedule, setup)).transpose()
         });
         let joined = match joined {
             Ok(None) => return Ok(None),
@@ -216,6 +221,7 @@ impl Tracks {
             if let Some(mut track) = track.filter(|it| it.place.0 < self.stretches.len()) {
                 let steps = track.steps;
                 let advanced = track.advance(at, &self.stretches, (run, schedule), caller);
+                track.has_failed = advanced.is_err();
                 is_waiting = !advanced.inspect_err(|_| unfinished.store(0, Release))?;
                 if !is_waiting {
                     match count_down(unfinished, 0) {
@@ -235,6 +241,27 @@ impl Tracks {
                 at = (at + 1) % run.tracks.len();
             }
             std::hint::spin_loop();
+        }
+    }
+
+    /// Runs each track until it comes to a held call, or waits for one. Nothing comes of that. But
+    /// several tracks can hang at once, and each event can be judged only if a replay comes to it.
+    #[cold]
+    fn run_what_is_not_held(&self, run: &Run, schedule: &Schedule, caller: Caller) {
+        let advance = |(at, track): (usize, &Apart<Mutex<Track>>)| {
+            let Ok(mut track) = track.0.lock() else { return 0 };
+            if !track.has_failed {
+                let advanced = track.advance(at, &self.stretches, (run, schedule), caller);
+                track.has_failed = advanced.is_err();
+            }
+            track.passed
+        };
+        let mut before = None;
+        loop {
+            let passed: usize = run.tracks.iter().enumerate().map(advance).sum();
+            if before.replace(passed) == Some(passed) {
+                return;
+            }
         }
     }
 

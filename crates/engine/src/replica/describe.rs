@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::jobs::forwarding;
 use crate::shard::Shard;
-use crate::{Report, Wait};
+use crate::{Epoch, Report, Wait};
 
 impl Replica {
     /// Describes the replica's state.
@@ -14,6 +14,7 @@ impl Replica {
         Report {
             done: context.done,
             released: in_flight.released().collect(),
+            answered_before: None,
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
@@ -32,6 +33,11 @@ impl Replica {
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }
+    }
+
+    /// The epoch and digest of each batch in flight whose answers have not left, oldest first.
+    pub fn unanswered_batches(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.shard.in_flight.unreleased()
     }
 
     /// [`Report::caught_up`], without the cost of a report.

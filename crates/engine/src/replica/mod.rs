@@ -221,7 +221,8 @@ impl Replica {
     fn take_batches(&mut self) {
         let Shard { in_flight, context, .. } = &mut self.shard;
         for lane in &mut self.lanes {
-            while let Some(ordered) = lane.next_ordered(|epoch| in_flight.has_room(epoch, context))
+            let id = lane.id();
+            while let Some(ordered) = lane.next_ordered(|at| in_flight.has_room((at, id), context))
             {
                 in_flight.handle_ordered(ordered, context);
             }

@@ -1,0 +1,212 @@
+//! How far a replica gets while its guard holds calls back. A verdict on a poison event needs a
+//! replay to get as far as the first run did, and no event to run under another's name.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::erased::{LedgerTime, StreamId};
+use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
+use ledgerline_engine::{
+    Call, CallKind, Checkpoint, ChunkBuilder, Epoch, Finished, Guard, Input, LaneId, Layout,
+    NodeId, Output, Partition, Position, Replica, RestoredKeys, Ruling, Settings, Setup, ShardId,
+    Threads,
+};
+use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::boundary::Boundary;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+const MARKS: Table<u32, Mark> = Table::new("marks", &["id"]);
+
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    is_set: bool,
+}
+
+#[derive(Deserialize)]
+struct Touch {
+    writes: Option<u32>,
+    reads: Option<u32>,
+}
+
+impl Event for Touch {
+    type Output = ();
+
+    fn declare(&self, keys: &mut Keys) {
+        self.writes.inspect(|key| _ = keys.read_write(MARKS, key));
+        self.reads.inspect(|key| _ = keys.read(MARKS, key));
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
+        self.writes.inspect(|key| transaction.put(MARKS, key, &Mark { is_set: true }));
+        Ok(())
+    }
+}
+
+/// Holds some events back from being applied, and notes each that it is asked about. They go by
+/// epoch and position.
+#[derive(Default)]
+struct Holding {
+    held: Vec<(u64, u64)>,
+    reached: RefCell<BTreeSet<(u64, u64)>>,
+}
+
+impl Guard for Holding {
+    fn enter(&self, call: &Call) -> Ruling {
+        let event = (call.id.epoch.0, call.id.position);
+        if call.id.kind != CallKind::Apply {
+            return Ruling::Run;
+        }
+        self.reached.borrow_mut().insert(event);
+        if self.held.contains(&event) { Ruling::Hold } else { Ruling::Run }
+    }
+
+    fn leave(&self) -> bool {
+        true
+    }
+}
+
+/// A lone replica, with one source partition for each lane.
+struct Bench {
+    replica: Replica,
+    guard: Holding,
+    /// For each lane, the epoch and digest of its last batch, and its partition's next offset.
+    heads: Vec<(Epoch, u64, i64)>,
+    /// Whether the planner's work is kept in `plans`, and not given back.
+    delays_plans: bool,
+    plans: Vec<Finished>,
+}
+
+impl Bench {
+    fn new(lanes: u16, held: &[(u64, u64)], adjust: impl FnOnce(&mut Setup)) -> Bench {
+        let application = Application::builder("desk", 1).table(MARKS);
+        let application = application.stream::<Touch>("touches", lanes.into()).build().unwrap();
+        let mut setup = Setup {
+            layout: Layout::new(&application, 1, 1, lanes),
+            application: Arc::new(application),
+            ledger: 1,
+            configuration: 0,
+            node: NodeId { shard: ShardId(0), replica: 0 },
+            settings: Settings::default(),
+            spill: Default::default(),
+            threads: Default::default(),
+            filter: Default::default(),
+        };
+        adjust(&mut setup);
+        let genesis = Checkpoint::genesis(&setup.layout, []);
+        let keys = RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
+        Bench {
+            replica: Replica::resume(setup, &genesis, keys, Duration::ZERO),
+            guard: Holding { held: held.to_vec(), ..Holding::default() },
+            heads: vec![(Epoch(0), 0, 0); lanes.into()],
+            delays_plans: false,
+            plans: Vec::new(),
+        }
+    }
+
+    /// Has the replica read a lane's next batch from the log.
+    fn order(&mut self, lane: u16, boundary: Boundary, events: &[Value]) {
+        let (epoch, follows, offset) = self.heads[usize::from(lane)];
+        let header = Header {
+            configuration: 0,
+            lane: LaneId(lane),
+            epoch: epoch.next(),
+            follows,
+            leading_replica: 0,
+            boundary,
+            time: LedgerTime::START,
+        };
+        let (mut chunk, end) = (ChunkBuilder::default(), offset + events.len() as i64);
+        for (offset, event) in (offset..).zip(events) {
+            chunk.push(offset, Some(event.to_string().as_bytes()));
+        }
+        let [from, to] = [offset, end].map(|offset| Position { offset, ..Position::START });
+        let partition = Partition { stream: StreamId(0), index: lane.into() };
+        let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
+        let (batch, digest) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
+        self.heads[usize::from(lane)] = (epoch.next(), digest, end);
+        let records = vec![(epoch.0.cast_signed(), batch)];
+        self.give(Input::Log { lane: LaneId(lane), records, at_end: false });
+    }
+
+    /// Runs all that follows from an input, one job after another.
+    fn give(&mut self, input: Input) {
+        let mut inputs = VecDeque::from([input]);
+        while let Some(input) = inputs.pop_front() {
+            self.replica.handle(input, Duration::ZERO);
+            while let Some(output) = self.replica.poll(Duration::ZERO) {
+                match output {
+                    Output::Job(job) => match job.run_guarded(&self.guard) {
+                        Some(it) if self.delays_plans && it.stage() == "plan" => {
+                            self.plans.push(it)
+                        }
+                        finished => inputs.extend(finished.map(Input::Finished)),
+                    },
+                    Output::Fetch(fetch) => {
+                        let mut fetched = fetch.answer();
+                        fetch.keys().for_each(|_| fetched.push(None));
+                        inputs.push_back(Input::Fetched(fetched));
+                    }
+                    Output::Stop(stop) => panic!("{stop}"),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_backlog_behind_a_held_event_gets_as_far_in_whatever_order_its_lanes_are_read() {
+    const EPOCHS: usize = 8;
+    // Lanes 0 and 1 wait for the held event's row, and lane 2 has nothing to wait for.
+    let released_after = |lanes: Vec<u16>| {
+        let mut bench = Bench::new(3, &[(1, 0)], |setup| {
+            setup.layout.limits.declared_bytes = 60_000;
+            (setup.settings.ahead_bytes, setup.settings.batch_bytes) = (100_000, 2_000);
+        });
+        for lane in lanes {
+            let events = vec![json!({"writes": 1}); if lane < 2 { 100 } else { 0 }];
+            bench.order(lane, Boundary::None, &events);
+        }
+        bench.replica.report().released
+    };
+    let by_epoch = released_after([0, 1, 2].repeat(EPOCHS));
+    assert!((Epoch(2)..Epoch(EPOCHS as u64)).contains(&by_epoch[2].1), "{by_epoch:?}");
+    for lanes in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+        let by_lane = lanes.into_iter().flat_map(|lane| [lane; EPOCHS]).collect();
+        assert_eq!(released_after(by_lane), by_epoch, "{lanes:?}");
+    }
+}
+
+#[test]
+fn a_held_event_keeps_no_other_track_from_coming_to_its_own() {
+    // All events read the first one's row, and take turns at the tracks.
+    let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
+    let held = [(1, 50), (1, 101), (1, 195)];
+    let mut bench = Bench::new(1, &held, |setup| {
+        setup.layout.events_per_executor = 20;
+        setup.threads = Threads::default().with_tracks(4, 2);
+    });
+    bench.order(0, Boundary::None, &Vec::from_iter((0..200).map(event)));
+    let reached = bench.guard.reached.take();
+    assert!(held.iter().all(|event| reached.contains(event)), "{reached:?}");
+    assert_eq!(bench.replica.report().released, [(LaneId(0), Epoch(0))]);
+}
+
+#[test]
+fn an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last() {
+    for (boundary, runs) in [(Boundary::None, true), (Boundary::Configuration, false)] {
+        let mut bench = Bench::new(1, &[], |_| {});
+        bench.delays_plans = true;
+        bench.order(0, boundary, &[]);
+        bench.order(0, Boundary::None, &[json!({})]);
+        // The later plan comes first. A shard without lane 0 learns of the end only from the other.
+        while let Some(plan) = bench.plans.pop() {
+            assert_eq!(bench.guard.reached.borrow().len(), 0);
+            bench.give(Input::Finished(plan));
+        }
+        assert_eq!(bench.guard.reached.borrow().contains(&(2, 0)), runs);
+    }
+}

@@ -12,16 +12,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ledgerline_checkpoints::{CheckpointStore, Finding};
+use ledgerline_checkpoints::{Case, CheckpointStore, Finding};
 use ledgerline_config::Config;
 use ledgerline_engine::CallId;
 use ledgerline_runtime::poison::Exhibit;
 use tokio::time::sleep;
 
-use self::witnesses::Witnesses;
+use self::witnesses::{Heard, Witnesses};
 use crate::Application;
 
 const POLL: Duration = Duration::from_millis(200);
+/// A node that was just started listens within this time, or finds a call hung once more.
+const RESTART: Duration = Duration::from_secs(6);
 
 /// Which event to reject, and at what risk.
 #[derive(Debug, clap::Args)]
@@ -57,7 +59,7 @@ pub(crate) async fn reject(
     let (checkpoint_store, _) = crate::snapshot::open(application, config).await?;
     let witnesses =
         Witnesses::new(application, config, &checkpoint_store, &options.risk_unfenced_node)?;
-    let Some(call) = find(&checkpoint_store, &witnesses, &options.event).await? else {
+    let Some(call) = find(&checkpoint_store, &witnesses, options, &tell).await? else {
         tell("The event has been rejected already.");
         return Ok(());
     };
@@ -91,10 +93,50 @@ pub(crate) async fn reject(
 async fn find(
     checkpoint_store: &CheckpointStore,
     witnesses: &Witnesses<'_>,
-    event: &str,
+    Options { event, wait, .. }: &Options,
+    tell: &impl Fn(&str),
 ) -> Result<Option<CallId>> {
-    let (cases, heard) = (checkpoint_store.cases(&[]).await?, witnesses.hear().await);
-    let is_named = |call: &CallId| call.to_string() == event;
+    let (began, wait) = (Instant::now(), Duration::from_secs(*wait));
+    let (mut deadline, mut has_told) = (began + RESTART.min(wait), false);
+    loop {
+        let (cases, heard) = (checkpoint_store.cases(&[]).await?, witnesses.hear().await);
+        let call = named(event, &cases, heard.as_ref().ok());
+        let is_rejected = |it: &Case| it.finding == Some(Finding::Poison);
+        if call.is_none() && cases.iter().any(|it| is_rejected(it) && it.call.to_string() == *event)
+        {
+            return Ok(None);
+        }
+        let failure = match (heard, call) {
+            (Err(error), _) => error,
+            // Check the builds before opening a case, since a case that cannot succeed would make
+            // the nodes replay for nothing.
+            (Ok(heard), Some(call)) => return heard.check_builds().await.map(|()| Some(call)),
+            (Ok(heard), None) => match heard.starting() {
+                Some(node) => {
+                    if !std::mem::replace(&mut has_told, true) {
+                        tell(&format!("Waiting for {node} to start."));
+                    }
+                    deadline = (Instant::now() + RESTART).min(began + wait);
+                    anyhow!("{node} is still starting; see `status`, or raise --wait")
+                }
+                None => {
+                    heard.check_builds().await?;
+                    anyhow!(
+                        "no node has found the application hung or crashed on event {event}; see \
+                         `status`"
+                    )
+                }
+            },
+        };
+        if Instant::now() >= deadline {
+            return Err(failure);
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// The event's call that is suspected or has a case open, unless that has been rejected.
+fn named(event: &str, cases: &[Case], heard: Option<&Heard>) -> Option<CallId> {
     let calls_with =
         |finding| cases.iter().filter(move |it| it.finding == finding).map(|it| it.call);
     let is_rejected = |call| calls_with(Some(Finding::Poison)).any(|rejected| rejected == call);
@@ -103,18 +145,8 @@ async fn find(
     let suspects = suspects.copied().chain(calls_with(None).map(|call| (call, false)));
     // Prefer a call that is held, since a replay really reaches it. Any other suspect may come from
     // a batch that the order log has lost.
-    let named = suspects.filter(|(call, _)| is_named(call) && !is_rejected(*call));
-    let call = named.max_by_key(|(_, is_held)| *is_held).map(|(call, _)| call);
-    if call.is_none() && calls_with(Some(Finding::Poison)).any(|call| is_named(&call)) {
-        return Ok(None);
-    }
-    // Check the builds before opening a case, since a case that cannot succeed would make the nodes
-    // replay for nothing.
-    heard?.check_builds().await?;
-    let call = call.with_context(|| {
-        format!("no node has found the application hung or crashed on event {event}; see `status`")
-    })?;
-    Ok(Some(call))
+    let named = suspects.filter(|(call, _)| call.to_string() == event && !is_rejected(*call));
+    named.max_by_key(|(_, is_held)| *is_held).map(|(call, _)| call)
 }
 
 async fn judge(
@@ -124,14 +156,17 @@ async fn judge(
     options: &Options,
     tell: &impl Fn(&str),
 ) -> Result<Finding> {
+    if checkpoint_store.has_finished(call).await? {
+        return Ok(Finding::Healthy);
+    }
     tell("Fencing every node, and replaying with the event held back.");
-    let exhibit = fence(checkpoint_store, witnesses, (case, call), options).await?;
+    let (exhibit, has_crashed) = fence(checkpoint_store, witnesses, (case, call), options).await?;
     if checkpoint_store.has_finished(call).await? {
         return Ok(Finding::Healthy);
     }
     tell("Nothing that has been published or saved depends on it. Trying it once more.");
-    let Some(failure) = trial::fails(&exhibit, Duration::from_secs(options.time_limit)).await?
-    else {
+    let limit = Duration::from_secs(options.time_limit);
+    let Some(failure) = trial::fails(exhibit, has_crashed, limit).await? else {
         return Ok(Finding::Healthy);
     };
     tell(&format!("The application {failure}."));
@@ -141,13 +176,13 @@ async fn judge(
 }
 
 /// Waits until every node holds the call back, and has recomputed without it everything that has
-/// already left the ledger.
+/// already left the ledger. Also returns whether a node has overflowed its stack or aborted in it.
 async fn fence(
     checkpoint_store: &CheckpointStore,
     witnesses: &Witnesses<'_>,
     (case, call): (usize, CallId),
     options: &Options,
-) -> Result<Exhibit> {
+) -> Result<(Exhibit, bool)> {
     let deadline = Instant::now() + Duration::from_secs(options.wait);
     loop {
         let checkpoint = checkpoint_store.newest_manifest().await?.epoch();
@@ -157,16 +192,18 @@ async fn fence(
             heard.check_fenced(case)?;
             heard.check_builds().await?;
             heard.check_nothing_depends(checkpoint).await?;
-            let exhibit =
-                heard.exhibit().context("no node comes to it in its replay; see `status`")?;
-            anyhow::Ok((exhibit.clone(), heard.with_earlier_build().await?))
+            let exhibit = heard.exhibit().context(
+                "no node comes to it in its replay. If `status` names other events, begin with those",
+            )?;
+            let evidence = (exhibit.clone(), heard.has_crashed_in(call));
+            anyhow::Ok((evidence, heard.with_earlier_build().await?))
         };
         match check.await {
             Ok((_, Some(node))) if !options.risk_earlier_build => bail!(
                 "{node} ran another build shortly before, which may have answered it over HTTP. \
                  Go back to that build, or if it failed too, pass --risk-earlier-build"
             ),
-            Ok((exhibit, _)) => return Ok(exhibit),
+            Ok((evidence, _)) => return Ok(evidence),
             Err(error) if Instant::now() >= deadline => {
                 bail!("after {} s, {error:#}", options.wait)
             }

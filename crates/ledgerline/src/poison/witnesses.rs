@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::{Epoch, NodeId};
+use ledgerline_engine::{CallId, Epoch, NodeId};
 use ledgerline_kafka_connector::Published;
 use ledgerline_runtime::poison::{self, Exhibit, Reach, Testimony};
 
@@ -91,6 +91,16 @@ impl Heard<'_> {
         self.all().find_map(|testimony| testimony.exhibit.as_ref())
     }
 
+    /// A node that has yet to read which events it crashed on, if there is one.
+    pub fn starting(&self) -> Option<&str> {
+        self.all().find(|it| it.build.is_none()).map(|it| &*it.name)
+    }
+
+    /// Whether a node has overflowed its stack or aborted in this call.
+    pub fn has_crashed_in(&self, call: CallId) -> bool {
+        self.all().any(|it| it.crashes.contains(&call))
+    }
+
     pub fn check_fenced(&self, case: usize) -> Result<()> {
         self.all().try_for_each(|Testimony { name, cases, now, .. }| {
             ensure!(
@@ -157,6 +167,14 @@ impl Heard<'_> {
                 replays.iter().any(|(id, now)| id.shard == shard && now.done >= epoch),
                 "shard {shard} has finished epoch {epoch}, which it does not reach without the \
                  event, {DEPENDS}"
+            );
+        }
+
+        // The digests of answers outlast the process that gave them.
+        if let Some(epoch) = replays.iter().find_map(|(_, now)| now.answered_before) {
+            bail!(
+                "this build has answered a batch of epoch {epoch}, which the nodes do not reach \
+                 without the event, {DEPENDS}"
             );
         }
         Ok(())

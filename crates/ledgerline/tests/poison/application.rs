@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
+use signal_hook::low_level::raise;
 
 const COUNTS: Table<u32, Count> = Table::new("counts", &["id"]);
 
@@ -25,7 +26,8 @@ struct Fields {
     how: String,
     /// It fails only if the row holds this count, so a trial must be given the right row.
     from: Option<u32>,
-    /// For `wait`, which stands for an event that is slow, or that another build could run.
+    /// It does not fail while this file exists. That stands for an event that is slow, or that
+    /// another build or a larger machine could run.
     gate: Option<PathBuf>,
 }
 
@@ -44,7 +46,14 @@ impl Fields {
     fn fail_at(&self, stage: &str) {
         match (&*self.how, &self.gate) {
             _ if self.at != stage => {}
-            ("overflow", _) => _ = descend(0),
+            (_, Some(gate)) if gate.exists() => {}
+            ("dawdle", _) => std::thread::sleep(Duration::from_secs(7)),
+            ("exit", _) => std::process::exit(0),
+            ("kill", _) => _ = raise(libc::SIGKILL),
+            ("trap", _) => _ = raise(libc::SIGILL),
+            // A node has more frames beneath the call than a trial has.
+            ("graze", _) if std::thread::current().name() == Some("trial") => fill_stack(None),
+            ("overflow" | "graze", _) => _ = descend(0),
             ("abort", _) => std::process::abort(),
             ("spin", _) => loop {
                 std::hint::spin_loop();
@@ -61,6 +70,17 @@ impl Fields {
 
 fn descend(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box(descend(depth + 1)) ^ depth }
+}
+
+/// Takes all of 8 MiB of stack but 64 KiB.
+fn fill_stack(top: Option<usize>) {
+    let frame = [0u8; 256];
+    let here = black_box(&frame).as_ptr().addr();
+    let top = top.unwrap_or(here);
+    if top - here < (8 << 20) - (64 << 10) {
+        fill_stack(Some(top));
+    }
+    black_box(&frame);
 }
 
 impl Event for Bump {

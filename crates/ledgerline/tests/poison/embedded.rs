@@ -2,137 +2,16 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::thread::{self, JoinHandle};
+use std::process::Stdio;
+use std::thread;
 
-use ledgerline_local::{Ports, Reaper, sorted_rows};
-use serde_json::{Value, json};
-use tempfile::TempDir;
+use serde_json::json;
 
 use crate::application::WITH_VERSION_2;
+use crate::site::Site;
 use crate::{
-    HEALTHY, PATIENCE, TIME_LIMIT, alert_in, another_build, assert_holds,
-    checkpoint_only_on_request, eventually, failing, tune, waiting_for,
+    HEALTHY, TIME_LIMIT, another_build, assert_holds, eventually, failing, tune, waiting_for,
 };
-
-struct Site {
-    binary: PathBuf,
-    variables: Vec<(&'static str, &'static str)>,
-    memory_mib: &'static str,
-    server: Option<Child>,
-    ports: Ports,
-    reaper: Reaper,
-    folder: TempDir,
-}
-
-impl Site {
-    /// A running ledger whose row has the count 1.
-    fn new() -> Site {
-        let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
-        let (binary, folder) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
-        let (variables, memory_mib) = (Vec::new(), "512");
-        let mut site = Site { binary, variables, memory_mib, server: None, ports, reaper, folder };
-        site.restart();
-        site.wait_until_ready();
-        checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
-        site.restart();
-        assert_eq!(site.bump(), 1);
-        site
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
-    }
-
-    fn url(&self, path: &str) -> String {
-        format!("http://127.0.0.1:{}{path}", self.ports.base())
-    }
-
-    fn log(&self) -> String {
-        fs::read_to_string(self.path("log")).unwrap()
-    }
-
-    fn kill(&mut self) {
-        if let Some(mut server) = self.server.take() {
-            let _ = (server.kill(), server.wait());
-        }
-    }
-
-    fn restart(&mut self) {
-        self.kill();
-        let mut serve = Command::new(&self.binary);
-        serve.args(["serve", "--memory-mib", self.memory_mib, "--dir"]).arg(self.path("ledger"));
-        serve.envs(self.variables.clone());
-        serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
-        self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
-        // A file that was just copied is busy while another test's new child still has it open.
-        self.server = Some(eventually("it starts", || serve.spawn().ok()));
-    }
-
-    fn has_ended(&mut self) -> bool {
-        self.server.as_mut().unwrap().try_wait().unwrap().is_some()
-    }
-
-    fn wait_until_ready(&self) {
-        let ask = || reqwest::blocking::get(self.url("/readyz")).ok()?.error_for_status().ok();
-        eventually("it is ready", ask);
-    }
-
-    /// The request's answer, if it gets one.
-    fn post(&self, lines: &str) -> JoinHandle<Option<String>> {
-        self.wait_until_ready();
-        let client = reqwest::blocking::Client::builder().timeout(PATIENCE).build().unwrap();
-        let request = client.post(self.url("/v1/streams/bumps/batch")).body(lines.to_owned());
-        thread::spawn(|| request.send().ok()?.error_for_status().ok()?.text().ok())
-    }
-
-    /// Runs a healthy event, and returns the count after it.
-    fn bump(&self) -> u64 {
-        let result = self.post(HEALTHY).join().unwrap().expect("it is answered");
-        serde_json::from_str::<Value>(&result).unwrap()["count"].as_u64().unwrap()
-    }
-
-    fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(&self.binary);
-        command.args(arguments).arg("--config").arg(self.path("ledger/ledgerline.toml"));
-        self.reaper.adopt(command.current_dir(self.folder.path()).envs(self.variables.clone()));
-        command
-    }
-
-    /// Everything that the command prints, as an error if it fails.
-    fn run(&self, arguments: &[&str]) -> Result<String, String> {
-        let output = self.command(arguments).output().unwrap();
-        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        if output.status.success() { Ok(text) } else { Err(text) }
-    }
-
-    fn alert(&self) -> Option<(String, String)> {
-        alert_in(&self.run(&["status", "--json"]).ok()?)
-    }
-
-    fn suspect(&self) -> String {
-        eventually("an event is named", || self.alert()).0
-    }
-
-    fn reject(&self, event: &str) -> Result<String, String> {
-        self.run(&[&["poison", "reject", event][..], &TIME_LIMIT].concat())
-    }
-
-    fn exported_rows(&self) -> Vec<String> {
-        self.run(&["snapshot", "export", "--out", "export"]).unwrap();
-        sorted_rows(&self.path("export"), "counts")
-    }
-}
-
-impl Drop for Site {
-    fn drop(&mut self) {
-        self.kill();
-        if thread::panicking() {
-            eprintln!("{}", self.log());
-        }
-    }
-}
 
 pub fn a_hang_at_any_stage_is_named_and_rejected_without_a_restart() {
     let hang_at = |stage, how| {
@@ -278,6 +157,16 @@ pub fn an_interrupted_command_rejects_nothing_and_can_be_repeated() {
     assert_holds(&message, "a verdict is awaited");
     site.reject(&name).unwrap();
     assert_eq!(site.bump(), 2);
+}
+
+pub fn a_slow_event_before_a_poison_one_is_waited_for() {
+    let site = Site::new();
+    assert_holds(&site.post(&failing("apply", "dawdle")).join().unwrap().unwrap(), r#""count":2"#);
+    let event = failing("apply", "loop");
+    site.post(&event);
+    let (name, _) = eventually("it is named", || site.alert().filter(|it| it.1.contains(&event)));
+    site.run(&[&["poison", "reject", &name, "--wait", "120"][..], &TIME_LIMIT].concat()).unwrap();
+    assert_eq!(site.bump_once_events_run(), 3);
 }
 
 pub fn an_event_that_passes_its_trial_is_run() {

@@ -6,7 +6,9 @@
 mod application;
 mod cluster;
 mod embedded;
+mod endings;
 mod local;
+mod site;
 
 use std::fs;
 use std::io::Write;
@@ -40,11 +42,18 @@ fn main() -> ExitCode {
         embedded::hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order,
         embedded::hangs_on_two_tracks_of_one_group_are_both_named_and_rejected,
         embedded::an_interrupted_command_rejects_nothing_and_can_be_repeated,
+        embedded::a_slow_event_before_a_poison_one_is_waited_for,
         embedded::an_event_that_passes_its_trial_is_run,
         embedded::a_slow_event_that_was_answered_is_never_rejected,
         embedded::an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected,
         embedded::an_event_that_an_earlier_build_answered_is_not_rejected,
         embedded::an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation,
+        endings::an_event_that_ends_the_process_in_any_way_is_named_and_rejected,
+        endings::an_event_that_overflows_the_stack_by_a_little_is_rejected,
+        endings::the_command_waits_for_a_node_that_is_starting,
+        endings::an_event_in_which_the_node_is_killed_again_and_again_runs_by_itself,
+        endings::a_trial_that_is_killed_from_outside_proves_nothing,
+        endings::an_event_that_was_answered_is_not_rejected_though_it_now_ends_the_process,
         cluster::poison_events_get_one_result_each_which_outlasts_wiped_disks_and_a_resize,
         cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
         cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,

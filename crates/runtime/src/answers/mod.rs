@@ -142,11 +142,8 @@ impl Answers {
     /// Records what a batch has come to, unless it came to something else before.
     pub fn check(&mut self, answered: AnswerDigest, now: Duration) -> Result<(), Stop> {
         let AnswerDigest { epoch, batch, digest } = answered;
-        let verdicts = self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64;
-        let [ledger, losses, changes] = self.scope;
-        let key = [ledger, losses, changes, verdicts, batch].map(u64::to_le_bytes);
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let (key, build) = (xxh3_64(key.as_flattened()), self.build);
+        let (key, build) = (self.key(epoch, batch), self.build);
         let record = Record { epoch, key, digest, build, time_ms };
         let mut records = self.records.lock();
         if let Some(first) = records.contradicted_by(&record) {
@@ -164,6 +161,21 @@ impl Answers {
             self.unwritten.push_back(now);
         }
         Ok(())
+    }
+
+    /// The epoch of the first of these batches, given with their digests, that this build has answered.
+    pub fn first_answered(&self, mut batches: impl Iterator<Item = (Epoch, u64)>) -> Option<Epoch> {
+        let records = self.records.lock();
+        let is_answered = |&(epoch, batch): &(Epoch, u64)| {
+            records.of_batch(epoch, self.key(epoch, batch)).any(|it| it.build == self.build)
+        };
+        batches.find(is_answered).map(|(epoch, _)| epoch)
+    }
+
+    fn key(&self, epoch: Epoch, batch: u64) -> u64 {
+        let verdicts = self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64;
+        let [ledger, losses, changes] = self.scope;
+        xxh3_64([ledger, losses, changes, verdicts, batch].map(u64::to_le_bytes).as_flattened())
     }
 
     /// No replay begins before this checkpoint any more.

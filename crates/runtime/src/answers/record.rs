@@ -64,13 +64,17 @@ impl Records {
         }
     }
 
+    pub fn of_batch(&self, epoch: Epoch, key: u64) -> impl Iterator<Item = &Record> + Clone {
+        self.0.range((epoch, key, 0)..=(epoch, key, u64::MAX)).map(|(_, it)| it)
+    }
+
     /// The first record of the same batch, if `record` contradicts it.
     ///
     /// Replicas that have disagreed leave several. If they ran one build, either may be the faulty
     /// one, and the replay decides between them. A later build never overrules an earlier one.
     pub fn contradicted_by(&self, record: &Record) -> Option<Record> {
         let Record { epoch, key, digest, .. } = *record;
-        let all = self.0.range((epoch, key, 0)..=(epoch, key, u64::MAX)).map(|(_, it)| it);
+        let all = self.of_batch(epoch, key);
         let first = *all.clone().min_by_key(|it| it.time_ms)?;
         let agrees = all.filter(|it| it.build == first.build).any(|it| it.digest == digest);
         (!agrees).then_some(first)

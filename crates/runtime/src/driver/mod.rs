@@ -144,6 +144,11 @@ impl Driver {
         ending
     }
 
+    fn report(&self) -> Report {
+        let answered_before = self.shell.answers.first_answered(self.replica.unanswered_batches());
+        Report { answered_before, ..self.replica.report() }
+    }
+
     /// Tells the replica which tables should be resident, and how much room they have.
     fn review_tables(&mut self) {
         let Shell { state_store, imager, .. } = &self.shell;
@@ -232,7 +237,7 @@ impl Driver {
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
                 recv(self.questions) -> question => match question {
-                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Ok(asker) => drop(asker.send(self.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
@@ -282,6 +287,7 @@ impl Shell {
                 self.checkpointer.completed(epoch);
                 self.log.completed(epoch);
                 self.gateway.note_complete(epoch);
+                self.workers.sentry.note_complete(epoch);
             }
             Output::Done(mut trace) => {
                 self.gateway.note_logged(trace.epoch);

@@ -32,7 +32,7 @@ thread_local! {
 }
 
 /// The crashes that are noted in a node's folder.
-pub(crate) fn read_notes(dir: &Path) -> Vec<Suspect<'static>> {
+pub(super) fn read_notes(dir: &Path) -> Vec<Suspect<'static>> {
     let text = fs::read_to_string(dir.join(NOTES_FILE)).unwrap_or_default();
     text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
 }

@@ -1,7 +1,8 @@
 //! Poison events: those on which the application loops for ever, overflows its stack or aborts.
 //!
 //! 1. **Suspect.** Each job's thread shows which call it is in (`sentry`). A watchdog names a call
-//!    that lasts, and a crash leaves a note for the next process (`crash`). A replica that starts
+//!    that lasts, and a crash leaves a note for the next process (`crash`). Any other end of
+//!    the process is traced to its call if it recurs (`deaths`). A replica that starts
 //!    later *holds* a suspect: it gives up that job, and runs all that does not depend on it.
 //! 2. **Fence.** `poison reject` opens a [`Case`] in the checkpoint store. A node that sees it
 //!    drops its replica, and starts one that holds the call. Replicas talk only to those that know
@@ -10,6 +11,7 @@
 //!    of its own, and writes a [`Finding`]. Every replica reads the findings before it starts.
 
 mod crash;
+mod deaths;
 mod sentry;
 mod suspect;
 
@@ -28,11 +30,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::crash::read_notes;
+use self::deaths::Inquest;
 use self::sentry::Hang;
 pub(crate) use self::sentry::{Sentry, Tenure};
 pub use self::suspect::Exhibit;
-use self::suspect::Suspect;
+use self::suspect::{Cause, Suspect};
 
 /// The kind of the alert that names a suspect.
 pub const ALERT: &str = "poison_event";
@@ -65,6 +67,11 @@ pub fn executable() -> std::io::Result<PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
 }
 
+/// The event that a node's folder blames for its last crash, if any.
+pub(crate) fn last_crash(dir: &Path) -> Option<Suspect<'static>> {
+    crash::read_notes(dir).pop().or_else(|| deaths::read_suspects(dir).pop())
+}
+
 /// What a node can say in a case.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Testimony {
@@ -76,6 +83,9 @@ pub struct Testimony {
     pub cases: usize,
     /// The calls that it suspects or holds, each with whether it holds it.
     pub suspects: Vec<(CallId, bool)>,
+    /// Those of them on which it has overflowed its stack or aborted.
+    #[serde(default)]
+    pub crashes: Vec<CallId>,
     /// The open case's call, if its replica has come to that.
     pub exhibit: Option<Exhibit>,
     /// How far the process's earlier replicas got.
@@ -91,6 +101,8 @@ pub struct Reach {
     pub done: Epoch,
     /// For each lane, the last epoch whose results and HTTP answers have left.
     pub released: BTreeMap<LaneId, Epoch>,
+    /// See [`Report::answered_before`].
+    pub answered_before: Option<Epoch>,
 }
 
 impl Reach {
@@ -103,7 +115,8 @@ impl Reach {
     }
 
     pub(crate) fn of(report: &Report) -> Reach {
-        Reach { done: report.done, released: report.released.iter().copied().collect() }
+        let Report { done, answered_before, .. } = *report;
+        Reach { done, released: report.released.iter().copied().collect(), answered_before }
     }
 }
 
@@ -122,6 +135,8 @@ struct State {
     fence: usize,
     /// From the notes of earlier processes.
     crashes: Vec<Suspect<'static>>,
+    /// From their marks, once a replica has started.
+    inquest: Option<Inquest>,
     /// Calls that are still running in this one.
     hangs: Vec<Hang>,
     /// What the newest replica has held.
@@ -135,7 +150,8 @@ impl State {
     }
 
     fn suspects(&self) -> impl Iterator<Item = &Suspect<'static>> {
-        self.crashes.iter().chain(self.hangs.iter().map(|hang| &hang.suspect))
+        let deaths = self.inquest.iter().flat_map(Inquest::suspects);
+        deaths.chain(&self.crashes).chain(self.hangs.iter().map(|hang| &hang.suspect))
     }
 
     fn rulings(&self) -> BTreeMap<CallId, Ruling> {
@@ -171,10 +187,17 @@ impl Quarantine {
                 && !suspect.is_judged(&state.cases)
         };
         state.crashes = crash::keep_notes(dir, is_open);
+        let suspect = |glimpse, cases| {
+            Suspect::new(Cause::Death, glimpse, &tenure.application, (scope, cases)).into_owned()
+        };
+        let inquest =
+            state.inquest.get_or_insert_with(|| Inquest::open(dir, (scope, checkpoint), suspect));
+        inquest.retain(is_open);
+        let dirs = (dir, inquest.marks_folder(checkpoint).map(|folder| (folder, checkpoint)));
         state.hangs.extract_if(.., |hang| !is_open(&hang.suspect)).for_each(Hang::abandon);
         (state.build, state.fence) = (Some(build), state.cases.len());
         state.held.clear();
-        Ok(Arc::new(Sentry::new(self.clone(), tenure, dir, (scope, state.fence), state.rulings())?))
+        Sentry::new(self.clone(), tenure, dirs, (scope, state.fence), state.rulings()).map(Arc::new)
     }
 
     /// How many cases there were when the newest replica started.
@@ -188,20 +211,41 @@ impl Quarantine {
             loop {
                 sleep(TICK).await;
                 let hangs = sentry.find_hangs();
-                let mut state = self.state.lock();
-                // Another hanging call may occupy the thread that the open case needs. Restarting
-                // the replica frees it, as the replay holds that call back.
-                let is_in_the_way = !hangs.is_empty() && state.open_case().is_some();
+                let state = &mut *self.state.lock();
                 state.hangs.extend(hangs);
                 state.hangs.retain(Hang::lasts);
-                if is_in_the_way || sentry.is_outdated(state.cases.len(), &state.rulings()) {
+                if let Some(inquest) = &mut state.inquest {
+                    inquest.tick(|call| state.held.contains_key(&call));
+                }
+                if sentry.is_outdated(state.cases.len(), &state.rulings()) {
                     return;
                 }
             }
         };
         tokio::select! {
-            () = watchdog => tracing::info!("replaying from the last checkpoint, for a poison event"),
+            () = watchdog => {}
+            () = self.until_a_hang_is_in_the_way(sentry) => {}
             never = self.follow_cases(sentry.checkpoint_store()) => match never {},
+        }
+        tracing::info!("replaying from the last checkpoint, for a poison event");
+    }
+
+    /// Another hanging call may occupy the thread that the open case needs. Restarting the replica
+    /// frees it, as the replay holds that call back. But a call that has returned before is only
+    /// slow, and the replay has to wait for it.
+    async fn until_a_hang_is_in_the_way(&self, sentry: &Sentry) {
+        loop {
+            sleep(TICK).await;
+            let calls: Vec<_> = {
+                let state = self.state.lock();
+                let hangs = state.hangs.iter().filter(|_| state.open_case().is_some());
+                hangs.map(|it| it.suspect.call()).filter(|&it| !sentry.has_ruling_on(it)).collect()
+            };
+            for call in calls {
+                if matches!(sentry.checkpoint_store().has_finished(call).await, Ok(false)) {
+                    return;
+                }
+            }
         }
     }
 
@@ -235,6 +279,7 @@ impl Quarantine {
             build: state.build,
             cases: state.fence,
             suspects: state.held.keys().map(|&call| (call, true)).chain(running).collect(),
+            crashes: state.crashes.iter().map(Suspect::call).collect(),
             exhibit: state.open_case().and_then(|call| Some(state.held.get(&call)?.1.clone())),
             before: state.before.clone(),
             ..Testimony::default()

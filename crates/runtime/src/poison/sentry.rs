@@ -5,18 +5,19 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{self as checkpoint_store, CheckpointStore};
-use ledgerline_engine::{Call, CallId, Finished, Guard, Job, Report, Ruling};
+use ledgerline_engine::{Call, CallId, Epoch, Finished, Guard, Job, Report, Ruling};
 use parking_lot::Mutex;
 
 use super::crash::{self, NoteFile, SignalStack};
+use super::deaths::Mark;
 use super::suspect::{Cause, Exhibit, Glimpse, Scope, Suspect, WORDS};
 use super::{PATIENCE_TICKS, Quarantine, TICK};
 
@@ -38,6 +39,9 @@ pub struct Sentry {
     /// They never change: other rulings take another replica.
     rulings: BTreeMap<CallId, Ruling>,
     watched: Mutex<Vec<Watched>>,
+    /// Where it marks its calls, if it does, and the checkpoint that it has to get past.
+    marks: Option<(PathBuf, Epoch)>,
+    is_marking: AtomicBool,
 }
 
 /// Where one thread shows its call. It shares no cache line with another's.
@@ -102,19 +106,21 @@ impl Sentry {
     pub(super) fn new(
         quarantine: Arc<Quarantine>,
         tenure: Tenure,
-        dir: &Path,
+        (dir, marks): (&Path, Option<(PathBuf, Epoch)>),
         (scope, cases): (Scope, usize),
         rulings: BTreeMap<CallId, Ruling>,
     ) -> Result<Sentry> {
         let (notes, watched) = (NoteFile::new(dir)?, Mutex::default());
-        Ok(Sentry { quarantine, tenure, notes, scope, cases, rulings, watched })
+        let is_marking = marks.is_some().into();
+        Ok(Sentry { quarantine, tenure, notes, scope, cases, rulings, watched, marks, is_marking })
     }
 
     /// Runs a job, unless it comes to a call that is held. The thread must serve no other replica.
     pub fn run(&self, job: Job) -> Option<Finished> {
-        thread_local!(static OWN: OnceCell<(Arc<Slot>, SignalStack)> = const { OnceCell::new() });
+        type Own = (Arc<Slot>, Option<Mark>, SignalStack);
+        thread_local!(static OWN: OnceCell<Own> = const { OnceCell::new() });
         OWN.with(|own| {
-            let (slot, _) = own.get_or_init(|| {
+            let (slot, mark, _) = own.get_or_init(|| {
                 let (slot, thread) = (Arc::<Slot>::default(), this_thread());
                 self.watched.lock().push(Watched {
                     slot: slot.clone(),
@@ -122,11 +128,20 @@ impl Sentry {
                     steps: 0,
                     ticks: 0,
                 });
-                (slot, SignalStack::install())
+                let mark = self.marks.as_ref().and_then(|(folder, _)| Mark::create(folder));
+                (slot, mark, SignalStack::install())
             });
-            let post = Post { sentry: self, slot };
+            let mark = mark.as_ref().filter(|_| self.is_marking.load(Relaxed));
+            let post = Post { sentry: self, slot, mark };
             crash::noting(&post, || job.run_guarded(&post))
         })
+    }
+
+    /// A checkpoint is complete. Marking calls is slow, and ends once the ledger has moved on.
+    pub fn note_complete(&self, checkpoint: Epoch) {
+        if self.marks.as_ref().is_some_and(|(_, start)| checkpoint > *start) {
+            self.is_marking.store(false, Relaxed);
+        }
     }
 
     /// The replica has ended, with this as its last report.
@@ -136,6 +151,10 @@ impl Sentry {
 
     pub(super) fn checkpoint_store(&self) -> &CheckpointStore {
         &self.tenure.checkpoint_store
+    }
+
+    pub(super) fn has_ruling_on(&self, call: CallId) -> bool {
+        self.rulings.contains_key(&call)
     }
 
     /// Whether there is a new case, or a call that this replica holds may go on.
@@ -161,10 +180,7 @@ impl Sentry {
     }
 
     fn suspect(&self, cause: Cause, glimpse: Glimpse) -> Suspect<'_> {
-        let streams = self.tenure.application.streams();
-        let stream = streams.get(usize::from(glimpse.origin().0.stream.0));
-        let stream = stream.map_or("", |stream| &stream.name).into();
-        Suspect { cause, stream, glimpse, scope: self.scope, cases: self.cases }
+        Suspect::new(cause, glimpse, &self.tenure.application, (self.scope, self.cases))
     }
 
     #[cold]
@@ -208,6 +224,7 @@ impl Sentry {
 pub(super) struct Post<'a> {
     pub sentry: &'a Sentry,
     slot: &'a Slot,
+    mark: Option<&'a Mark>,
 }
 
 impl Post<'_> {
@@ -220,11 +237,13 @@ impl Post<'_> {
 
 impl Guard for Post<'_> {
     fn enter(&self, call: &Call) -> Ruling {
-        let Post { sentry, slot, .. } = self;
+        let Post { sentry, slot, mark } = self;
         let ruling = sentry.rulings.get(&call.id).copied().unwrap_or(Ruling::Run);
         match ruling {
             Ruling::Run => {
-                let words = slot.glimpse.iter().zip(Glimpse::of(call).0);
+                let glimpse = Glimpse::of(call);
+                mark.inspect(|mark| mark.set(glimpse, sentry.cases));
+                let words = slot.glimpse.iter().zip(glimpse.0);
                 words.for_each(|(word, value)| word.store(value, Relaxed));
                 slot.steps.store(slot.steps.load(Relaxed) + 1, Release);
             }
@@ -237,6 +256,7 @@ impl Guard for Post<'_> {
     fn leave(&self) -> bool {
         let steps = self.slot.steps.load(Relaxed);
         self.slot.steps.store(steps + 1, Release);
+        self.mark.inspect(|mark| mark.clear());
         let is_fenced = self.slot.suspected.load(Relaxed) == steps
             && self.sentry.note_finished(self.slot.glimpse().call());
         if is_fenced {

@@ -69,6 +69,8 @@ impl Glimpse {
 pub(super) enum Cause {
     Hang,
     Crash,
+    /// Processes have ended during it, perhaps by chance.
+    Death,
     /// This node has only held it.
     Held,
 }
@@ -84,7 +86,18 @@ pub(crate) struct Suspect<'a> {
     pub(super) cases: usize,
 }
 
-impl Suspect<'_> {
+impl<'a> Suspect<'a> {
+    pub(super) fn new(
+        cause: Cause,
+        glimpse: Glimpse,
+        application: &'a Application,
+        (scope, cases): (Scope, usize),
+    ) -> Suspect<'a> {
+        let stream = application.streams().get(usize::from(glimpse.origin().0.stream.0));
+        let stream = stream.map_or("", |stream| &stream.name).into();
+        Suspect { cause, stream, glimpse, scope, cases }
+    }
+
     pub(super) fn call(&self) -> CallId {
         self.glimpse.call()
     }
@@ -118,6 +131,7 @@ impl fmt::Display for Suspect<'_> {
         f.write_str(match self.cause {
             Cause::Hang => "the application has run for seconds without returning from",
             Cause::Crash => "the application overflowed its stack or aborted in",
+            Cause::Death => "the process has ended more than once while",
             Cause::Held => "a verdict is awaited before",
         })?;
         f.write_str(match call.kind {
@@ -132,7 +146,13 @@ impl fmt::Display for Suspect<'_> {
                 partition.index
             )?,
         }
-        write!(f, "Fix the application, or with every node started, run `poison reject {call}`")
+        if matches!(self.cause, Cause::Death) {
+            f.write_str("The event is held back for a while, and then runs again. ")?;
+            f.write_str("If it is the cause, fix")?;
+        } else {
+            f.write_str("Fix")?;
+        }
+        write!(f, " the application, or with every node started, run `poison reject {call}`")
     }
 }
 

@@ -213,7 +213,7 @@ impl NodeOverview {
     fn new(node: &NodeConfig, answer: anyhow::Result<Status>) -> NodeOverview {
         let explain = |error: &anyhow::Error| {
             // The node's folder may be on this machine, and say why the node is down.
-            let crash = crate::poison::read_notes(&node.dir).pop();
+            let crash = crate::poison::last_crash(&node.dir);
             let crash = crash.map(|it| format!(". At its last crash, {}", it.with_payload()));
             format!("cannot ask {}: {}{}", node.http, error.root_cause(), crash.unwrap_or_default())
         };

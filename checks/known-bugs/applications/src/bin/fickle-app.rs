@@ -1,7 +1,7 @@
 //! An application whose behaviour depends on $FICKLE, which stands for an edit of its source.
 
 use std::sync::LazyLock;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use ledgerline::{
     Application, ApplicationBuilder, BuildError, Event, Keys, Placement, Rejection, Table,
@@ -35,8 +35,6 @@ struct Add<const IS_SPREAD: bool> {
     #[serde(default)]
     number: u64,
     by: i64,
-    #[serde(default)]
-    die: String,
 }
 
 impl<const IS_SPREAD: bool> Event for Add<IS_SPREAD> {
@@ -45,18 +43,6 @@ impl<const IS_SPREAD: bool> Event for Add<IS_SPREAD> {
         keys.read_write(accounts(IS_SPREAD), &(self.owner, self.number));
     }
     fn apply(&self, transaction: &mut Transaction) -> Result<Account, Rejection> {
-        let kill = |signal: &str| {
-            _ = std::process::Command::new("sh")
-                .args(["-c", &format!("kill -{signal} {}", std::process::id())])
-                .status();
-            std::thread::sleep(Duration::from_secs(1));
-        };
-        match self.die.as_str() {
-            "abort" => std::process::abort(),
-            "exit" => std::process::exit(3),
-            "kill" => kill("KILL"),
-            _ => {}
-        }
         let fee = match EDIT.as_str() {
             "fee" if self.by < 0 => 1,
             "clock" => SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64 % 50),

@@ -1,6 +1,5 @@
-//! Small applications that hang, crash or change their rows' form. $APP picks one.
+//! Small applications that change their rows' form. $APP picks one.
 
-use std::hint::black_box;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
@@ -13,50 +12,17 @@ struct Account {
 }
 const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
 
-fn recurse(depth: u64) -> u64 {
-    if depth == 0 { 0 } else { black_box(recurse(black_box(depth - 1))) + 1 }
-}
-
-fn misbehave(how: &str, n: u64) {
-    match how {
-        "abort" => std::process::abort(),
-        "hang" => loop {
-            std::thread::sleep(Duration::from_secs(1))
-        },
-        "recurse" => _ = black_box(recurse(n)),
-        "allocate" => _ = black_box(Vec::<u8>::with_capacity(n as usize)),
-        // `n` MiB every 100 ms, up to 2 GiB.
-        "eat" => loop {
-            for _ in 0..2048 / n {
-                black_box(vec![1u8; (n as usize) << 20]).leak();
-                std::thread::sleep(Duration::from_millis(100));
-            }
-            misbehave("hang", 0)
-        },
-        "sleep" => std::thread::sleep(Duration::from_millis(n)),
-        "panic" => panic!("on purpose"),
-        _ => {}
-    }
-}
-
-/// Adds `by` to each account of `ids`, and reads those of `reads`, unless it misbehaves.
+/// Adds `by` to each account of `ids`, and reads those of `reads`.
 #[derive(Deserialize)]
 struct Add {
     ids: Vec<u64>,
     #[serde(default)]
     reads: Vec<u64>,
     by: i64,
-    #[serde(default)]
-    apply: String,
-    #[serde(default)]
-    declare: String,
-    #[serde(default)]
-    n: u64,
 }
 impl Event for Add {
     type Output = Account;
     fn declare(&self, keys: &mut Keys) {
-        misbehave(&self.declare, self.n);
         self.ids.iter().for_each(|id| _ = keys.read_write(ACCOUNTS, id));
         self.reads.iter().for_each(|id| _ = keys.read(ACCOUNTS, id));
     }
@@ -66,7 +32,6 @@ impl Event for Add {
             balance = t.get_or_default(ACCOUNTS, id).balance + self.by;
             t.put(ACCOUNTS, id, &Account { balance });
         }
-        misbehave(&self.apply, self.n);
         Ok(Account { balance })
     }
 }

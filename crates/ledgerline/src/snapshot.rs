@@ -16,7 +16,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Epoch;
-use ledgerline_runtime::status::listening;
+use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot};
 use serde::Deserialize;
@@ -42,7 +42,19 @@ pub async fn export(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let checkpoint_store = open_up_to_date(&application, config).await?;
+    let checkpoint_store = open_up_to_date(&application, config, false).await?;
+    write(application, checkpoint_store, out, format).await
+}
+
+/// As [`export`], but a replay goes on without Kafka even if the log servers have restarted. Should
+/// their disks be old, it can lack events whose results only Kafka remembers.
+pub async fn export_accepting_missing_results(
+    application: Arc<Application>,
+    config: &Config,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let checkpoint_store = open_up_to_date(&application, config, true).await?;
     write(application, checkpoint_store, out, format).await
 }
 
@@ -79,6 +91,7 @@ pub async fn stream(application: &Arc<Application>, config: &Config) -> Result<C
 pub(crate) async fn open_up_to_date(
     application: &Arc<Application>,
     config: &Config,
+    accepts_missing_results: bool,
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
     if identity.configuration.has_ended {
@@ -89,7 +102,8 @@ pub(crate) async fn open_up_to_date(
         return open_after_checkpoint(application, config).await;
     }
     if has_run(&checkpoint_store).await? {
-        replay_here(application, config, &checkpoint_store, Goal::Copy).await?;
+        let goal = Goal::Copy { accepts_missing_results };
+        replay_here(application, config, &checkpoint_store, goal).await?;
     }
     Ok(checkpoint_store)
 }
@@ -165,7 +179,7 @@ async fn open_after_checkpoint(
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
     let before = checkpoint_store.newest_manifest().await?.epoch();
-    let epoch = take_checkpoint(&identity.configure(config)).await?;
+    let epoch = take_checkpoint(&identity, config).await?;
     // The request goes through the order log, so even an idle ledger makes a new checkpoint.
     ensure!(
         before < epoch && epoch <= checkpoint_store.newest_manifest().await?.epoch(),
@@ -177,11 +191,14 @@ async fn open_after_checkpoint(
 }
 
 /// Returns a complete checkpoint that includes every result seen before the call.
-pub(crate) async fn take_checkpoint(config: &Config) -> Result<Epoch> {
-    timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await.with_context(|| {
-        let seconds = CHECKPOINT_TIMEOUT.as_secs();
-        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
-    })?
+pub(crate) async fn take_checkpoint(identity: &Identity, config: &Config) -> Result<Epoch> {
+    let config = identity.configure(config);
+    timeout(CHECKPOINT_TIMEOUT, request_checkpoint(&config, identity.ledger)).await.with_context(
+        || {
+            let seconds = CHECKPOINT_TIMEOUT.as_secs();
+            format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
+        },
+    )?
 }
 
 pub(crate) async fn open(
@@ -207,8 +224,8 @@ async fn write(
 }
 
 /// Asks every node at once and takes the first answer, so a dead or paused node delays nothing.
-async fn request_checkpoint(config: &Config) -> Result<Epoch> {
-    let client = config.security.client(Role::Admin)?;
+async fn request_checkpoint(config: &Config, ledger: u64) -> Result<Epoch> {
+    let client = config.security.client(Role::Admin)?.default_headers(addressed_to(ledger));
     let client = &client.connect_timeout(CONNECT_TIMEOUT).build()?;
     let requests = config
         .nodes
@@ -235,7 +252,7 @@ async fn ask(client: &reqwest::Client, url: &str) -> Result<Epoch> {
         let response = client.post(format!("{url}/v1/checkpoints")).send().await?;
         match response.status().as_u16() {
             429 | 503 | 504 => sleep(RETRY_INTERVAL).await,
-            _ => return Ok(response.error_for_status()?.json::<Answer>().await?.epoch),
+            _ => return Ok(accepted(response)?.json::<Answer>().await?.epoch),
         }
     }
 }

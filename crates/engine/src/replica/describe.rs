@@ -49,6 +49,12 @@ impl Replica {
             && others.all(|shard| exchange.peers.has_heard_from(shard))
     }
 
+    /// No later epoch had been answered when this replica started, as an epoch needs a batch of every
+    /// lane. It is known once one of the shard's lanes has been read to its end.
+    pub fn end_of_replay(&self) -> Option<Epoch> {
+        self.lanes.iter().filter_map(|lane| lane.first_end).min()
+    }
+
     fn waiting_for(&self) -> Vec<Wait> {
         let Shard { context, exchange, rows, .. } = &self.shard;
         let Some(&epoch) = context.open.keys().next() else { return Vec::new() };

@@ -16,8 +16,8 @@ use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
-use crate::answers::{Answers, Uploader};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
+use crate::answers::{Answers, Siblings, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -51,9 +51,14 @@ impl Node {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
         let place = (&identity.layout, node.shard);
+        let (key_bytes, result_bytes) = self.budget(role).spare_bytes();
+        checkpoint_store.keep_spares(key_bytes, result_bytes);
         let restore =
             checkpoint::restore_with_keys(state_store, checkpoint_store, configuration, place);
         let Some((checkpoint, keys)) = restore.await? else { return Ok(None) };
+        let versions = (&self.application, application.version());
+        placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
+            .await?;
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {
@@ -73,9 +78,9 @@ impl Node {
             }
         }
 
-        let disk = (&*self.own.dir, !self.config.is_cluster());
+        let siblings = Siblings { config: &self.config, identity, node, checkpoint_store };
         let (answers, uploader) =
-            Answers::open((identity, node), disk, checkpoint_store, checkpoint.epoch).await?;
+            Answers::open(siblings, &self.own.dir, checkpoint.epoch, self.only_replays).await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
@@ -119,7 +124,7 @@ impl Node {
             )?,
             filter: state_store.key_filter(),
         };
-        if self.only_replays {
+        if self.only_replays() {
             setup.settings.source_buffer_bytes = 0;
         }
         if !setup.settings.publishes {
@@ -173,7 +178,7 @@ impl Node {
                 own: self.own.clone(),
                 shard: id.shard,
                 bulletins: bulletins.clone(),
-                only_replays: self.only_replays,
+                replay: self.replay.clone(),
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),
                 inputs: inputs.clone(),
@@ -196,7 +201,7 @@ impl Node {
         let folder = self.own.dir.join(KEPT_PAYLOADS_FOLDER);
         let mut config = role.identity.configure(&self.config);
         // The nodes' certificates need not name the loopback address.
-        config.security.mesh.take_if(|_| self.only_replays);
+        config.security.mesh.take_if(|_| self.only_replays());
         let start =
             || Mesh::start(&config, (role.identity, cases), bulletins, &folder, inputs.clone());
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))

@@ -20,3 +20,6 @@ On a healthy copy it then passed over the rest of the true epoch: 2 of 5 events 
 **The last batch.** If the rebuilt record believed a damaged batch that was the last of its partition, no later batch gave it away, and it ran a second time. A position now [names its newest batch](bug-restored-kafka-skipped-new-events.md),
 and a batch with that offset and checksum counts as read, whatever its epoch. `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` shows it. By reasoning, it can still run twice if one replica
 orders it from a healthy copy while the other, which has not heard of that yet, reads it from the damaged one.
+
+**A second attack** found a case that is open. If the damaged batch is the last but one of its epoch, and claims the next, it looks just like a healthy batch before one that is too low. So it runs, and the next is held.
+That hold stays on a healthy copy too, where it wrongly blames the leader's disk. No event is skipped, but the only way out is a new topic.

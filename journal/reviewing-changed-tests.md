@@ -281,3 +281,14 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the two tests of `lost_disk.rs` that need unmended brokers, and the comparison of batch readers | They name Kafka 4.4. | That is the version on which they ran before 4.2.2 became the default. Nothing else changed. |
 | the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
 | the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |
+
+## The tests that went back to Kafka 4.4
+
+A reviewer who had made none of these changes read them, and ran the first three once on Kafka 4.2.2.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the two tests of `lost_disk.rs` that need unmended brokers | They name 4.4, and not 4.2. | Accepted. They ran on 4.4.0 at 61cd04c, and the move changed no assertion or limit. Both also passed on unmended 4.2.2. |
+| `random_odd_batches_are_read_as_java_reads_them` | It names 4.4. | As strict as at 61cd04c, but it no longer tests the broker that we recommend, and **there it fails**. Of 2,000 batches, 4.2.2 stores 5 in formats of Zstandard from before 1.0. The ledger cannot read those, so any producer can have a partition held until an operator runs `skip-input`. Nothing else differs. That is an open bug, and not a fault of the test. |
+| `poison_that_exits_names_no_event` | It took the event's name from the node's `/v1/status`. | Accepted. The fault, the waits and the verdict were the same, and the race that it avoided got a script of its own. The script has since gone, with its bug. |
+| `checks/known-bugs/run.py` | A repeat of failed set-ups was added, and undone. | Accepted. The file was left exactly as it was before. |

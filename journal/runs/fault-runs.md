@@ -3,6 +3,52 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## The check repeated on b53184c
+
+Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds and new combinations of faults. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.
+Three runs at a time shared a 32-core VM with builds and other tests, at load averages of 250 to 470. The first three got only about three cores between them.
+**No run showed a loss or a wrong answer, but three were never judged. D35 was still broken, and D46 is broken on Kafka 4.2.2.**
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts with Kafka and S3: an empty and an old broker disk, a sideline, and two brokers in a change of lanes | 21001 | | **failed** `progress` in step 4 of 8, and ran out of time before it was judged |
+| `cluster.py` with Kafka | 21011 | | **failed** `progress` in step 1 of 10, and ran out of time before it was judged |
+| the same 10 steps with more cores: a full log disk, changes of lanes with lost tails and paused brokers, a wiped broker, restored and corrupt log disks, a foreign writer, a replaced topic, `kafka restore` and a copy | 21013 | 337,000 | passed |
+| power cuts with Kafka, 5 steps: empty and old broker disks, two brokers, and a cut after a crash; 29 disks cut | 21002 | 213,000 | passed |
+| power cuts with five log servers, 8 steps: changes of lanes, servers, version and shards, going on without a server, and lost disks; 114 disks cut | 21021 | 101,000 | passed |
+| power cuts with S3 and no Kafka, 12 drawn steps; 77 disks cut | 21023 | 154,000 | passed |
+| power cuts of the embedded ledger, 12 drawn steps | 21031 | 13,000 | passed |
+| `--brokers 0`: full log disks, new lanes beside a wiped server, and collection | 21022 | | **stopped** in step 5 and not judged, as that step, `balance-lanes`, needs Kafka |
+| `--brokers 0`, 7 steps: retired lanes with sleepers, recoveries of the log, a flood and new bases | 21024 | 90,000 | passed |
+| `chaos`: wrong clocks, a new version, `results release`, `skip-input` and a deleted source | 21041 | 688,000 | passed |
+| `tools/fuzz`, as a cluster and embedded | 21032, 21033 | | both passed |
+| `embedded.py`; `edges.py` | 1 | | both passed |
+| the promises that need a quiet cluster, by hand | | | 37 cases held; **one failed**, for D35 |
+| by hand: wrong lists of locations and a moved store (A4), a user's files and six exports at once (A5), backups of an embedded ledger (A6), and replicas that disagree (D67) | | | passed |
+| the comparison of batch readers, on a broker of Kafka 4.2.2 | 0 to 1999 | | **failed** for 5 seeds, all in [formats of Zstandard from before 1.0](../reviewing-changed-tests.md#the-tests-that-went-back-to-kafka-44) |
+
+- **21001 and 21011 were starved.** Their controllers dropped 59 and 550 heartbeats as too late, and in 21011 the brokers refused writes for want of replicas in sync. In 21001 each checkpoint of `layout apply` took about 8 s,
+  so the change was approved after 136 s, where the check allows 120. Its last four steps were not repeated with Kafka.
+- **D35.** With Kafka down and `posted_backlog_events = 4000`, two requests got 504, and none got 429.
+- **The count.** Of the 115 promises, 77 held, 28 were broken and 10 were not checked. These runs broke D35 and D46. The known issues of that commit, whose scripts were not run again, break
+  B1, B2, B6, B8, B9, B11, B12, D1, D6, D15, D41, D42, D53, D58, D70, D77, D80, D81, D82, D87, D89, D90, A4, A6, A7 and A9.
+  No run that was judged covered D21, D54, D61, D62, D66, D85, D92, D93, D94 or A3.
+- **Not run, for want of time:** `--local`, the crowd, splits, and the cuts before each step of a command.
+
+These attacked the fixes that earlier attacks had led to, on the same commit.
+
+| fix | attack | outcome |
+| --- | --- | --- |
+| [ending segments on a full log disk](../bug-full-order-log-stays-full.md) | 12 lanes on three disks that hovered at full, through 8 power cuts, and twice filled to the last byte | held: results resumed within 4 s, and the balance matched all 3,451 answers. A first run had no verdict, as a copy of its mounts in another namespace kept a cut disk failing |
+| [elections for idle partitions](../bug-mended-partitions-stay-leaderless.md) | a partition's first record, then all brokers crash; one stays down, and one returns empty, without that partition, or from before the record | held: nothing was lost. With the empty disk, 129 idle partitions waited for the third broker |
+| [a witness above the high watermark](../bug-stuck-high-watermark-outlasted-a-restart.md) | the same fetch under ACLs, by a user who may only read the topic | held |
+| [a leader epoch that is too high](../bug-flipped-leader-epoch-dropped-events.md) | a flip in the last batch but one of an epoch, on a broker that has crashed | **broken**: the next batch is held, and stays held on a healthy copy, so only a new topic helps. Nothing is skipped |
+| [the look for lost files](../bug-damaged-checkpoint-store.md) | a node that is stopped and woken all the time | **broken**, and [fixed](../bug-healthy-store-called-damaged.md) |
+| [the second check of placements](../bug-edited-placement-hides-rows.md) | a rare key that is stored between the rolling restart and `version activate` | no row was hidden, but the check came only after the activation: a node exited, and the old build could no longer run |
+| [an embedded ledger's digests](../bug-replay-changes-results.md) | six power cuts just after an answer, each followed by a build with other logic | held |
+| [asking the log before a checkpoint is discarded](../bug-halt-adopts-faulty-checkpoint.md) | a real disagreement, whose halt is lifted while every log server is down | held: the nodes waited, and then went on |
+| [`kafka restore` and a stale broker](../bug-restore-trusts-a-stale-broker.md); [a reused leader epoch](../bug-restored-kafka-skipped-new-events.md) | only read | nothing found |
+
 ## With real power cuts, after the fixes
 
 Someone who wrote none of the ledger repeated the check of [the promises](../../checks/independent/PROMISES.md) with new seeds. The ledger was cef569c with the prebuilt RocksDB and the mended Kafka 4.2.2.

@@ -18,6 +18,7 @@ with Rig() as rig:
     has_ended = lambda: any(it.poll() is not None for it in rig.running.values())
     post = lambda: call(PORT + 1, "/v1/streams/adds/batch", batch, {"Idempotency-Key": "huge"}, timeout=60)[0] == 200
     if until(lambda: has_ended() or post(), 100) is None: print("the batch got no answer"), exit(2)
-    statuses = [call(PORT + n, f"/v1/tables/accounts/rows/{OWNER},0", timeout=60)[0] for n in (0, 1)]
-    if 404 in statuses: print(f"BUG: the two nodes answer {statuses} for an acknowledged row"), exit(1)
+    # A node's reads take the lanes in turn, and so meet both builds.
+    statuses = [call(PORT, f"/v1/tables/accounts/rows/{OWNER},0", timeout=60)[0] for _ in range(8)]
+    if 404 in statuses: print(f"BUG: reads of an acknowledged row get {statuses}"), exit(1)
 print("no row was hidden")

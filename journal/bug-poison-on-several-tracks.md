@@ -9,3 +9,7 @@
 **What it costs.** Nothing, unless a call is held. If the replay runs the group serially, as on a node with fewer cores, the earliest event must still go first, and the refusal now says so.
 
 **The test.** `a_held_event_keeps_no_other_track_from_coming_to_its_own`, in `engine/tests/held_calls.rs`.
+
+**The attack.** The test above gave the same result in 200 runs, and fails without the fix. But tracks that met a held call never gave way to a serial run. The first run may have done so, or may have had fewer cores,
+and then answered the slices before the event. The replay did not get as far, so the event could not be rejected. Such tracks now give up as any others do: if one is full, or all together are.
+`tracks_get_as_far_before_a_held_event_as_a_serial_run` failed without each half of that.

@@ -210,3 +210,22 @@ fn an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last(
         assert_eq!(bench.guard.reached.borrow().contains(&(2, 0)), runs);
     }
 }
+
+#[test]
+fn tracks_get_as_far_before_a_held_event_as_a_serial_run() {
+    let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
+    // A serial run ends its first slice between lane 0's events and the held one. Of two tracks,
+    // one fills up beside that event if lane 1 has many more, and otherwise neither does.
+    for (tracks, end) in [(1, 600), (2, 600), (1, 210), (2, 210)] {
+        for held in [(1, 1_000_100), (1, 1_000_101)] {
+            let mut bench = Bench::new(2, &[held], |setup| {
+                (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (20, 2_700);
+                setup.threads = Threads::default().with_tracks(tracks, 2);
+            });
+            bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
+            bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));
+            let released = [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(0))];
+            assert_eq!(bench.replica.report().released, released, "{tracks}, {end}, {held:?}");
+        }
+    }
+}

@@ -148,7 +148,7 @@ impl Tracks {
             let run = run.as_ref().ok_or(Failure::GivenUp)?;
             let is_last = self.take_turns(home, run, schedule, caller);
             if matches!(is_last, Err(Failure::Held)) {
-                self.run_what_is_not_held(run, schedule, caller);
+                self.run_what_is_not_held(run, schedule, caller)?;
             }
             is_last?.then(|| self.join(run, schedule, setup)).transpose()
         });
@@ -249,21 +249,32 @@ impl Tracks {
 
     /// Runs each track until it comes to a held call, or waits for one. Nothing comes of that. But
     /// several tracks can hang at once, and each event can be judged only if a replay comes to it.
+    ///
+    /// Gives up as tracks always do, since a serial run may have answered the slices before the call.
     #[cold]
-    fn run_what_is_not_held(&self, run: &Run, schedule: &Schedule, caller: Caller) {
-        let advance = |(at, track): (usize, &Apart<Mutex<Track>>)| {
-            let Ok(mut track) = track.0.lock() else { return 0 };
-            if !track.has_failed {
-                let advanced = track.advance(at, &self.stretches, (run, schedule), caller);
-                track.has_failed = advanced.is_err();
-            }
-            track.passed
-        };
-        let mut before = None;
+    fn run_what_is_not_held(
+        &self,
+        run: &Run,
+        schedule: &Schedule,
+        caller: Caller,
+    ) -> Result<(), Failure> {
+        let (mut before, mut outcome) = (None, Ok(()));
         loop {
-            let passed: usize = run.tracks.iter().enumerate().map(advance).sum();
+            let mut passed = 0;
+            for (at, track) in run.tracks.iter().enumerate() {
+                let Ok(mut track) = track.0.lock() else { continue };
+                if !track.has_failed {
+                    let advanced = track.advance(at, &self.stretches, (run, schedule), caller);
+                    track.has_failed = advanced.is_err();
+                    if matches!(advanced, Err(Failure::GivenUp)) {
+                        outcome = Err(Failure::GivenUp);
+                    }
+                }
+                passed += track.passed;
+            }
             if before.replace(passed) == Some(passed) {
-                return;
+                let tracks: Vec<_> = run.tracks.iter().flat_map(|it| it.0.lock()).collect();
+                return outcome.and(check_room(tracks.iter().map(|track| &**track), caller.setup));
             }
         }
     }

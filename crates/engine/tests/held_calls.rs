@@ -31,10 +31,16 @@ struct Touch {
     reads: Option<u32>,
 }
 
+thread_local! {
+    /// Where in the stack each call of `declare` has been. The stack grows downwards.
+    static DECLARED_AT: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) };
+}
+
 impl Event for Touch {
     type Output = ();
 
     fn declare(&self, keys: &mut Keys) {
+        DECLARED_AT.with_borrow_mut(|all| all.push((&raw const all).addr()));
         self.writes.inspect(|key| _ = keys.read_write(MARKS, key));
         self.reads.inspect(|key| _ = keys.read(MARKS, key));
     }
@@ -228,4 +234,14 @@ fn tracks_get_as_far_before_a_held_event_as_a_serial_run() {
             assert_eq!(bench.replica.report().released, released, "{tracks}, {end}, {held:?}");
         }
     }
+}
+
+#[test]
+fn an_event_that_is_declared_again_has_no_less_stack_than_at_first() {
+    // Only the first call is guarded, so an overflow in the second would name no event.
+    let mut bench = Bench::new(1, &[], |setup| setup.layout.limits.declared_bytes = 1);
+    DECLARED_AT.take();
+    bench.order(0, Boundary::None, &[json!({"writes": 1})]);
+    let places = DECLARED_AT.take();
+    assert!(places.len() > 1 && places[1..].iter().all(|&it| it >= places[0]), "{places:?}");
 }

@@ -1,5 +1,7 @@
 //! Turning a batch's records into transactions with declared keys.
 
+use std::mem::MaybeUninit;
+
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
@@ -12,6 +14,10 @@ use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
 use crate::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Setup, Step, Ticket};
+
+/// An executor may [declare an event again](super::remainder), deeper in its stack and without a
+/// guard. So the first call gets this much less, and is the one to overflow.
+const SPARE_STACK_BYTES: usize = 32 << 10;
 
 /// A batch, made ready to be planned and run.
 ///
@@ -112,6 +118,8 @@ pub(crate) fn declare(
     batch: &Batch,
     guard: &dyn Guard,
 ) -> Result<Declared, Unfinished> {
+    let spare = MaybeUninit::<[u8; SPARE_STACK_BYTES]>::uninit();
+    std::hint::black_box(&spare);
     let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
     let mut out = Buffers {
         keys: Vec::with_capacity(record_bytes / 2),

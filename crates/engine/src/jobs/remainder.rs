@@ -125,7 +125,7 @@ fn keys_of(transaction: Transaction<'_>) -> Result<Vec<&[u8]>, Malformed> {
 }
 
 /// Declares an event as its sequencer did, which had no room to keep the keys. Fills in its
-/// `parcel`. The call needs no guard, as it has returned once.
+/// `parcel`. The call needs no guard, as it has returned once, with less stack.
 fn declare(
     setup: &Setup,
     stream: StreamId,

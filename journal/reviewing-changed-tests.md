@@ -292,3 +292,9 @@ A reviewer who had made none of these changes read them, and ran the first three
 | `random_odd_batches_are_read_as_java_reads_them` | It names 4.4. | As strict as at 61cd04c, but it no longer tests the broker that we recommend, and **there it fails**. Of 2,000 batches, 4.2.2 stores 5 in formats of Zstandard from before 1.0. The ledger cannot read those, so any producer can have a partition held until an operator runs `skip-input`. Nothing else differs. That is an open bug, and not a fault of the test. |
 | `poison_that_exits_names_no_event` | It took the event's name from the node's `/v1/status`. | Accepted. The fault, the waits and the verdict were the same, and the race that it avoided got a script of its own. The script has since gone, with its bug. |
 | `checks/known-bugs/run.py` | A repeat of failed set-ups was added, and undone. | Accepted. The file was left exactly as it was before. |
+
+## Poison events that end the process
+
+No existing test was weakened: `Site` only moved to a file of its own, and the test application gained ways to fail. Two new tests were changed by their reviewer.
+`an_event_that_ends_the_process_in_any_way_is_named_and_rejected` asserted that the first alert names its event. But a healthy call on another thread is rightly named too, if it was there at two deaths. The test now waits for the alert that names its event.
+`a_trial_that_is_killed_from_outside_proves_nothing` now waits until the trial and its control both run, and checks that the kernel would treat them alike.

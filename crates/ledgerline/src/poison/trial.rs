@@ -105,11 +105,12 @@ pub(crate) async fn run(application: Arc<Application>) -> Result<()> {
     let mut line = String::new();
     std::io::stdin().read_line(&mut line)?;
     let order: Order = serde_json::from_str(&line).context("only `poison reject` runs this")?;
+    // If the event takes all memory, the kernel is to kill this process, and not a node. If
+    // something else does, it must not spare the control.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     if let Some(exhibit) = order.exhibit {
         let version = application.versions().find(|it| it.version() == exhibit.version);
         let version = version.context("this binary lacks the ledger's version")?.clone();
-        // If the event takes all memory, the kernel is to kill this process, and not a node.
-        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
         let thread = std::thread::Builder::new().name("trial".into()).stack_size(order.stack_bytes);
         thread.spawn(move || {
             println!("{CALLING}");

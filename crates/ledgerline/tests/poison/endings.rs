@@ -36,8 +36,8 @@ pub fn an_event_that_ends_the_process_in_any_way_is_named_and_rejected() {
         site.post(&event);
         // The node holds the event only for a while, so a slow command may have to be repeated.
         let said = supervise(&mut site, "the event is rejected", |site| {
-            let (name, message) = site.alert()?;
-            assert_holds(&message, &event);
+            // An innocent call on another thread may be named too, if it was there at two deaths.
+            let (name, _) = site.alert().filter(|(_, message)| message.contains(&event))?;
             site.reject(&name).ok()
         });
         assert_holds(&said, ending);
@@ -118,6 +118,12 @@ pub fn a_trial_that_is_killed_from_outside_proves_nothing() {
     site.post(&waiting_for(&site.path("gate")));
     let mut reject = site.command(&["poison", "reject", &site.suspect(), "--time-limit", "1000"]);
     let mut reject = reject.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    // If something else takes all memory, the kernel must not pick the trials and spare the control.
+    eventually("the trial and its control are the first to be killed for memory", || {
+        let score = |child| fs::read_to_string(format!("/proc/{child}/oom_score_adj")).ok();
+        let scores = Vec::from_iter(children_of(reject.id()).into_iter().filter_map(score));
+        (scores == ["1000\n"; 2]).then_some(())
+    });
     eventually("the command ends", || {
         // This leaves each trial the time to begin, mostly. One that has not proves nothing either.
         let children = children_of(reject.id());

@@ -11,3 +11,5 @@ and how far a held replica gets does not depend on the order of reading.
 **What it costs.** A small node may declare a batch later while an earlier lane is late. That was not measured. A node that is given less memory after the event has hung may still not get as far; give it the old amount.
 
 **The test.** `a_backlog_behind_a_held_event_gets_as_far_in_whatever_order_its_lanes_are_read`, in `engine/tests/held_calls.rs`.
+
+**The attack.** Its script passes with the other fixes merged. By reading, the oldest epoch always has room, so the new rule cannot stop a ledger.

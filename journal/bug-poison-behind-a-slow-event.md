@@ -9,3 +9,5 @@
 **What it costs.** One read of the checkpoint store a second, while a case is open and a slow call runs. `--wait` must cover the slow events.
 
 **The test.** `a_slow_event_before_a_poison_one_is_waited_for`, in `tests/poison`.
+
+**The attack.** Both scripts pass with the other fixes merged. By reading, a slow call without a record restarts the replica only until it has returned once, and then has one.

@@ -9,3 +9,5 @@
 **What it costs.** A wrong name, or a node that is down, is reported 6 s later.
 
 **The test.** `the_command_waits_for_a_node_that_is_starting`, in `tests/poison`.
+
+**The attack.** It was only read, with its test, and nothing was found.

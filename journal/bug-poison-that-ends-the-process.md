@@ -11,3 +11,6 @@ The marks are written and not mapped, as a mapped file on a failing disk would k
 **What it costs.** After two starts from one checkpoint, each event costs four small writes until the next checkpoint. That was not measured. An innocent event in which a node is killed twice waits for 10 s or more. A node's folder has a new `calls/`.
 
 **The test.** `an_event_that_ends_the_process_in_any_way_is_named_and_rejected` and `an_event_in_which_the_node_is_killed_again_and_again_runs_by_itself`, in `tests/poison`.
+
+**The attack.** A healthy embedded ledger was killed 30 times, mostly in its replay. Fourteen calls had one death each, none had two, and nothing was held.
+A replay with marks took 1.1 s of CPU instead of 0.3 s, on a busy machine. Marking ends at the next checkpoint, so it cannot keep a node from catching up.

@@ -141,14 +141,18 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One empty broker disk erased a whole source](bug-empty-broker-erases-a-source.md)
 - [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](bug-fix-topics-left-transactions-unsynced.md)
 - [One flipped bit in a batch's leader epoch dropped events](bug-flipped-leader-epoch-dropped-events.md)
+- [After starting over, the sources were never trimmed](bug-inherited-sources-never-trimmed.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
 - [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
+- [A writer that raced under the ledger's producer id swallowed a batch of results](bug-racing-writer-swallowed-results.md)
 - [`kafka restore` said that no broker was sidelined, and left its records](bug-restore-trusts-a-stale-broker.md)
 - [After Kafka was restored from a backup, new events were skipped](bug-restored-kafka-skipped-new-events.md)
 - [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
+- [An earlier leader's records came back, and were passed over](bug-resurfaced-records-were-passed-over.md)
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
+- [When a peer fails, Kafka elects the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
 - [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
 - [One results partition that could not be written stopped every source of its shard](bug-unwritable-results-stopped-all-sources.md)
@@ -158,7 +162,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`layout apply` gave up on one error from S3](bug-apply-gives-up-on-s3-error.md)
 - [`layout apply` waited for ever for a node that was removed](bug-apply-waits-for-removed-node.md)
 - [A timer with an old file undid a resize](bug-balance-undoes-resize.md)
+- [A cancelled resize left half-loaded folders](bug-cancelled-resize-leaves-folders.md)
 - [The order log drowned in copies of its own batches](bug-copies-choke-the-order-log.md)
+- [Clients saw two histories while the only witness was down](bug-dead-witness-allows-two-histories.md)
 - [A file that was edited for a resize kept the nodes down](bug-edited-file-keeps-nodes-down.md)
 - [A full order log stopped the ledger for good](bug-full-order-log-stays-full.md)
 - [A log server that was given up got new lanes](bug-given-up-server-gets-lanes.md)
@@ -173,49 +179,83 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
 - [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
 - [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
+- [A lane that was not in use held the ledger up](bug-unused-lanes-hold-the-ledger-up.md)
 
 ### In commands
 
 - [`doctor` blamed the network of a host that stalls](bug-doctor-blames-the-network.md)
+- [An embedded ledger's lost `ledgerline.toml` could not be written again](bug-embedded-file-cannot-be-written-again.md)
+- [A binary could not load its own export](bug-export-does-not-load.md)
 - [An export beside restored log disks made a recoverable loss permanent](bug-export-forks-a-restored-log.md)
 - [Starting over lost results that a power cut had taken from Kafka](bug-export-trusts-stale-marks.md)
 - [An export that could not write never ended](bug-export-waits-for-ever.md)
 - [`--from` a folder without tables made an empty ledger](bug-from-folder-without-tables.md)
 - [A failed `init` with several locations could not be repeated](bug-init-with-locations-not-repeatable.md)
 - [A ledger was made in a location that held other data](bug-ledger-made-in-a-used-location.md)
+- [`local down` on a moved folder reported success, and stopped nothing](bug-local-down-misses-a-moved-folder.md)
 - [A node on an abandoned copy of the checkpoint store ruined the real one](bug-node-on-old-copy-of-store.md)
 - [`--out` overwrote tables that were not its own](bug-out-folder-overwritten.md)
 - [Starting over lost the events that were acknowledged after its export](bug-starting-over-loses-late-events.md)
 - [A keyed retry ran again on a ledger that had started over](bug-starting-over-runs-a-retry-again.md)
+- [`status` and `doctor` called a stopped ledger ready, when another had its port](bug-status-trusts-another-ledger.md)
 
 ### In storage, and with another build
 
+- [A cluster's node exited when it found its tables corrupt after its start](bug-corrupt-tables-stop-a-node.md)
+- [A flipped bit in a large base raised no alert](bug-damaged-base-goes-unnoticed.md)
 - [Small damage to the checkpoint store was hidden, or made fatal](bug-damaged-checkpoint-store.md)
 - [One bad block in a spill file dropped rows from a checkpoint](bug-damaged-spill.md)
 - [An edited `placed_by` hid the rows of rare keys](bug-edited-placement-hides-rows.md)
 - [An embedded order log that had lost its end started in silence](bug-embedded-log-loses-its-end.md)
 - [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
+- [A slow node called a healthy checkpoint store damaged](bug-healthy-store-called-damaged.md)
+- [A lost file of idempotency keys kept every node from starting](bug-lost-keys-keep-nodes-down.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
+- [A new version read old rows as other values](bug-upgrade-misreads-rows.md)
 
-### In the HTTP API and its clients
+### In the HTTP API, its clients, and other ports
 
 - [A key with an escaped comma read another row, or none](bug-comma-in-a-key.md)
 - [A keyed request ran twice, as one copy had waited in the listen backlog](bug-copy-in-the-backlog-runs-again.md)
 - [Unfinished bodies on `/v1/decisions` took a node to four times its memory](bug-decision-bodies-escape-the-memory-bound.md)
 - [A request was said to have expired, a read found no trace of it, and then it ran](bug-expired-request-runs-later.md)
+- [With Kafka down and the backlog full, requests got 504 after 30 s, and not 429](bug-full-backlog-answers-504.md)
 - [The Java client said `NotApplied` of an event that was applied](bug-java-client-says-not-applied.md)
 - [A line break in one result shifted the answers of its batch](bug-line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](bug-one-byte-locks-out-the-probes.md)
 - [Four connections with the `read` token had every post refused](bug-readers-starve-the-writers.md)
+- [A stranger without a certificate deposed the order log's leaders](bug-strangers-force-elections.md)
+- [Silent strangers made log servers exit, with the advice to empty their folders](bug-strangers-use-up-the-files.md)
+- [A web page could read and delete the checkpoints of `local up`](bug-web-page-reaches-local-s3.md)
+- [After one clock had been ahead, every request with the right time was refused as expired](bug-wrong-clock-refuses-right-times.md)
+
+### In the engine: poison events, time and memory
+
+- [An event that had been answered was rejected as poison](bug-answered-event-rejected-as-poison.md)
+- [Payloads that are kept for peers outran a slow disk](bug-kept-payloads-outrun-the-disk.md)
+- [An embedded ledger with checkpoints every 20 ms passed its memory](bug-piled-up-deltas-outgrow-memory.md)
+- [A poison event with a backlog behind it could not be rejected](bug-poison-behind-a-backlog.md)
+- [A poison event behind a slow one could not be rejected](bug-poison-behind-a-slow-event.md)
+- [Of several events that hung on tracks, only the earliest could be rejected](bug-poison-on-several-tracks.md)
+- [`poison reject` denied an event that `status` had just named](bug-poison-reject-during-a-start.md)
+- [An event that ate all memory could not be rejected](bug-poison-that-eats-memory.md)
+- [An event that ended the process was never named](bug-poison-that-ends-the-process.md)
+- [A restore of rows that compress well outgrew the node's memory](bug-restore-outgrows-memory.md)
+- [An event that overflowed the stack by a little passed its trial](bug-stack-overflow-passes-its-trial.md)
+- [A stall added minutes to the ledger's time, so rows expired early](bug-stall-expires-rows-early.md)
+- [Large rows in one conflict group exhausted the memory of a node with many cores](bug-tracks-exhaust-memory.md)
 
 ### In the tests and checkers
 
 - [A change of leader made the independent check blame the ledger for a producer's repeat](bug-a-change-of-leader-fails-the-independent-check.md)
 - [The independent check passed with a producer that delivered nothing](bug-a-check-passes-with-idle-clients.md)
+- [A test of `bench` hung in place of failing](bug-a-failed-bench-test-hangs.md)
 - [After `full-disk`, the checks excused an exit however much later it came](bug-a-full-disk-excuses-any-later-exit.md)
+- [`bench` ran out of files with the `--clients` that the documents advise](bug-bench-runs-out-of-files.md)
 - [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
+- [The test of `doctor` outran a slow broker](bug-doctors-test-outruns-a-slow-broker.md)
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)

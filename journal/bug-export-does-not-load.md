@@ -11,3 +11,6 @@ A key or row whose type has two forms, aliases or two sets of names is read back
 **What it costs.** Rows of such types export more slowly, which was not measured. A table with a masked value has no export until its type is mended; `init --from-store` still copies it. HTTP shows variants as before.
 
 **The test.** The four of `crates/tables/tests/tables/own_exports.rs`.
+
+**The attack.** The fix refused to export a healthy table: an enum with an alias and a `#[serde(other)]` variant seemed to have no alias, so its variants got their neighbours' names and failed the check. Such a variant is now counted once.
+`an_enum_with_an_alias_and_a_catch_all_is_exported` fails without that. An identifier that is stored as bytes and shown as text, `with`, `transparent`, `skip`, a `char` and a `SocketAddr` were exported and loaded, also into a later version.

@@ -12,3 +12,7 @@ under the same version passed the fingerprint too. `version activate` reads ever
 stops the ledger until a build reads it. Fingerprints are unchanged, so existing ledgers start, but they get the hash only with their next version. An enum that has always had an alias is still accepted, as removing it would change the fingerprint.
 
 **The test.** `a_column_cannot_change_its_stored_form_behind_the_same_text` in the suite `mistakes`, and the three of `tests/divergence/upgrades.rs`.
+
+**The attack.** A variant that was removed behind an alias still passed `build` if the enum had a `#[serde(other)]` variant, which answers to every position. That is mended, and is a case of the first test above.
+Harmless changes were accepted: an integer wrapped in a `transparent` newtype, a `String` made a `Box<str>`, and a catch-all made a plain variant. A cluster from before these checks started, was resized and was exported.
+No crate of decimals, times or UUIDs was tried, only hand-written types of their forms.

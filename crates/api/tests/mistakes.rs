@@ -204,6 +204,20 @@ fn a_column_cannot_change_its_stored_form_behind_the_same_text() {
         Closed,
         Frozen,
     }
+    #[derive(Serialize, Deserialize)]
+    enum MergedWithCatchAll {
+        #[serde(alias = "Pending")]
+        Open,
+        #[serde(other)]
+        Closed,
+    }
+    #[derive(Serialize, Deserialize)]
+    enum SplitWithCatchAll {
+        Open,
+        Pending,
+        #[serde(other)]
+        Closed,
+    }
     fn upgrade<K: Record, V: Record, L: Record, W: Record>() -> Result<(), String> {
         let old = shop(1, table::<K, V>()).build().unwrap();
         shop(2, table::<L, W>()).upgrades(old).build().map(drop).map_err(|it| it.to_string())
@@ -216,10 +230,13 @@ fn a_column_cannot_change_its_stored_form_behind_the_same_text() {
         upgrade::<u8, Split, u8, Merged>(),
         upgrade::<u8, Split, u8, MergedAndGrown>(),
         upgrade::<u8, Merged, u8, Split>(),
+        upgrade::<u8, SplitWithCatchAll, u8, MergedWithCatchAll>(),
     ] {
         assert!(refused.unwrap_err().contains("the form in which it is stored"));
     }
     upgrade::<IpAddr, IpAddr, IpAddr, IpAddr>().unwrap();
     upgrade::<u8, Merged, u8, MergedAndGrown>().unwrap();
+    upgrade::<u8, Split, u8, SplitWithCatchAll>().unwrap();
+    upgrade::<u8, Merged, u8, MergedWithCatchAll>().unwrap();
     upgrade::<u8, String, u8, Email>().unwrap();
 }

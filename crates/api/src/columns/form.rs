@@ -3,6 +3,8 @@
 //! That can differ from what [`trace`](super::trace) sees. A `String`, an `Ipv4Addr` and an `IpAddr`
 //! are all text in a file, but each has stored bytes of its own.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use serde::Serialize;
 use serde::de::value::{MapDeserializer, U32Deserializer};
 use serde::de::{
@@ -43,8 +45,13 @@ impl StoredForm {
         let Some(names) = first.names else {
             return StoredForm { steps: vec![first.steps], aliases: 0, is_twofold };
         };
-        let variants = (0..names).map(run).take_while(|run| run.has_variant);
-        let steps = Vec::from_iter(variants.map(|run| run.steps));
+        let mut variants = Vec::from_iter((0..names).map(run).take_while(|it| it.chosen.is_some()));
+        // A `#[serde(other)]` variant answers to every later position too. Choices that are all
+        // alike come from a hand-written `Deserialize`, and say nothing.
+        if variants.iter().any(|run| run.chosen != first.chosen) {
+            variants.dedup_by_key(|run| run.chosen);
+        }
+        let steps = Vec::from_iter(variants.into_iter().map(|run| run.steps));
         StoredForm { aliases: names - steps.len(), steps, is_twofold }
     }
 
@@ -57,10 +64,10 @@ impl StoredForm {
 #[derive(Default)]
 struct Run {
     steps: Vec<&'static str>,
-    /// Of the first enum: the position to try, how many names it has, and whether it has that position.
+    /// Of the first enum: the position to try, how many names it has, and what it makes of that position.
     variant: usize,
     names: Option<usize>,
-    has_variant: bool,
+    chosen: Option<u64>,
     is_twofold: std::cell::Cell<bool>,
 }
 
@@ -234,7 +241,8 @@ impl<'de> EnumAccess<'de> for Variant<'_> {
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self), RowError> {
         let variant = seed.deserialize(U32Deserializer::<RowError>::new(self.1))?;
-        self.0.run.has_variant = true;
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        self.0.run.chosen.get_or_insert(hasher.hash_one(std::mem::discriminant(&variant)));
         Ok((variant, self))
     }
 }

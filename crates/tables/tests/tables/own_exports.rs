@@ -76,6 +76,20 @@ fn an_enum_is_exported_by_the_names_that_it_reads() {
 }
 
 #[test]
+fn an_enum_with_an_alias_and_a_catch_all_is_exported() {
+    #[derive(Serialize, Deserialize)]
+    enum Status {
+        #[serde(alias = "New")]
+        Open,
+        Closed,
+        #[serde(other)]
+        Unknown,
+    }
+    assert_reloads::<u64, Option<Status>>("things", "id,value\n1,Closed\n");
+    assert_reloads::<Status, Status>("things", "id,value\nOpen,Unknown\n");
+}
+
+#[test]
 fn a_value_that_would_load_as_another_is_not_exported() {
     #[derive(Serialize, Deserialize)]
     struct Card(#[serde(serialize_with = "mask")] String);

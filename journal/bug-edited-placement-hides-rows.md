@@ -24,3 +24,8 @@ With a `placed_by` and several shards, every node now receives and places each s
 **What is left.** All copies of the list may take 12 MiB, to keep the planner within its memory, and an epoch that is too large to plan declares its later events on one executor. Such keys are checked only at the next start of a node.
 `checks/known-bugs/scripts/edited_placement_passes_in_a_huge_epoch.py` shows that. Keeping two builds from running together would close it, but would end rolling restarts for every application with a `placed_by`.
 Inferring the rule from the made-up keys, and using it in place of the function, was rejected too: it mistakes a placement by a string's prefix, and would refuse healthy ledgers.
+
+**The second attack.** A rare key that was stored between the rolling restart and `version activate` was found only after the approval. The nodes then stopped, the command waited for them, and the error advised an export with the old build, which could no longer run.
+The command now tries the keys that its build has not been checked through before it proposes anything, and the error names a build that can run. It costs such an activation two more checkpoints. `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` fails without it.
+A key that comes during the switch itself still stops the nodes until the edit is undone. After a stop in a rolling restart, going back to the old build kept the row, in three layouts. Where siblings had run different builds, they had halted the ledger, and `HALTED` had to be deleted first.
+Harmless rebuilds, rolled before and after a resize, raised no alarm.

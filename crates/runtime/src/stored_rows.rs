@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, TableId};
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_engine::Epoch;
 use ledgerline_support::background;
@@ -14,15 +14,15 @@ use ledgerline_support::background;
 const TRIES_WITH_FILES_MISSING: u32 = 4;
 
 /// Which rows to look at.
-pub(crate) struct Scope {
-    pub tables: Vec<TableId>,
-    pub slots: Range<u16>,
+struct Scope {
+    tables: Vec<TableId>,
+    slots: Range<u16>,
     /// Rows that have not changed since this checkpoint may be left out.
-    pub since: Option<Epoch>,
+    since: Option<Epoch>,
 }
 
 /// The first thing that `find` makes of a stored key and row, and the checkpoint that was searched.
-pub(crate) async fn search<T: Send + 'static>(
+async fn search<T: Send + 'static>(
     checkpoint_store: &CheckpointStore,
     scope: &Scope,
     find: impl Fn(TableId, &[u8], &[u8]) -> Option<T> + Clone + Send + 'static,
@@ -66,6 +66,35 @@ async fn search_once<T: Send + 'static>(
     let (found, plan) = background::run("stored-rows", search).await?;
     plan.finish().await;
     Ok((found, epoch))
+}
+
+/// The tables that have a `placed_by`.
+pub fn placed_tables(application: &Application) -> Vec<TableId> {
+    application.tables().iter().filter(|it| it.is_placed()).map(|it| it.id()).collect()
+}
+
+/// Fails unless each of `versions` would store the keys as they are stored, as far as they have come
+/// `since` a checkpoint. The newest version is the first. Returns the checkpoint that it has checked.
+pub async fn check_placements(
+    checkpoint_store: &CheckpointStore,
+    versions: Vec<Arc<Application>>,
+    since: Option<Epoch>,
+) -> Result<Epoch> {
+    let tables = versions.first().map(|newest| placed_tables(newest)).unwrap_or_default();
+    let misses = move |table: TableId, key: &[u8], _: &[u8]| {
+        versions.iter().find_map(|version| {
+            let table = version.tables().get(usize::from(table.0))?;
+            table.moves(key).then(|| (version.version(), table.name()))
+        })
+    };
+    match search(checkpoint_store, &Scope { tables, slots: 0..SLOTS, since }, misses).await? {
+        (None, epoch) => Ok(epoch),
+        (Some((version, table)), _) => bail!(
+            "version {version} of this build would not find some stored rows of table {table}, as \
+             its `placed_by` puts their keys elsewhere. Run a build in which that edit is undone. To \
+             place rows differently, export the tables with that build, and start a new ledger from them"
+        ),
+    }
 }
 
 /// The tables whose rows `later` might read otherwise than `earlier` does.

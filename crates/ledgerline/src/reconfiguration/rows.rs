@@ -5,14 +5,19 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ledgerline_api::erased::SLOTS;
 use ledgerline_engine::Epoch;
-use ledgerline_runtime::stored_rows::{compare_versions, retyped_tables};
+use ledgerline_runtime::poison;
+use ledgerline_runtime::stored_rows::{
+    check_placements, compare_versions, placed_tables, retyped_tables,
+};
 
 use super::Reconfiguration;
 use crate::{Application, snapshot};
 
+const REFUSED: &str = "nothing is activated, and the ledger stays as it was";
+
 impl Reconfiguration<'_> {
-    /// Fails if `next` would misread a row. Returns the running version, and the checkpoint after
-    /// which the nodes must go on comparing.
+    /// Fails if `next` would misread a row, or miss one. Returns the running version, and the
+    /// checkpoint after which the nodes must go on comparing.
     pub(super) async fn compare_rows(
         &self,
         application: &Arc<Application>,
@@ -24,17 +29,27 @@ impl Reconfiguration<'_> {
         if let Some(pending) = store.proposal_after(self.running.configuration.number).await? {
             return Ok(pending.identity.configuration.rows_compared);
         }
-        if retyped_tables(current, next).is_empty() {
+        let is_retyped = !retyped_tables(current, next).is_empty();
+        let is_placed = !placed_tables(next).is_empty();
+        if !is_retyped && !is_placed {
             return Ok(None);
         }
         progress("comparing the stored rows under both versions");
-        let mut since = None;
+        // Nodes that run this build have tried its placements on the keys that were there at their start.
+        let mut placed = store.placements_of(poison::build().await?).await?.map(|it| it.through);
+        let mut read = None;
         // The first pass may take long, and the second has only the rows that changed meanwhile.
         for _ in 0..2 {
             snapshot::take_checkpoint(&self.running, self.config).await?;
-            let compared = compare_versions(store, (current, next), 0..SLOTS, since).await;
-            since = Some(compared.context("nothing is activated, and the ledger stays as it was")?);
+            if is_placed {
+                let checked = check_placements(store, vec![next.clone()], placed).await;
+                placed = Some(checked.context(REFUSED)?);
+            }
+            if is_retyped {
+                let compared = compare_versions(store, (current, next), 0..SLOTS, read).await;
+                read = Some(compared.context(REFUSED)?);
+            }
         }
-        Ok(since.map(|epoch| (current.version(), epoch)))
+        Ok(read.map(|epoch| (current.version(), epoch)))
     }
 }

@@ -13,7 +13,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::replay::{ADD, Embedded, KEY, wait_until};
-use crate::{MARKS, Mark};
+use crate::upgrades::{activate, propose};
+use crate::{MARKS, Mark, version};
 
 const MOVING_BUILD: &str = "moving-build";
 const MOVING_VERSION: &str = "moving-version";
@@ -29,9 +30,11 @@ pub(crate) fn place(key: &u32) -> Placement {
     Placement::of(&(*key ^ u32::from(*key == KEY && is_build(MOVING_BUILD))))
 }
 
+const MOVED_MARKS: Table<u32, Mark> =
+    MARKS.placed_by(|key| Placement::of(&(*key ^ u32::from(*key == KEY))));
+
 pub(crate) fn marks_of_second_version() -> Option<Table<u32, Mark>> {
-    let moved = MARKS.placed_by(|key| Placement::of(&(*key ^ u32::from(*key == KEY))));
-    is_build(MOVING_VERSION).then_some(moved).or(is_build(HARMLESS_VERSION).then_some(MARKS))
+    is_build(MOVING_VERSION).then_some(MOVED_MARKS).or(is_build(HARMLESS_VERSION).then_some(MARKS))
 }
 
 pub(crate) fn build(folder: &Path, name: &str) -> PathBuf {
@@ -62,10 +65,26 @@ pub fn a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_starte
     let mut site = Embedded::new();
     restart_as(&mut site, MOVING_VERSION).unwrap();
     assert_eq!(site.add(), 1);
-    let mut activate = Command::new(&site.binary);
-    activate.args(["version", "activate", "--config"]).arg(site.path("ledger/ledgerline.toml"));
-    // It may wait for the ledger to serve again.
-    let mut activate = activate.spawn().unwrap();
+    let said = site.path("said");
+    let mut refused = activate(&site).stderr(File::create(&said).unwrap()).spawn().unwrap();
+    let is_approved = || fs::read_to_string(site.path("log")).unwrap().contains("has changed");
+    wait_until("it ends or is approved", || refused.try_wait().unwrap().is_some() || is_approved());
+    let _ = (refused.kill(), refused.wait());
+    let said = fs::read_to_string(said).unwrap();
+    assert!(said.contains(REFUSAL) && said.contains("nothing is activated"), "{said}");
+    assert_eq!(site.add(), 2);
+    restart_as(&mut site, HARMLESS_VERSION).unwrap();
+    assert!(activate(&site).output().unwrap().status.success());
+    assert_eq!(site.add(), 3);
+}
+
+pub fn a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation() {
+    let mut site = Embedded::new();
+    restart_as(&mut site, MOVING_VERSION).unwrap();
+    propose(&site, version(2, MOVED_MARKS).upgrades(version(1, MARKS).build().unwrap()));
+    assert_eq!(site.add(), 1);
+    // It resumes the proposal, and may wait for the ledger to serve again.
+    let mut activate = activate(&site).spawn().unwrap();
     let log = || fs::read_to_string(site.path("log")).unwrap();
     let is_decided = || log().contains(REFUSAL) || log().matches("running from a").count() > 1;
     wait_until("the version runs or is refused", is_decided);

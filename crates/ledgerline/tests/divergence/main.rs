@@ -94,6 +94,7 @@ fn main() -> ExitCode {
     println!("test replays change no result ... ok");
     builds::a_build_that_places_one_stored_key_elsewhere_is_refused();
     builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();
+    builds::a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation();
     builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
     builds::a_build_is_refused_for_a_key_of_any_shard();
     builds::a_node_stops_at_a_key_that_another_shards_build_places_elsewhere();

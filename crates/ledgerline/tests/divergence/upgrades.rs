@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::Path;
 use std::process::Command;
 
 use ledgerline::{Application, ApplicationBuilder, Event, Keys, Rejection, Table, Transaction};
@@ -85,7 +84,7 @@ fn swap(site: &Embedded, name: &str) -> String {
     site.post("/v1/streams/swaps/events", json!({"name": name, "address": "0.1.2.3"}).to_string())
 }
 
-fn activate(site: &Embedded) -> Command {
+pub(crate) fn activate(site: &Embedded) -> Command {
     let mut activate = Command::new(&site.binary);
     activate.args(["version", "activate", "--config"]).arg(site.path("ledger/ledgerline.toml"));
     activate
@@ -114,7 +113,8 @@ pub fn a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activa
     let mut site = start();
     restart_as(&mut site, STRICT).unwrap();
     swap(&site, "a");
-    propose(&site.path("ledger/ledgerline.toml"));
+    let first = version::<Host<String, Ipv4Addr>>(1).build().unwrap();
+    propose(&site, version::<Host<CheckedName, Ipv4Addr>>(2).upgrades(first));
     swap(&site, "");
     // It resumes the proposal, and may wait for the ledger to serve again.
     let mut activate = activate(&site).spawn().unwrap();
@@ -128,10 +128,9 @@ pub fn a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activa
 }
 
 /// Activates the second version as far as its proposal.
-fn propose(config: &Path) {
-    let first = version::<Host<String, Ipv4Addr>>(1).build().unwrap();
-    let both = version::<Host<CheckedName, Ipv4Addr>>(2).upgrades(first).build().unwrap().into();
-    let config = ledgerline_config::Config::load(config).unwrap();
+pub(crate) fn propose(site: &Embedded, both: ApplicationBuilder) {
+    let both = both.build().unwrap().into();
+    let config = ledgerline_config::Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
     let (proposed, has_proposed) = tokio::sync::oneshot::channel::<()>();
     let mut proposed = Some(proposed);
     let progress = |line: &str| _ = proposed.take_if(|_| line.starts_with("changing from"));

@@ -7,14 +7,13 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStore, PlacementsChecked, patiently};
 use ledgerline_config::identity::{Configuration, Member};
 
-use crate::stored_rows::{Scope, search};
+use crate::stored_rows::{check_placements, placed_tables};
 
 /// Checks every version of `application` from the running one on, so that none is activated in vain.
 /// The node must have restored its checkpoint, or it might restore a newer one than was checked.
@@ -23,9 +22,7 @@ pub(super) async fn check(
     (node, Configuration { members, .. }): (&str, &Configuration),
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
-    let placed = application.tables().iter().filter(|it| it.is_placed());
-    let tables = Vec::from_iter(placed.map(|it| it.id()));
-    if tables.is_empty() {
+    if placed_tables(application).is_empty() {
         return Ok(());
     }
     let build = crate::poison::build().await?;
@@ -41,21 +38,8 @@ pub(super) async fn check(
 
     let versions =
         Vec::from_iter(application.versions().filter(|it| it.version() >= runs).cloned());
-    let misses = move |table: TableId, key: &[u8], _: &[u8]| {
-        versions.iter().find_map(|version| {
-            let table = version.tables().get(usize::from(table.0))?;
-            table.moves(key).then(|| (version.version(), table.name()))
-        })
-    };
-    let scope = Scope { tables, slots: 0..SLOTS, since: checked.map(|it| it.through) };
-    let (hidden, through) = search(checkpoint_store, &scope, misses).await?;
-    if let Some((version, table)) = hidden {
-        bail!(
-            "version {version} of this build would not find some stored rows of table {table}, as \
-             its `placed_by` puts their keys elsewhere. Undo that edit; to place rows differently, \
-             export the tables with the old build, and start a new ledger from them"
-        );
-    }
+    let through =
+        check_placements(checkpoint_store, versions, checked.map(|it| it.through)).await?;
     let alone_in = others.iter().all(|member| member.name == node).then_some(runs);
     let checked = PlacementsChecked { through, alone_in };
     patiently(|| checkpoint_store.note_placements(build, checked)).await

@@ -33,3 +33,6 @@ It costs a few requests to the store at each start and one at a stop, and a node
 **What is left.** A node that kept its disk cannot know that a sibling outlived it by less than an upload, answered more, and then lost its disk. `checks/known-bugs/scripts/replay_unchecked_by_a_sibling_just_behind.py` shows that.
 Closing it means that no new build starts after a crash until every sibling has come back, so a dead machine would block the fix of a poison event, or that each answer waits for a second copy of its digest.
 The same executable also replays a gap unchecked, or no ledger would resume by itself after a power cut. So one that is impure can still change that second's results, as `impure_replay_unchecked_after_losing_every_disk.py` shows.
+
+**The attack on the gaps.** Rebuilds were rolled through a cluster by kills, with every other disk wiped, and around a resize, and none was refused. A rebuild on an empty disk that started before its sibling waited for it, and then replayed.
+If two builds ran side by side and every replica loses its disk and its last digests, both are refused. `results accept-changes` is the way out, and the docs now say so. A power cut that leaves the machine's boot id unchanged was not tried.

@@ -292,3 +292,12 @@ A reviewer who had made none of these changes read them, and ran the first three
 | `random_odd_batches_are_read_as_java_reads_them` | It names 4.4. | As strict as at 61cd04c, but it no longer tests the broker that we recommend, and **there it fails**. Of 2,000 batches, 4.2.2 stores 5 in formats of Zstandard from before 1.0. The ledger cannot read those, so any producer can have a partition held until an operator runs `skip-input`. Nothing else differs. That is an open bug, and not a fault of the test. |
 | `poison_that_exits_names_no_event` | It took the event's name from the node's `/v1/status`. | Accepted. The fault, the waits and the verdict were the same, and the race that it avoided got a script of its own. The script has since gone, with its bug. |
 | `checks/known-bugs/run.py` | A repeat of failed set-ups was added, and undone. | Accepted. The file was left exactly as it was before. |
+
+## Upgrades, exports, placements and gaps in the digests
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it` | Its set-up is shared with two new tests. | Accepted. The steps and assertions are the same. |
+| the test of garbage, and the cluster simulator's operator | They follow changed signatures. | Accepted. No assertion changed. |
+| `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` | It expects the command to refuse before the approval. | The reviewer's own change, which nobody else has checked. The old assertions live on in `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. |
+| the three expected failures of `fickle-app` | One now waits for both nodes, whose folders it deletes. | Each showed its bug in every run, within 8 s even on one core beside eight busy loops. |

@@ -8,7 +8,7 @@ with Rig() as rig:
     post = lambda by: call(PORT, "/v1/streams/adds/events", json.dumps({"owner": 1, "by": by}), timeout=60)
     rig.write(logs=(0,), tuning="memory_mib = 512\ncheckpoint_interval_ms = 3600000\n[order_log]\nlanes = 1")
     cli("init", "--config", rig.config), rig.start("log0", *NODES)
-    if until(lambda: call(PORT, "/readyz")[0] == 200, 120) is None: print("the cluster did not start"), exit(2)
+    if until(lambda: all(call(PORT + n, "/readyz")[0] == 200 for n in (0, 1)), 120) is None: print("the cluster did not start"), exit(2)
     if any('"applied"' not in post(by)[1] for by in (100, -50)): print("the set-up failed"), exit(2)
     rig.kill(*NODES), [shutil.rmtree(rig.dir / it) for it in NODES]
     # As if the nodes had died before their uploads.

@@ -301,3 +301,8 @@ A reviewer who had made none of these changes read them, and ran the first three
 | the test of garbage, and the cluster simulator's operator | They follow changed signatures. | Accepted. No assertion changed. |
 | `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` | It expects the command to refuse before the approval. | The reviewer's own change, which nobody else has checked. The old assertions live on in `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. |
 | the three expected failures of `fickle-app` | One now waits for both nodes, whose folders it deletes. | Each showed its bug in every run, within 8 s even on one core beside eight busy loops. |
+
+## The placement test that now expects an earlier refusal
+
+`a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` now expects `version activate` to refuse before anything is approved. Its earlier assertions went, unchanged, into
+`a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. A reader who had not written the change found the two together stricter than the old test.

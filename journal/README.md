@@ -197,6 +197,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`--out` overwrote tables that were not its own](bug-out-folder-overwritten.md)
 - [Starting over lost the events that were acknowledged after its export](bug-starting-over-loses-late-events.md)
 - [A keyed retry ran again on a ledger that had started over](bug-starting-over-runs-a-retry-again.md)
+- [A node's status could not be read](bug-status-cannot-be-read.md)
 - [`status` and `doctor` called a stopped ledger ready, when another had its port](bug-status-trusts-another-ledger.md)
 
 ### In storage, and with another build

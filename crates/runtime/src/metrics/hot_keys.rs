@@ -1,7 +1,7 @@
 //! Finding hot keys in the planner's samples, in bounded memory. Counts fade with time.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use ledgerline_api::Application;
@@ -31,7 +31,8 @@ impl HotKeys {
     pub fn add(&mut self, sample: Vec<Vec<Vec<u8>>>) {
         self.fade();
         self.events += sample.len() as u64;
-        for key in sample.into_iter().flatten() {
+        // An event may declare a key many times, and a share must not pass 1.
+        for key in sample.into_iter().flat_map(BTreeSet::from_iter) {
             if self.hits.len() >= MAX_COUNTED_KEYS {
                 // As in the Misra-Gries summary: a frequent key loses little, and rare ones leave.
                 self.lower(|hits| hits - 1);
@@ -68,5 +69,18 @@ impl HotKeys {
             *hits = lowered(*hits);
             *hits > 0
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise the events fade to none before the hits do, and JSON has no number for that share.
+    #[test]
+    fn a_key_counts_once_for_each_event() {
+        let mut hot_keys = HotKeys::new();
+        hot_keys.add(vec![vec![vec![7]; 100]]);
+        assert_eq!((hot_keys.events, hot_keys.hits[&vec![7]]), (1, 1));
     }
 }

@@ -298,3 +298,19 @@ A reviewer who had made none of these changes read them, and ran the first three
 No existing test was weakened: `Site` only moved to a file of its own, and the test application gained ways to fail. Two new tests were changed by their reviewer.
 `an_event_that_ends_the_process_in_any_way_is_named_and_rejected` asserted that the first alert names its event. But a healthy call on another thread is rightly named too, if it was there at two deaths. The test now waits for the alert that names its event.
 `a_trial_that_is_killed_from_outside_proves_nothing` now waits until the trial and its control both run, and checks that the kernel would treat them alike.
+||||||| d07f8a8
+
+
+## Upgrades, exports, placements and gaps in the digests
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it` | Its set-up is shared with two new tests. | Accepted. The steps and assertions are the same. |
+| the test of garbage, and the cluster simulator's operator | They follow changed signatures. | Accepted. No assertion changed. |
+| `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` | It expects the command to refuse before the approval. | The reviewer's own change, which nobody else has checked. The old assertions live on in `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. |
+| the three expected failures of `fickle-app` | One now waits for both nodes, whose folders it deletes. | Each showed its bug in every run, within 8 s even on one core beside eight busy loops. |
+
+## The placement test that now expects an earlier refusal
+
+`a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` now expects `version activate` to refuse before anything is approved. Its earlier assertions went, unchanged, into
+`a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. A reader who had not written the change found the two together stricter than the old test.

@@ -298,8 +298,6 @@ A reviewer who had made none of these changes read them, and ran the first three
 No existing test was weakened: `Site` only moved to a file of its own, and the test application gained ways to fail. Two new tests were changed by their reviewer.
 `an_event_that_ends_the_process_in_any_way_is_named_and_rejected` asserted that the first alert names its event. But a healthy call on another thread is rightly named too, if it was there at two deaths. The test now waits for the alert that names its event.
 `a_trial_that_is_killed_from_outside_proves_nothing` now waits until the trial and its control both run, and checks that the kernel would treat them alike.
-||||||| d07f8a8
-
 
 ## Upgrades, exports, placements and gaps in the digests
 

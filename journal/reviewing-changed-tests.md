@@ -312,3 +312,8 @@ No existing test was weakened: `Site` only moved to a file of its own, and the t
 
 `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` now expects `version activate` to refuse before anything is approved. Its earlier assertions went, unchanged, into
 `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. A reader who had not written the change found the two together stricter than the old test.
+
+## Two tests of events that end the process
+
+`an_event_that_ends_the_process_in_any_way_…` now waits for the alert that names its own event, since an innocent call on another thread may be named first. It still fails unless that event is named and rejected.
+`a_trial_that_is_killed_…` gained a check. A reader who had not written these changes found both as strict as before.

@@ -28,3 +28,6 @@ the old one is still the store.
 after a move also the store. If machines know one store under different addresses, a node's start may leave one more empty object.
 
 **Its tests.** `a_node_alone_on_the_copy_that_was_left_says_so_and_leaves_the_moved_one_able_to_catch_up`, `a_label_changes_only_from_what_it_is_and_outlives_a_trim_and_a_power_cut` and `a_snapshot_of_format_3_is_read_with_no_label`.
+
+**The second attack.** Exports from a copy on which no node had run [still trimmed the order log](bug-exports-from-a-backup-trim-the-log.md). By reading, one store under two addresses or inodes only gains marks, and raises no alert.
+A store that is restored from a backup older than its last mark raises `split_store`, until the mark is created as the alert says. A node that is started on a backup makes that the store, as nothing tells this from a move.

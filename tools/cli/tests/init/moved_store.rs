@@ -88,3 +88,22 @@ fn a_node_alone_on_the_copy_that_was_left_says_so_and_leaves_the_moved_one_able_
     }
     await_status(&site, |said| said.contains("Every node is ready") && !said.contains(LEFT));
 }
+
+#[test]
+fn exports_from_a_backup_of_the_store_leave_the_real_one_able_to_catch_up() {
+    let site = Site::new();
+    site.describe("old", &["store"]);
+    site.succeeds("init --config old.toml --from tables");
+    let _log = site.start("old", "log");
+    let run = |id| (site.start("old", "node"), site.transfer(id, None)).0;
+    drop(run("first"));
+    move_store(&site);
+    // Each takes a checkpoint that only the backup gets, and that is more than are kept.
+    for _ in 0..6 {
+        site.succeeds("snapshot export --config moved.toml --out backup-export");
+    }
+
+    let _node = run("second");
+    site.succeeds("snapshot export --config old.toml --out export");
+    assert_eq!(ledgerline_local::sorted_rows(&site.path("export"), "entries").len(), 2);
+}

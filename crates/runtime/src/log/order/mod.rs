@@ -140,12 +140,11 @@ impl OrderLog {
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));
         let (missed, missing_marks) = watch::channel(Vec::new());
-        tasks.spawn(trim_retired(
-            witnesses.clone(),
-            retired.subscribe(),
-            elsewhere.clone(),
-            missed,
-        ));
+        // A replay may be of a backup, whose checkpoints the real store never gets.
+        if !setup.only_replays {
+            let (retired, elsewhere) = (retired.subscribe(), elsewhere.clone());
+            tasks.spawn(trim_retired(witnesses.clone(), retired, elsewhere, missed));
+        }
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {

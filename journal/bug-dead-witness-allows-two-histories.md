@@ -22,3 +22,7 @@ ten small requests to the store, two of them writes. After a restart of the log 
 **The test.** `no_client_is_answered_from_a_restored_log_while_its_only_witness_is_down`, `a_whole_log_waits_for_a_dead_replica_until_that_returns_or_is_given_up`, `a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly`,
 and for the export `without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_risk`. Three tests of `witnesses.rs` restart the log while a node is away, and now give that node up. So does
 the cluster simulation's operator, but only after a resumption, and only for a lost replica that an alert names.
+
+**The attack.** With one node dead, an independent attempt restarted the log servers in turn, paused all of them for 8 s, replaced all of them, and made their fsyncs take up to 8 s. None of that began a timeline.
+But the restart of one leader, beside fsyncs of a second, did, and [stopped the ledger](bug-slow-election-waits-for-a-dead-node.md). By reading, no step of `chaos`, of the independent check or of `local` expects progress after a resumption
+before it has started every node, the leaving ones included.

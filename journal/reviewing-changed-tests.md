@@ -317,3 +317,14 @@ No existing test was weakened: `Site` only moved to a file of its own, and the t
 
 `an_event_that_ends_the_process_in_any_way_…` now waits for the alert that names its own event, since an innocent call on another thread may be named first. It still fails unless that event is named and rejected.
 `a_trial_that_is_killed_…` gained a check. A reader who had not written these changes found both as strict as before.
+
+## Waiting for every replica
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_node_that_slept_past_the_trim_…`, `a_node_that_returns_after_the_restored_log_…` | They give up the absent node after the log's restart. | Accepted. Their set-up relied on the bug, and no assertion changed. The command waits for a leader itself, so it has no race. |
+| `a_node_that_keeps_running_…` | The same. | Accepted. Its dead sibling now holds the lane too, so it no longer shows the wait for Kafka. It still needs the halt, and `a_whole_log_waits_for_kafka_…` shows that wait on running nodes. |
+| `without_kafka_a_copy_holds_…` | After a restart of the log server, an export must be refused, and hold every event with the flag. | Accepted. It only gained assertions. |
+| the cluster simulation's operator | It gives up lost replicas. | Accepted, as the promise has changed. It acts only after a resumption and on an alert, so any other stall still fails. It cannot tell a needless resumption from a needed one, which `an_election_on_slow_disks_…` tests. |

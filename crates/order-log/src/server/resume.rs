@@ -25,6 +25,9 @@ use crate::wire::{Failure, Report, Request, Response};
 
 /// How long a group that could still elect a leader is left to do so.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+/// The same, if its logs allow a winner. Then slow disks are the likely cause, which a founding does
+/// not cure, and its new timeline would make the ledger wait for Kafka and for every dead node.
+const SLOW_ELECTION_PATIENCE: Duration = Duration::from_secs(60);
 
 type Reports = BTreeMap<String, Report>;
 
@@ -93,7 +96,7 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
                     copy.latest().assigned.iter().all(|it| it.name != shared.config.name);
                 return copy.retire(if was_told { Fate::Delete } else { Fate::SetAside });
             }
-            let is_overdue = electing_since.is_some_and(|at| at.elapsed() > ELECTION_PATIENCE);
+            let is_overdue = electing_since.is_some_and(|at| at.elapsed() > patience(&reports));
             let found = |terms| found_again(shared, copy, reports.clone(), terms, is_overdue);
             let mut outcome = found(Terms::LoseNothing).await;
             // A founder that dies at once leaves empty copies behind, which look like lost disks.
@@ -284,6 +287,16 @@ fn could_be_elected(report: &Report, reports: &Reports) -> bool {
     let has_majority = |half: &Vec<_>| is_majority(&half.iter().copied().collect(), is_live);
     report.voters.iter().flatten().any(|&id| id == report.id)
         && report.voters.iter().all(has_majority)
+}
+
+/// How long the election may take. Nobody votes for a candidate whose log is behind its own.
+fn patience(reports: &Reports) -> Duration {
+    let can_win = |candidate: &Report| {
+        let mut supporters = reports.clone();
+        supporters.retain(|_, voter| voter.last <= candidate.last);
+        could_be_elected(candidate, &supporters)
+    };
+    if reports.values().any(can_win) { SLOW_ELECTION_PATIENCE } else { ELECTION_PATIENCE }
 }
 
 fn waiting_for(lane: Lane, absent: &[String]) -> String {

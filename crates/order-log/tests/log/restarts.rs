@@ -122,6 +122,23 @@ async fn a_majority_that_comes_back_after_a_long_pause_needs_no_third_server() {
     load.check(&cluster).await;
 }
 
+/// A new timeline would hold the ledger until every node has checked it, the dead ones too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_election_on_slow_disks_begins_no_timeline() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    let [leader, followers @ ..] = cluster.roles(0).await;
+    let timeline = cluster.client.history(0).await.timeline();
+    followers.iter().for_each(|&server| cluster.order(server, Order::SyncMillis(3000)));
+    cluster.kill(leader);
+    cluster.start(leader);
+    // That outlasts the time that a group is given if its logs allow no winner.
+    sleep(Duration::from_secs(8)).await;
+    followers.iter().for_each(|&server| cluster.order(server, Order::SyncMillis(1)));
+    load.check(&cluster).await;
+    assert_eq!(cluster.client.history(0).await.timeline(), timeline);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_all_restart_the_one_complete_log_wins_over_an_old_or_empty_one() {
     for (is_wiped, roles) in [(false, [0, 1, 2]), (true, [2, 0, 1]), (false, [1, 2, 0])] {

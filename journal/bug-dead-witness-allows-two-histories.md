@@ -26,3 +26,6 @@ the cluster simulation's operator, but only after a resumption, and only for a l
 **The attack.** With one node dead, an independent attempt restarted the log servers in turn, paused all of them for 8 s, replaced all of them, and made their fsyncs take up to 8 s. None of that began a timeline.
 But the restart of one leader, beside fsyncs of a second, did, and [stopped the ledger](bug-slow-election-waits-for-a-dead-node.md). By reading, no step of `chaos`, of the independent check or of `local` expects progress after a resumption
 before it has started every node, the leaving ones included.
+
+The wait itself breaks the earlier promise that results flow while each shard has a replica, and so fails the independent check's step `retire-lanes+sleepers+kill-logs`, which the usual check does not run. We found no sound way to narrow it: a sibling sees
+the same after a plain restart as after a restore that lost what only the absent node had read. Two histories are worse than a wait, so the fix stays, and the wait is the expected failure `resumed_lane_waits_for_a_dead_node`.

@@ -24,3 +24,6 @@ These verdicts were reasoned, and not measured.
   the log, and a replay would add nothing. That leaves a loss that Kafka proves. An export then needs `--accept-missing-events`, and lacks the batches that the log still has after the last checkpoint. Their source events run again, and their posted ones are
   in `<stream>.posted`, as far as they were published. A replay could save those, but a checkpoint takes a new batch in the log, and [that makes the loss permanent](bug-export-forks-a-restored-log.md). It would need an engine that saves an epoch which the log has not named.
   We did not build that: it takes more bad disks than the log promises to bear, and a flag that names the loss.
+
+**The attack.** An independent reader found no way in which the two fixes strike a healthy ledger. That was reasoned, and not run. The last neighbour is a bug all the same: answered events are given up although the log still holds them, and a flag is no fix.
+It stays open, as the expected failure `halted_log_is_not_replayed`.

@@ -18,8 +18,10 @@ On a healthy copy it then passed over the rest of the true epoch: 2 of 5 events 
 `a_leader_epoch_that_is_too_high_drops_nothing_though_the_broker_believes_it` failed before that. With this change, two minutes of elections, restarts and trimming under load held nothing.
 
 **The last batch.** If the rebuilt record believed a damaged batch that was the last of its partition, no later batch gave it away, and it ran a second time. A position now [names its newest batch](bug-restored-kafka-skipped-new-events.md),
-and a batch with that offset and checksum counts as read, whatever its epoch. `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` shows it. By reasoning, it can still run twice if one replica
-orders it from a healthy copy while the other, which has not heard of that yet, reads it from the damaged one.
+and a batch with that offset and checksum counts as read, whatever its epoch. `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` shows it.
+It still ran twice if one replica ordered it from a healthy copy while the other, which had not heard of that yet, read it from the damaged one. Now that other replica drops what it has read, and starts again from what was ordered.
+`a_batch_that_a_sibling_has_ordered_is_not_ordered_again_from_a_copy_with_a_later_leader_epoch` and the end of the test above failed before that. The race was not staged with whole nodes.
 
 **A second attack** found a case that is open. If the damaged batch is the last but one of its epoch, and claims the next, it looks just like a healthy batch before one that is too low. So it runs, and the next is held.
-That hold stays on a healthy copy too, where it wrongly blames the leader's disk. No event is skipped, but the only way out is a new topic.
+That hold stays on a healthy copy too, where it wrongly blames the leader's disk. No event is skipped, but the only way out is a new topic. The expected failure is `high_leader_epoch_holds_a_healthy_copy`.
+Holding the earlier batch too would cure it, but `skip-input` would then give up a healthy batch wherever the later one is the damaged one, which a test forbids.

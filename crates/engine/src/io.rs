@@ -167,7 +167,7 @@ pub enum Stop {
 #[derive(Clone, Debug)]
 pub enum LogCommand {
     /// Send [`Input::Source`] for this partition from this position on, until paused. A reader that
-    /// is already past `from` goes on from where it is, unless their trails contradict each other.
+    /// is already past `from` goes on from where it is, unless its trail departs from that one.
     /// It is first said once the lane is at its end.
     Follow {
         /// The partition to read.

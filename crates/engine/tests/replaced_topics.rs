@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
 use ledgerline_engine::{
     Checkpoint, Chunk, ChunkBuilder, Decision, Epoch, Input, LaneId, Layout, LogCommand, NodeId,
-    Output, Partition, Position, Proposal, Replacement, Replica, Setup, ShardId, StreamTopic,
-    Ticket,
+    Output, Partition, Position, Proposal, Replacement, Replica, Settings, Setup, ShardId,
+    StreamTopic, Ticket,
 };
-use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::batch::{Batch, Header, Run};
 use ledgerline_protocol::boundary::Boundary;
 
 const PARTITION: Partition = Partition { stream: StreamId(0), index: 0 };
@@ -40,13 +41,17 @@ fn replica(prepare: impl FnOnce(&Layout) -> Checkpoint) -> Replica {
         configuration: 1,
         layout,
         node: NodeId { shard: ShardId(0), replica: 0 },
-        settings: Default::default(),
+        settings: Settings { epochs_in_flight: 8, ..Default::default() },
         spill: Default::default(),
         threads: Default::default(),
         filter: Default::default(),
     };
     let keys = ledgerline_engine::RestoredKeys::new(&checkpoint, &setup.layout, setup.node.shard);
     Replica::resume(setup, &checkpoint, keys, Duration::ZERO)
+}
+
+fn at(leader_epoch: i32, offset: i64, trail: &[(i32, i64, u32)]) -> Position {
+    Position { trail: trail.iter().copied().collect(), ..Position::new(leader_epoch, offset) }
 }
 
 /// A chunk with a record at each offset.
@@ -107,10 +112,6 @@ fn a_late_batch_of_the_old_topic_skips_nothing_of_the_new_one() {
 
 #[test]
 fn the_order_log_carries_a_positions_trail_and_a_reader_of_another_log_is_called_back() {
-    let at = |leader_epoch, offset, trail: &[_]| Position {
-        trail: trail.iter().copied().collect(),
-        ..Position::new(leader_epoch, offset)
-    };
     let saved = at(0, 5, &[(0, 0, 10), (0, 4, 11)]);
     let ordered = at(1, 7, &[(0, 0, 10), (1, 5, 12), (1, 6, 13)]);
     let restored = at(1, 9, &[(0, 0, 10), (1, 5, 99)]);
@@ -123,5 +124,98 @@ fn the_order_log_carries_a_positions_trail_and_a_reader_of_another_log_is_called
         }
         let last = inputs.map(|input| after(&mut replica, input).0)[1].expect("it is called back");
         assert_eq!((last, &last.trail[..]), (ordered, &ordered.trail[..]));
+    }
+}
+
+/// A replica that leads its lane, with an order log that takes its batches only when told to.
+struct Leading {
+    replica: Replica,
+    now: Duration,
+    appended: Vec<Bytes>,
+    follows: Option<Position>,
+}
+
+impl Leading {
+    /// It has read these chunks, and then finds a sibling's batch in the log.
+    fn after(read: Vec<Chunk>, ordered: Chunk) -> Leading {
+        let saved = ordered.from;
+        let replica = replica(|layout| Checkpoint::genesis(layout, [(PARTITION, saved)]));
+        let mut it = Leading { replica, now: Duration::ZERO, appended: Vec::new(), follows: None };
+        read.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
+        it.handle(log(1, ordered, &[]));
+        it
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.replica.handle(input, self.now);
+        self.poll();
+        self.now += Duration::from_secs(1);
+        self.poll();
+    }
+
+    fn poll(&mut self) {
+        while let Some(output) = self.replica.poll(self.now) {
+            match output {
+                Output::Log(LogCommand::Follow { from, .. }) => self.follows = Some(from),
+                Output::Log(LogCommand::Append { batch, .. })
+                    if !self.appended.contains(&batch) =>
+                {
+                    self.appended.push(batch);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn runs(&self) -> Vec<Run> {
+        self.appended.iter().flat_map(|it| Batch::decode(1, it).unwrap().unwrap().runs).collect()
+    }
+
+    fn events(&self) -> u32 {
+        self.runs().iter().map(|run| run.count).sum()
+    }
+}
+
+/// A batch that compaction has thinned is no landmark, and the sibling has read it before that.
+#[test]
+fn a_reader_whose_trail_differs_from_the_logs_orders_no_record_twice() {
+    let (saved, thinned) = (at(0, 5, &[(0, 0, 10)]), at(1, 7, &[(0, 0, 10)]));
+    let whole = at(1, 9, &[(0, 0, 10), (1, 7, 13), (1, 8, 14)]);
+    let last = at(1, 10, &[(0, 0, 10), (1, 7, 13), (1, 9, 15)]);
+    let ordered = chunk(saved, at(1, 6, &[(0, 0, 10), (1, 5, 12)]));
+    let mut it = Leading::after(vec![chunk(saved, thinned)], ordered);
+    it.handle(Input::Source(chunk(thinned, whole)));
+    it.handle(Input::Source(chunk(whole, last)));
+    assert_eq!(it.appended.len(), 3);
+    let (records, _) = ((1..).zip(it.appended[..2].to_vec()).collect(), it.follows.take());
+    it.handle(Input::Log { lane: LaneId(0), records, at_end: true });
+    if let Some(from) = it.follows {
+        it.handle(Input::Source(chunk(from, Position { trail: from.trail, ..last })));
+    }
+    assert_eq!(it.events(), 4);
+}
+
+#[test]
+fn a_run_names_the_first_landmark_of_a_leader_epoch_that_an_earlier_run_began_without_one() {
+    let (saved, thinned) = (at(0, 5, &[(0, 0, 10)]), at(1, 7, &[(0, 0, 10)]));
+    let whole = at(1, 9, &[(0, 0, 10), (1, 7, 13), (1, 8, 14)]);
+    let it =
+        Leading::after(vec![chunk(saved, thinned), chunk(thinned, whole)], chunk(saved, thinned));
+    assert_eq!(it.runs()[0].to.trail[..], whole.trail[1..]);
+}
+
+/// The batch at offset 5 takes two chunks, which may come before or after the sibling's batch.
+#[test]
+fn a_batch_that_a_sibling_has_ordered_is_not_ordered_again_from_a_copy_with_a_later_leader_epoch() {
+    let (saved, ordered) = (at(0, 5, &[(0, 0, 10)]), at(0, 9, &[(0, 0, 10), (0, 5, 11)]));
+    let damaged = |offset| at(1, offset, &[(0, 0, 10), (1, 5, 11)]);
+    for read_first in 0..=2 {
+        let mut read = vec![chunk(saved, damaged(7)), chunk(damaged(7), damaged(10))];
+        let late = read.split_off(read_first);
+        let mut it = Leading::after(read, chunk(saved, ordered));
+        late.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
+        assert_eq!((it.events(), it.follows), (0, Some(ordered)));
+        it.handle(Input::Source(chunk(ordered, damaged(10))));
+        assert_eq!(it.events(), 1);
     }
 }

@@ -104,7 +104,7 @@ impl Batch {
             out.put_partition(last.partition);
             out.put_number(last.to.leader_epoch.cast_unsigned().into());
             out.put_number(last.to.offset.cast_unsigned());
-            let landmarks = last.to.trail.since(chunks[0].from.leader_epoch);
+            let landmarks = last.to.trail.since(&chunks[0].from.trail);
             out.put_list(landmarks, |out, &(leader_epoch, offset, checksum)| {
                 out.put_number(leader_epoch.cast_unsigned().into());
                 out.put_number(offset.cast_unsigned());

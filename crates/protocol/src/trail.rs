@@ -46,9 +46,9 @@ impl Trail {
         self.count == MOST_LANDMARKS
     }
 
-    /// What a trail that has reached `leader_epoch` must note, to get as far as this one.
-    pub fn since(&self, leader_epoch: i32) -> &[Landmark] {
-        let known = self.partition_point(|it| it.0 <= leader_epoch);
+    /// What an `earlier` trail must note, to get as far as this one.
+    pub fn since(&self, earlier: &Trail) -> &[Landmark] {
+        let known = earlier.last().map_or(0, |newest| self.partition_point(|it| it.0 <= newest.0));
         &self[known.min(self.count.saturating_sub(1))..]
     }
 
@@ -60,6 +60,19 @@ impl Trail {
         beginnings(*self)
             .map(|at| self[at])
             .any(|own| beginnings(*other).any(|at| other[at].0 == own.0 && other[at] != own))
+    }
+
+    /// Whether the newest batch of `other` begins a later leader epoch here, as in a damaged copy.
+    pub fn repeats(&self, other: &Trail) -> bool {
+        other.last().is_some_and(|&(leader_epoch, offset, checksum)| {
+            let later = self.iter().find(|it| it.0 > leader_epoch);
+            later.is_some_and(|it| (it.1, it.2) == (offset, checksum))
+        })
+    }
+
+    /// Whether a reader with this trail must drop what it has read, and go back to `ordered`.
+    pub fn departs_from(&self, ordered: &Trail) -> bool {
+        self.contradicts(ordered) || self.repeats(ordered)
     }
 
     pub(crate) fn is_unknown(&self) -> bool {

@@ -57,7 +57,9 @@ impl Queue {
     }
 
     pub fn push(&mut self, mut chunk: Chunk, now: Duration) -> Result<(), Stop> {
-        if chunk.to.trail.contradicts(&self.tail.trail) {
+        // Only a reader that began at the tail knows to leave out a batch that it meets again.
+        let may_repeat = chunk.from != self.tail && chunk.to.trail.repeats(&self.tail.trail);
+        if may_repeat || chunk.to.trail.contradicts(&self.tail.trail) {
             self.recall_reader();
             return Ok(());
         }
@@ -102,9 +104,10 @@ impl Queue {
     }
 
     /// Drops what the order log now holds.
-    pub fn handle_ordered(&mut self, ordered: Position, now: Duration) {
-        // What was read from another log says nothing of what follows `ordered`.
-        let is_other_log = ordered.trail.contradicts(&self.tail.trail);
+    pub fn handle_ordered(&mut self, ordered: Position, is_ours: bool, now: Duration) {
+        // What was read from another log says nothing of what follows `ordered`. After a batch of
+        // our own the tail must not step back, as the batches under way hold records before it.
+        let is_other_log = !is_ours && self.tail.trail.departs_from(&ordered.trail);
         while let Some(mut chunk) = self.pop() {
             if chunk.to > ordered && !is_other_log {
                 drop_before(&mut chunk, ordered);

@@ -195,7 +195,7 @@ impl Sequencer {
             self.checkpoint = (batch.header.epoch, context.now);
         }
         for run in batch.runs.iter().filter(|run| !run.partition.is_posted()) {
-            self.queue(run.partition).handle_ordered(run.to, context.now);
+            self.queue(run.partition).handle_ordered(run.to, ours.is_some(), context.now);
         }
         let bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
         if batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2 {

@@ -199,7 +199,7 @@ impl Sources {
                 self.followed.insert(name.clone(), source);
                 true
             }
-            (Some(source), Some(from)) if from.trail.contradicts(&source.position.trail) => {
+            (Some(source), Some(from)) if source.position.trail.departs_from(&from.trail) => {
                 (source.position, source.trusted, source.is_checking) = (from, None, false);
                 true
             }

@@ -257,8 +257,15 @@ async fn a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_r
     ledger.kafka.restart();
     send("c");
     let node = ledger.start().await;
+    let mut ordered = at;
     node.follow(0, at);
     assert_eq!(node.values_until(&mut at, "c"), ["c"]);
+
+    // This reader has not heard that its sibling ordered the batch, and goes back when it does.
+    let (node, mut at) = (ledger.following().await, START);
+    node.values_until(&mut at, "c");
+    node.follow(0, ordered);
+    assert_eq!(node.values_until(&mut ordered, "c"), ["c"]);
 }
 
 /// With the first two offsets, the batch seems to hold its records at other offsets. With the

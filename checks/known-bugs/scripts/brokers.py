@@ -50,7 +50,7 @@ class Ledger(Rig):
         if until(lambda: said.append(cli(*words)) or said[-1][0] == 0, 180) is None: need(None, said[-1])
         self.start("log0")
     def has_run(self, id): return call(PORT, f"/v1/tables/entries/rows/{id}")[0] == 200
-    def holds(self):
+    def holds(self, *more):
         status, text = call(PORT, "/v1/status")
         kinds = [it["kind"] for it in json.loads(text).get("alerts", [])] if status == 200 else []
-        return [it for it in kinds if it in ("source_restored", "source_transaction_unsafe")]
+        return [it for it in kinds if it in ("source_restored", "source_transaction_unsafe", *more)]

@@ -23,3 +23,5 @@ and `a_lone_broker_of_kafka_3_9_does_not_start_on_an_empty_disk_unless_told_that
 
 **The attack.** The first trials lose nothing, and neither do rolling restarts. With one broker gone for good, `kafka lost-disk` had the other two serve again within seconds.
 The attack found [three ways in which partitions stayed without a leader](bug-mended-partitions-stay-leaderless.md). `checks/known-bugs` now shows the loss on unmended brokers.
+
+**The attack on the guard for 3.9.** Its test fails with the guard switched off. On the default Kafka, `local broker` still starts on an empty folder with the flags that `scripts/machines.sh` passes.

@@ -10,3 +10,5 @@ by then, so the old one is out of use. With `--start latest` it does not, as it 
 **What it costs.** Nothing. A ledger that has started over already, or starts from an export of an earlier release, still does not trim, and `init` says so. An earlier release refuses the new exports by their checksum.
 
 **The test.** `a_ledger_that_starts_over_trims_the_sources_that_the_old_one_trimmed_and_no_others`.
+
+**The attack.** That test fails with the inheritance switched off. A reading of the change found no way to inherit a source that another ledger still uses.

@@ -10,3 +10,5 @@ Reading back later would have been cheaper, but by then the ledger's next batche
 **What it costs.** One more round trip between two writes to a broker, and every result is fetched once by the node that wrote it, about 70 bytes each. Consumers see a batch as early as before, but the next one leaves later. None of this was timed.
 
 **The test.** `a_writer_that_races_the_ledger_under_its_producer_id_swallows_no_result`. The simulation's forgeries have their true time again.
+
+**The attack.** That test fails with the reading back switched off. Two runs through elections and pauses gave each event one result, and raised no alert about results.

@@ -27,3 +27,6 @@ The trail has `a_position_alone_shows_a_restore_whether_or_not_the_sources_are_s
 **The attack.** If the reused epoch's records all lay before its landmark, and a higher epoch had begun, they were skipped with only `source_lost_tail`. With fsynced sources, a partition is now also held if
 a later epoch that was read begins at or before a lost landmark. `a_restored_source_is_held_though_its_reused_epoch_has_ended_before_that_epochs_landmark` failed before that. Two runs of four minutes, with fsynced sources (before this change) and with unsynced ones
 whose tails were cut, held nothing through elections, pauses, restarts of all of Kafka, trimming and a broker that stayed down. Neither did `topics replace`. Kafka 3.9 keeps a lone replica's epoch when its controller crashes too, so the tests restart the broker once more there.
+
+**The attack on the trail.** It found that [events could run twice](bug-trails-that-differ-ran-events-twice.md), which is fixed. Then a ledger of the earlier release, with two replicas and fsynced sources, went on under this build
+through elections, pauses and restarts. Each of 110,969 events had one result, and nothing was held. Unsynced sources under real power cuts, and a cleaner that really runs, were not tried.

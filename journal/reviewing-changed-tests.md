@@ -306,3 +306,11 @@ A reviewer who had made none of these changes read them, and ran the first three
 
 `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` now expects `version activate` to refuse before anything is approved. Its earlier assertions went, unchanged, into
 `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. A reader who had not written the change found the two together stricter than the old test.
+
+## Positions with a trail
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_result…`, and the cluster simulation's forgeries | They no longer make a forgery look older. | Stricter. |
+| `a_late_batch_of_the_old_topic_skips_nothing_of_the_new_one`, and tests that build a position | Helpers were split, and `Position::new` is used. | No assertion changed. |
+| `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` | This reviewer added a second reader at its end. | Only an addition. It passes on Kafka 4.2 and 3.9. |

@@ -9,7 +9,7 @@ use std::ops::Range;
 use rand::seq::SliceRandom;
 
 use super::row_file::RowFile;
-use super::{CheckpointStore, Result};
+use super::{CheckpointStore, Result, Stamp};
 
 /// So much is read in one request.
 const REQUEST_BYTES: u64 = 2 << 20;
@@ -64,9 +64,10 @@ impl CheckpointStore {
 impl Patrol {
     /// Looks for lost files, and reads the next few against their checksums. `step_bytes` says how
     /// much to read, given the size of them all. Damage to rows is recorded, and other files
-    /// are put back from [spares](CheckpointStore::keep_spares).
-    pub async fn step(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
-        let mended = self.store.mend_from_spares(&mut self.spares, &step_bytes).await;
+    /// are put back from [spares](CheckpointStore::keep_spares), if the store's history includes
+    /// `own`, the checkpoint that this node has reached.
+    pub async fn step(&mut self, own: Stamp, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
+        let mended = self.store.mend_from_spares(own, &mut self.spares, &step_bytes).await;
         self.check_rows(step_bytes).await.and(mended)
     }
 

@@ -11,7 +11,7 @@ use ledgerline_engine::Epoch;
 
 use super::part::PartRecord;
 use super::patrol::Pass;
-use super::{CheckpointStore, Manifest, PARTS, Result};
+use super::{CheckpointStore, Manifest, PARTS, Result, Stamp};
 
 /// About what the bookkeeping of one file takes.
 const ENTRY_BYTES: usize = 256;
@@ -69,10 +69,11 @@ impl CheckpointStore {
     /// Puts back the files that are missing, and those of the next few of `pass` that are corrupt.
     pub(super) async fn mend_from_spares(
         &self,
+        own: Stamp,
         pass: &mut Pass,
         step_bytes: impl Fn(u64) -> u64,
     ) -> Result<()> {
-        let needed = self.needed_spares(&self.newest_manifest().await?);
+        let needed = self.needed_spares(own, &self.newest_manifest().await?);
         let folders = needed.keys().filter_map(|path| Some(path.rsplit_once('/')?.0));
         let mut listed = BTreeSet::new();
         for folder in BTreeSet::from_iter(folders) {
@@ -89,7 +90,7 @@ impl CheckpointStore {
             };
             // It may have been collected since the first look at the manifest.
             if !self.objects.get(path).await?.is_some_and(is_whole)
-                && self.needed_spares(&self.newest_manifest().await?).contains_key(path)
+                && self.needed_spares(own, &self.newest_manifest().await?).contains_key(path)
             {
                 let object = self.objects.locate(path);
                 tracing::warn!("{object} was lost or corrupt; putting back this node's copy");
@@ -99,10 +100,15 @@ impl CheckpointStore {
         Ok(())
     }
 
-    fn needed_spares(&self, newest: &Manifest) -> BTreeMap<String, Bytes> {
+    fn needed_spares(&self, own: Stamp, newest: &Manifest) -> BTreeMap<String, Bytes> {
+        // The store may have been rolled back, or begun anew, under a node that was paused or
+        // forgotten. A part of another history would there stand in for true ones.
+        if !newest.lineage.includes(own) {
+            return BTreeMap::new();
+        }
         let oldest = newest.checkpoint.lanes.iter().filter_map(|lane| lane.keys.oldest_epoch());
         let oldest = oldest.min().unwrap_or(newest.epoch().next());
         let Spares { keys, results } = &mut *self.spares.lock();
-        [keys, results].into_iter().flat_map(|it| it.between(oldest, newest.epoch())).collect()
+        [keys, results].into_iter().flat_map(|it| it.between(oldest, own.0)).collect()
     }
 }

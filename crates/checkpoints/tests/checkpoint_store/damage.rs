@@ -71,7 +71,7 @@ fn a_patrol_finds_any_flipped_bit_in_one_pass_and_blames_no_whole_store() {
     let mut patrol = store.patrol(0..SLOTS);
     // Each step reads one file.
     let mut finds_damage = || {
-        (0..2 * steps).for_each(|_| wait(patrol.step(|_| 1)).unwrap());
+        (0..2 * steps).for_each(|_| wait(patrol.step(Default::default(), |_| 1)).unwrap());
         store.damage()
     };
     for file in files {

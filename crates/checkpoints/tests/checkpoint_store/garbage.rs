@@ -362,7 +362,7 @@ fn a_node_that_keeps_losing_races_with_a_collector_finds_no_damage() {
     let checkpoint_store = open_folder(ledger.folder());
     for period in 3..6 {
         let mut patrol = checkpoint_store.patrol(0..SLOTS);
-        let mut look = pin!(patrol.step(|all_bytes| all_bytes));
+        let mut look = pin!(patrol.step(Default::default(), |all_bytes| all_bytes));
         let mut requests = 0;
         let interrupted = poll_fn(|context| {
             let outcome = look.as_mut().poll(context);

@@ -119,7 +119,7 @@ impl Checkpointer {
             turns.clone(),
         );
         tasks.spawn(supervise(trim, checkpoint_store.clone(), inputs.clone()));
-        let patrol = compaction::patrol(checkpoint_store.clone(), slots.clone(), turns.clone());
+        let patrol = compaction::patrol(checkpoint_store.clone(), state_store, turns.clone());
         tasks.spawn(supervise(patrol, checkpoint_store.clone(), inputs.clone()));
         let collect =
             compaction::collect(checkpoint_store.clone(), (node, slots), retention, turns);

@@ -5,11 +5,12 @@
 //! after an outage they simply try again at their next turn.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
 use ledgerline_engine::{Checkpoint, NodeId};
-use ledgerline_state::Resources;
+use ledgerline_state::{Resources, StateStore};
 use ledgerline_support::{Alert, background};
 use tokio::sync::watch::{self, error::RecvError};
 use tokio::time::{sleep, timeout};
@@ -183,17 +184,17 @@ pub(super) async fn trim(
 /// Looks for lost and corrupt files for as long as the replica runs, also while it is idle.
 pub(super) async fn patrol(
     checkpoint_store: CheckpointStore,
-    slots: Range<u16>,
+    state_store: Arc<StateStore>,
     turns: Turns,
 ) -> Result<(), Failure> {
     let interval = LOOK_EVERY * u32::from(turns.checkpoints_per_turn);
     let step_bytes = |all_bytes: u64| {
         LEAST_PATROL_BYTES_PER_SECOND.max(all_bytes / LONGEST_PATROL_SECONDS) * interval.as_secs()
     };
-    let mut patrol = checkpoint_store.patrol(slots);
+    let mut patrol = checkpoint_store.patrol(state_store.slots());
     loop {
         sleep(interval).await;
-        if let Err(error) = patrol.step(step_bytes).await {
+        if let Err(error) = patrol.step(state_store.newest(), step_bytes).await {
             tracing::debug!(%error, "cannot look for damage in the checkpoint store");
         }
     }

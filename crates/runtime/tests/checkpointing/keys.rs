@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use ledgerline_api::erased::{LedgerTime, SLOTS};
-use ledgerline_checkpoints::SortedPart;
+use ledgerline_checkpoints::{SortedPart, Stamp};
 use ledgerline_engine::{
-    Checkpoint, Epoch, KeyRecords, KeyWindow, RequestKey, RestoredKeys, Seal, ShardId, Ticket,
+    Checkpoint, Epoch, KeyRecords, KeyWindow, Part, RequestKey, RestoredKeys, Seal, ShardId, Ticket,
 };
 use ledgerline_runtime::checkpoint::restore_with_keys;
 use tempfile::tempdir;
@@ -36,6 +36,11 @@ async fn upload(ledger: &Ledger, window: &mut KeyWindow, epochs: RangeInclusive<
         ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
     }
     ledger.checkpoint_store.newest_manifest().await.unwrap().checkpoint
+}
+
+async fn stamp(ledger: &Ledger) -> Stamp {
+    let newest = ledger.checkpoint_store.newest_manifest().await.unwrap();
+    newest.lineage.stamp(newest.epoch())
 }
 
 fn key_files(ledger: &Ledger) -> Vec<PathBuf> {
@@ -114,8 +119,29 @@ async fn a_node_puts_back_the_keys_that_it_has_read_or_made_if_they_are_lost_or_
         parts.chain(key_files(&ledger)).for_each(|file| damage(&file).unwrap());
         let keys = || other.checkpoint_store.keys_at(&newest, layout, ShardId(0));
         assert!(keys().await.is_err());
-        store.patrol(0..SLOTS).step(|all_bytes| all_bytes).await.unwrap();
+        store.patrol(0..SLOTS).step(stamp(&ledger).await, |all_bytes| all_bytes).await.unwrap();
         assert!(keys().await.is_ok());
         assert_eq!(store.damage(), None);
     }
+}
+
+#[tokio::test]
+async fn a_node_puts_nothing_into_a_store_that_has_started_over() {
+    let folder = tempdir().unwrap();
+    let forgotten = Ledger::create(folder.path(), 1).await;
+    forgotten.checkpoint_store.keep_spares(1 << 20, 1 << 20);
+    upload(&forgotten, &mut KeyWindow::default(), 1..=3).await;
+    let own = stamp(&forgotten).await;
+
+    fs::remove_dir_all(folder.path().join("checkpoints")).unwrap();
+    let (ledger, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
+    upload(&ledger, window, 1..=1).await;
+    let mut part = Part { previous: Epoch(1), ..ledger.part(5, &changes_at(5)) };
+    part.lanes[0].keys = window.clone();
+    ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+
+    let parts = || fs::read_dir(folder.path().join("checkpoints/parts")).unwrap().count();
+    let before = parts();
+    forgotten.checkpoint_store.patrol(0..SLOTS).step(own, |all_bytes| all_bytes).await.unwrap();
+    assert_eq!(parts(), before);
 }

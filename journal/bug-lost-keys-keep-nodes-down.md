@@ -10,7 +10,7 @@ The patrol lists and reads them, and puts back the same bytes. Rebuilding keys f
 
 **What it costs.** Up to a twenty-fourth of the memory for keys, and a sixty-fourth for results. Past those bounds the oldest copies go. Every replica now encodes the keys, and not only the uploader.
 
-**What is left.** Results have no spare if the uploader has restarted, if they are too many, or if their checkpoint has no posted request. Losing those raises no alert, which `lost_results_go_unnoticed` in `checks/known-bugs` shows.
-A node has no other copy of them, and replaying them needs an order log that is trimmed after three checkpoints. Keys that are lost while no replica of their shard runs need a backup.
+**What is left.** Results have no spare if the uploader has restarted, if they are too many, or if their checkpoint has no posted request. Losing those [raises an alert](bug-lost-results-go-unnoticed.md) if a retry may need them.
+A node has no other copy of them, and replaying them needs an order log that is trimmed after three checkpoints. Keys that are lost while no replica of their shard runs need a backup. `lost_file_needs_a_backup` in `checks/known-bugs` shows both.
 
 **The test.** `a_node_puts_back_the_keys_that_it_has_read_or_made_if_they_are_lost_or_corrupt` in the suite `checkpointing`, and `keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_ledger` in `embedded`.

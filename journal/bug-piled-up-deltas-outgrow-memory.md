@@ -9,7 +9,7 @@ When merges were kept from running for 2,745 checkpoints of large rows, the next
 
 **What it costs.** Rows of such a pile are merged twice.
 
-**What is left.** A restore from nothing still reads all layers at once, so one that meets thousands of unmerged deltas of large rows can pass the bound. That was reasoned, and not seen.
+**What is left.** A restore from nothing still reads all layers at once, so one that meets thousands of unmerged deltas of large rows can pass the bound. A forged pile of 6,009 deltas took a start with 512 MiB to 990, and `restore_of_piled_up_deltas` in `checks/known-bugs` shows it.
 Applying them in stages would put older rows on a disk whose label names a newer checkpoint.
 
 **The test.** `deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time` in the suite `checkpoint_store`.

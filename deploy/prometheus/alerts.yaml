@@ -227,6 +227,13 @@ groups:
           summary: "The checkpoint store has lost rows, which only the running nodes hold."
           runbook: docs/operations.md#ledgerlinecheckpointstoredamaged
 
+      - alert: LedgerlineStoredResultsLost
+        expr: max by (job) (ledgerline_alert{kind="stored_results_lost"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The checkpoint store has lost results that retries may ask for."
+          runbook: docs/operations.md#ledgerlinestoredresultslost
+
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
         expr: |

@@ -28,6 +28,12 @@ impl Manifest {
     pub fn epoch(&self) -> Epoch {
         self.checkpoint.epoch
     }
+
+    /// Retries may need the keys and results of the parts from this epoch on.
+    pub(super) fn oldest_epoch_with_keys(&self) -> Epoch {
+        let oldest = self.checkpoint.lanes.iter().filter_map(|lane| lane.keys.oldest_epoch());
+        oldest.min().unwrap_or(self.epoch().next())
+    }
 }
 
 pub(super) fn manifest_path(epoch: Epoch) -> String {

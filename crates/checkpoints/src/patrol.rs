@@ -3,13 +3,14 @@
 //! Nothing else reads a large base until a merge replaces it, which can take days. Damage must be
 //! found while the nodes still have the tables to [mend](super::damage) it from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::seq::SliceRandom;
 
+use super::layer::LayerName;
 use super::row_file::RowFile;
-use super::{CheckpointStore, Result, Stamp};
+use super::{CheckpointStore, PARTS, Result, Stamp};
 
 /// So much is read in one request.
 const REQUEST_BYTES: u64 = 2 << 20;
@@ -22,6 +23,7 @@ pub struct Patrol {
     slots: Range<u16>,
     rows: Pass,
     spares: Pass,
+    results: Pass,
 }
 
 /// The paths that are yet to be read. Their order is random, so that a node that restarts often
@@ -57,7 +59,13 @@ impl Pass {
 impl CheckpointStore {
     /// Begins to patrol the files that hold these slots.
     pub fn patrol(&self, slots: Range<u16>) -> Patrol {
-        Patrol { store: self.clone(), slots, rows: Pass::default(), spares: Pass::default() }
+        let (rows, spares, results) = Default::default();
+        Patrol { store: self.clone(), slots, rows, spares, results }
+    }
+
+    /// What is wrong with results that a retry may ask for, as far as this node's patrol has seen.
+    pub fn lost_results(&self) -> Option<String> {
+        self.spares.lock().lost_results.values().next().cloned()
     }
 }
 
@@ -68,7 +76,46 @@ impl Patrol {
     /// `own`, the checkpoint that this node has reached.
     pub async fn step(&mut self, own: Stamp, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
         let mended = self.store.mend_from_spares(own, &mut self.spares, &step_bytes).await;
-        self.check_rows(step_bytes).await.and(mended)
+        let checked = self.check_rows(&step_bytes).await;
+        self.check_results(step_bytes).await.and(checked).and(mended)
+    }
+
+    /// Reads the results that answer remembered keys. Those that were lost are read at every step.
+    async fn check_results(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
+        let Patrol { store, slots, results, .. } = self;
+        let oldest = store.newest_manifest().await?.oldest_epoch_with_keys();
+        let parts = store.objects.list(PARTS).await?;
+        let names = parts.iter().filter_map(|it| LayerName::parse(it.stem()));
+        let names = names.filter(|name| slots.contains(&name.slots.start) && name.to >= oldest);
+        let mut sizes = BTreeMap::from_iter(names.map(|name| (name.index_path(), 0)));
+        if !sizes.is_empty() {
+            for folder in store.data_folders(slots).await? {
+                for file in store.objects.list(&folder).await? {
+                    let part = sizes.get_mut(&format!("{PARTS}/{}.json", file.stem()));
+                    if let Some(bytes) = part.filter(|_| file.path.ends_with(".results")) {
+                        *bytes += file.bytes;
+                    }
+                }
+            }
+        }
+        let sizes = BTreeMap::from_iter(sizes.iter().map(|(path, &bytes)| (path.as_str(), bytes)));
+        let mut suspects = BTreeSet::from_iter(results.next_few(&sizes, step_bytes));
+        let known = store.spares.lock().lost_results.clone();
+        suspects.extend(known.into_keys().filter(|path| sizes.contains_key(path.as_str())));
+        let mut lost = BTreeMap::new();
+        for path in suspects {
+            match store.check_posted_results(&path).await {
+                // A collector deletes a part's document before its files.
+                Err(error) if error.is_damage() => {
+                    if store.objects.get(&path).await?.is_some() {
+                        lost.insert(path, error.to_string());
+                    }
+                }
+                checked => checked?,
+            }
+        }
+        store.spares.lock().lost_results = lost;
+        Ok(())
     }
 
     async fn check_rows(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {

@@ -175,6 +175,20 @@ impl CheckpointStore {
         Ok(held.is_none())
     }
 
+    /// Fails unless the results of a part's posted events are as they were written.
+    pub(super) async fn check_posted_results(&self, index_path: &str) -> Result<()> {
+        let record: Option<PartRecord> = self.objects.find(index_path).await?;
+        let segments = record.into_iter().flat_map(|it| it.results);
+        for ResultsSegment { path, range, checksum, .. } in
+            segments.filter(|it| it.partition.is_posted())
+        {
+            if xxh3_64(&self.objects.get_range(&path, range).await?) != checksum {
+                return Err(self.objects.corrupt(&path, "a segment fails its checksum"));
+            }
+        }
+        Ok(())
+    }
+
     async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
         let stored = self.objects.get_range(&segment.path, segment.range.clone()).await?;
         let objects = self.objects.clone();

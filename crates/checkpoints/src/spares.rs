@@ -22,6 +22,8 @@ pub(super) struct Spares {
     pub keys: Shelf,
     /// They have a bound of their own, as they can be far larger and matter less.
     pub results: Shelf,
+    /// What is wrong with results that this node could not put back, by their part's document.
+    pub lost_results: BTreeMap<String, String>,
 }
 
 /// Files by their checkpoint and path. The oldest give way, as they are needed for the least time.
@@ -63,7 +65,8 @@ impl CheckpointStore {
     /// given. It forgets earlier ones, which may be from a history that was abandoned.
     pub fn keep_spares(&self, key_bytes: usize, result_bytes: usize) {
         let shelf = |most_bytes| Shelf { most_bytes, ..Shelf::default() };
-        *self.spares.lock() = Spares { keys: shelf(key_bytes), results: shelf(result_bytes) };
+        let (keys, results) = (shelf(key_bytes), shelf(result_bytes));
+        *self.spares.lock() = Spares { keys, results, ..Spares::default() };
     }
 
     /// Puts back the files that are missing, and those of the next few of `pass` that are corrupt.
@@ -106,9 +109,8 @@ impl CheckpointStore {
         if !newest.lineage.includes(own) {
             return BTreeMap::new();
         }
-        let oldest = newest.checkpoint.lanes.iter().filter_map(|lane| lane.keys.oldest_epoch());
-        let oldest = oldest.min().unwrap_or(newest.epoch().next());
-        let Spares { keys, results } = &mut *self.spares.lock();
+        let oldest = newest.oldest_epoch_with_keys();
+        let Spares { keys, results, .. } = &mut *self.spares.lock();
         [keys, results].into_iter().flat_map(|it| it.between(oldest, own.0)).collect()
     }
 }

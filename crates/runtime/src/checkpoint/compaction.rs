@@ -46,15 +46,23 @@ const LONGEST_PATROL_SECONDS: u64 = 24 * 3600;
 /// The kind of [`damage_alert`].
 pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
 
-/// An alert, while the newest checkpoint is known to lack some rows.
+/// An alert, while the newest checkpoint is known to lack some rows, or else results for retries.
 pub fn damage_alert(checkpoint_store: &CheckpointStore) -> Option<Alert> {
-    let damage = checkpoint_store.damage()?;
+    let subject = checkpoint_store.url().into();
+    let Some(damage) = checkpoint_store.damage() else {
+        let message = format!(
+            "the checkpoint store has lost results, so some retries get 504 in place of their \
+             answers: {}",
+            checkpoint_store.lost_results()?
+        );
+        return Some(Alert { kind: "stored_results_lost".into(), subject, message });
+    };
     let message = format!(
         "the checkpoint store is damaged: {}. Restart no node: they are writing the tables back \
          from their own copies, and delete nothing until that is done",
         damage.lines().next().unwrap_or_default()
     );
-    Some(Alert { kind: DAMAGE_ALERT.into(), subject: checkpoint_store.url().into(), message })
+    Some(Alert { kind: DAMAGE_ALERT.into(), subject, message })
 }
 
 /// Called with the checkpoint before which nothing needs the order log. It runs on the runtime, and

@@ -4,12 +4,13 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use ledgerline_api::erased::{LedgerTime, SLOTS};
+use ledgerline_api::erased::{LedgerTime, SLOTS, StreamId};
 use ledgerline_checkpoints::{SortedPart, Stamp};
 use ledgerline_engine::{
-    Checkpoint, Epoch, KeyRecords, KeyWindow, Part, RequestKey, RestoredKeys, Seal, ShardId, Ticket,
+    Checkpoint, Epoch, KeyRecords, KeyWindow, LaneId, Part, Partition, RequestKey, RestoredKeys,
+    Results, Seal, ShardId, Ticket,
 };
-use ledgerline_runtime::checkpoint::restore_with_keys;
+use ledgerline_runtime::checkpoint::{damage_alert, restore_with_keys};
 use tempfile::tempdir;
 
 use crate::ledger::*;
@@ -144,4 +145,36 @@ async fn a_node_puts_nothing_into_a_store_that_has_started_over() {
     let before = parts();
     forgotten.checkpoint_store.patrol(0..SLOTS).step(own, |all_bytes| all_bytes).await.unwrap();
     assert_eq!(parts(), before);
+}
+
+#[tokio::test]
+async fn results_that_a_retry_may_need_raise_an_alert_while_they_are_lost_or_corrupt() {
+    let folder = tempdir().unwrap();
+    let (ledger, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
+    upload(&ledger, window, 1..=1).await;
+    let partition = Partition::posted(StreamId(0), LaneId(0));
+    let mut part = ledger.part(2, &changes_at(2));
+    part.results = vec![Results::new(partition, Epoch(2), 0, [(None, &b"applied"[..])])];
+    part.lanes[0].keys = window.clone();
+    let store = &ledger.checkpoint_store;
+    store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+
+    let mut files = row_files(&ledger.folder).into_iter();
+    let file = files.find(|file| file.extension().is_some_and(|it| it == "results")).unwrap();
+    let (original, mut patrol) = (fs::read(&file).unwrap(), store.patrol(0..SLOTS));
+    let mut alert = async || {
+        patrol.step(stamp(&ledger).await, |all_bytes| all_bytes).await.unwrap();
+        damage_alert(store).map(|alert| alert.message)
+    };
+    assert_eq!(alert().await, None);
+    fs::write(&file, vec![0; original.len()]).unwrap();
+    assert!(alert().await.unwrap().contains(file.to_str().unwrap()));
+    fs::write(&file, original).unwrap();
+    assert_eq!(alert().await, None);
+    fs::remove_file(&file).unwrap();
+    assert!(alert().await.unwrap().contains(file.to_str().unwrap()));
+    assert_eq!(store.damage(), None, "collection goes on");
+    // This checkpoint remembers no key.
+    ledger.upload([3]).await;
+    assert_eq!(alert().await, None);
 }

@@ -9,3 +9,5 @@
 **What it costs.** A disk that keeps corrupting tables makes its node restore again and again, with an error in its log each time, where it used to exit.
 
 **The test.** `rows_that_prove_corrupt_while_a_node_runs_are_restored_by_that_same_process` in the suite `cluster`.
+
+**The attack.** Its script passed again. By reading, a disk that keeps corrupting tables holds only one set of them aside, and its node logs an error and is not ready during each restore. No alert of its own names the cause.

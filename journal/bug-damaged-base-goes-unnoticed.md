@@ -11,3 +11,5 @@ What it finds goes the way of a lost file: an alert, no deleting or trimming, an
 Damage can lie unseen for two passes, which is up to two days for the largest tables.
 
 **The test.** `a_patrol_finds_any_flipped_bit_in_one_pass_and_blames_no_whole_store` in the suite `checkpoint_store`, and `a_corrupt_base_that_no_merge_reads_is_written_anew` in `embedded`.
+
+**The attack.** Under load with a checkpoint every 20 ms, a flipped bit in a base of 1.5 million rows was found after 18 s, and mended 2 s later.

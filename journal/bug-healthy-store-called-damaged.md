@@ -10,3 +10,5 @@ Nothing was missing. The record of the damage, which stops all collection and tr
 **What it costs.** One more pin and one more listing, only after a look has found something. A node that loses its checkpoint to a collector finds real damage only at its next look.
 
 **The test.** `a_node_that_keeps_losing_races_with_a_collector_finds_no_damage`, which failed without the fix.
+
+**The attack.** A minute of load with a checkpoint every 20 ms raised no alert, and real damage was then still found at the first look.

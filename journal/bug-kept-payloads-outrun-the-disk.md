@@ -10,3 +10,5 @@ A disk that refuses writes is not waited for, since what fills it may go only af
 **What it costs.** Such a burst runs at the disk's speed. A replica whose disk hangs stops once those shares are full, and its sibling carries on.
 
 **The test.** `a_sender_that_waits_for_room_never_outruns_the_disk_and_does_not_wait_for_a_broken_one` in the suite `mesh`. That the engine's thread waits was shown only by the bug's script, which now peaks at 454 MiB, and at 529 with a quick disk and all processes on one busy core.
+
+**The attack.** The script peaked at 455 MiB, and reading found no cycle of waits. With a disk that refuses writes, the same burst still passes the bound, which `burst_on_a_full_disk` in `checks/known-bugs` shows.

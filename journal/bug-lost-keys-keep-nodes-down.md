@@ -14,3 +14,5 @@ The patrol lists and reads them, and puts back the same bytes. Rebuilding keys f
 A node has no other copy of them, and replaying them needs an order log that is trimmed after three checkpoints. Keys that are lost while no replica of their shard runs need a backup. `lost_file_needs_a_backup` in `checks/known-bugs` shows both.
 
 **The test.** `a_node_puts_back_the_keys_that_it_has_read_or_made_if_they_are_lost_or_corrupt` in the suite `checkpointing`, and `keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_ledger` in `embedded`.
+
+**The attack.** A node [wrote its spares into another ledger's store](bug-spares-reach-another-history.md), which is fixed. A restart before the patrol's next step still loses the spares.

@@ -13,3 +13,5 @@ When merges were kept from running for 2,745 checkpoints of large rows, the next
 Applying them in stages would put older rows on a disk whose label names a newer checkpoint.
 
 **The test.** `deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time` in the suite `checkpoint_store`.
+
+**The attack.** Three merges at once, each up to another checkpoint, worked on 680 deltas with deletions, between collections. Every kept checkpoint still restored, from nothing and from eight earlier epochs. Expiry and resizes were only read, and no fault was found.

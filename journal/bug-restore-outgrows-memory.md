@@ -11,3 +11,5 @@ Loading a resident table, from its image or from RocksDB, unpacked a slot of up 
 **What it costs.** Such a piece no longer keeps the cache of its slots warm. A node with many cores and little memory loads its resident tables more slowly.
 
 **The test.** `changes_that_compress_well_are_restored_in_little_memory` in the suite `checkpointing`.
+
+**The attack.** The fix was read, and no fault found in it. A restore of [thousands of unmerged deltas](bug-piled-up-deltas-outgrow-memory.md) still passes the bound.

@@ -9,3 +9,5 @@
 **What it costs.** Such a group runs on one core, after a wasted start. Rows of up to 32 bytes allocate nothing and do not count.
 
 **The test.** `large_rows_that_pass_between_tracks` in the suite `heavy`. Without the fix its embedded ledger took 2,604 MiB.
+
+**The attack.** The fix was read and not run. Giving up falls back on the serial run, so it cannot change a result.

@@ -281,3 +281,7 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the two tests of `lost_disk.rs` that need unmended brokers, and the comparison of batch readers | They name Kafka 4.4. | That is the version on which they ran before 4.2.2 became the default. Nothing else changed. |
 | the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
 | the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |
+
+## The patrol, spare copies and memory bounds
+
+These fixes only added tests. Three calls of `Patrol::step` in them gained the node's own checkpoint as an argument, and assert what they did before.

@@ -285,3 +285,41 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 ## The patrol, spare copies and memory bounds
 
 These fixes only added tests. Three calls of `Patrol::step` in them gained the node's own checkpoint as an argument, and assert what they did before.
+||||||| e6de9de
+
+
+## The tests that went back to Kafka 4.4
+
+A reviewer who had made none of these changes read them, and ran the first three once on Kafka 4.2.2.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the two tests of `lost_disk.rs` that need unmended brokers | They name 4.4, and not 4.2. | Accepted. They ran on 4.4.0 at 61cd04c, and the move changed no assertion or limit. Both also passed on unmended 4.2.2. |
+| `random_odd_batches_are_read_as_java_reads_them` | It names 4.4. | As strict as at 61cd04c, but it no longer tests the broker that we recommend, and **there it fails**. Of 2,000 batches, 4.2.2 stores 5 in formats of Zstandard from before 1.0. The ledger cannot read those, so any producer can have a partition held until an operator runs `skip-input`. Nothing else differs. That is an open bug, and not a fault of the test. |
+| `poison_that_exits_names_no_event` | It took the event's name from the node's `/v1/status`. | Accepted. The fault, the waits and the verdict were the same, and the race that it avoided got a script of its own. The script has since gone, with its bug. |
+| `checks/known-bugs/run.py` | A repeat of failed set-ups was added, and undone. | Accepted. The file was left exactly as it was before. |
+
+## Poison events that end the process
+
+No existing test was weakened: `Site` only moved to a file of its own, and the test application gained ways to fail. Two new tests were changed by their reviewer.
+`an_event_that_ends_the_process_in_any_way_is_named_and_rejected` asserted that the first alert names its event. But a healthy call on another thread is rightly named too, if it was there at two deaths. The test now waits for the alert that names its event.
+`a_trial_that_is_killed_from_outside_proves_nothing` now waits until the trial and its control both run, and checks that the kernel would treat them alike.
+
+## Upgrades, exports, placements and gaps in the digests
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it` | Its set-up is shared with two new tests. | Accepted. The steps and assertions are the same. |
+| the test of garbage, and the cluster simulator's operator | They follow changed signatures. | Accepted. No assertion changed. |
+| `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` | It expects the command to refuse before the approval. | The reviewer's own change, which nobody else has checked. The old assertions live on in `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. |
+| the three expected failures of `fickle-app` | One now waits for both nodes, whose folders it deletes. | Each showed its bug in every run, within 8 s even on one core beside eight busy loops. |
+
+## The placement test that now expects an earlier refusal
+
+`a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` now expects `version activate` to refuse before anything is approved. Its earlier assertions went, unchanged, into
+`a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. A reader who had not written the change found the two together stricter than the old test.
+
+## Two tests of events that end the process
+
+`an_event_that_ends_the_process_in_any_way_…` now waits for the alert that names its own event, since an innocent call on another thread may be named first. It still fails unless that event is named and rejected.
+`a_trial_that_is_killed_…` gained a check. A reader who had not written these changes found both as strict as before.

@@ -31,10 +31,16 @@ struct Touch {
     reads: Option<u32>,
 }
 
+thread_local! {
+    /// Where in the stack each call of `declare` has been. The stack grows downwards.
+    static DECLARED_AT: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) };
+}
+
 impl Event for Touch {
     type Output = ();
 
     fn declare(&self, keys: &mut Keys) {
+        DECLARED_AT.with_borrow_mut(|all| all.push((&raw const all).addr()));
         self.writes.inspect(|key| _ = keys.read_write(MARKS, key));
         self.reads.inspect(|key| _ = keys.read(MARKS, key));
     }
@@ -209,4 +215,33 @@ fn an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last(
         }
         assert_eq!(bench.guard.reached.borrow().contains(&(2, 0)), runs);
     }
+}
+
+#[test]
+fn tracks_get_as_far_before_a_held_event_as_a_serial_run() {
+    let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
+    // A serial run ends its first slice between lane 0's events and the held one. Of two tracks,
+    // one fills up beside that event if lane 1 has many more, and otherwise neither does.
+    for (tracks, end) in [(1, 600), (2, 600), (1, 210), (2, 210)] {
+        for held in [(1, 1_000_100), (1, 1_000_101)] {
+            let mut bench = Bench::new(2, &[held], |setup| {
+                (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (20, 2_700);
+                setup.threads = Threads::default().with_tracks(tracks, 2);
+            });
+            bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
+            bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));
+            let released = [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(0))];
+            assert_eq!(bench.replica.report().released, released, "{tracks}, {end}, {held:?}");
+        }
+    }
+}
+
+#[test]
+fn an_event_that_is_declared_again_has_no_less_stack_than_at_first() {
+    // Only the first call is guarded, so an overflow in the second would name no event.
+    let mut bench = Bench::new(1, &[], |setup| setup.layout.limits.declared_bytes = 1);
+    DECLARED_AT.take();
+    bench.order(0, Boundary::None, &[json!({"writes": 1})]);
+    let places = DECLARED_AT.take();
+    assert!(places.len() > 1 && places[1..].iter().all(|&it| it >= places[0]), "{places:?}");
 }

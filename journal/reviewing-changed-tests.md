@@ -282,6 +282,12 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
 | the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |
 
+## The patrol, spare copies and memory bounds
+
+These fixes only added tests. Three calls of `Patrol::step` in them gained the node's own checkpoint as an argument, and assert what they did before.
+||||||| e6de9de
+
+
 ## The tests that went back to Kafka 4.4
 
 A reviewer who had made none of these changes read them, and ran the first three once on Kafka 4.2.2.

@@ -34,6 +34,8 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// A node takes one connection for this much of its memory. Each holds up to three buffers' worth
 /// even while it is idle, so all of them take about a tenth.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
+/// With TLS it takes this many times fewer, as an unfinished handshake can hold about 190 KiB.
+const FEWER_WITH_TLS: u64 = 3;
 /// A connection that sends no request for this long gives up its place.
 const IDLE_PATIENCE: Duration = Duration::from_secs(120);
 /// While every place is taken, a sweep this often closes the connections that have had no [`Use`]
@@ -83,9 +85,10 @@ pub(super) struct Places {
 
 impl Places {
     /// RocksDB may take half of a node's files, and the rest of the node needs some too.
-    pub fn of_node(memory_bytes: u64) -> Places {
-        let most = memory_bytes / MEMORY_BYTES_PER_CONNECTION;
-        Places::within(most.clamp(MIN_CONNECTIONS, MAX_CONNECTIONS), share_of_files(4))
+    pub fn of_node(memory_bytes: u64, has_tls: bool) -> Places {
+        let plain = (memory_bytes / MEMORY_BYTES_PER_CONNECTION).max(MIN_CONNECTIONS);
+        let most = if has_tls { plain / FEWER_WITH_TLS } else { plain };
+        Places::within(most.min(MAX_CONNECTIONS), share_of_files(4))
     }
 
     /// Only probes and operators use a log server's HTTP port.
@@ -94,10 +97,8 @@ impl Places {
     }
 
     fn within(most: u64, files: usize) -> Places {
-        Places {
-            most: files.min(most as usize),
-            most_after_a_pause: files.saturating_add(files / 2),
-        }
+        let most = files.min(most as usize);
+        Places { most, most_after_a_pause: most + most / 4 }
     }
 }
 
@@ -229,5 +230,22 @@ async fn converse(
     let has_ended = timeout(STRANGER_PATIENCE, connection.as_mut()).await.is_ok();
     if !has_ended && usage.is_clients.load(Relaxed) {
         let _ = connection.await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strangers_hold_at_most_a_quarter_of_a_nodes_memory_even_after_a_pause() {
+        // What one connection can hold, with some slack for the allocator.
+        for (has_tls, held_kib) in [(false, 64), (true, 260)] {
+            for memory_mib in [512, 768, 4096, 65_536] {
+                let places = Places::of_node(memory_mib << 20, has_tls);
+                let held_mib = (places.most_after_a_pause as u64 * held_kib) >> 10;
+                assert!(held_mib <= memory_mib / 4, "{held_mib} of {memory_mib} MiB");
+            }
+        }
     }
 }

@@ -76,7 +76,7 @@ pub(crate) fn serve(
     let survey = Survey::new(config, ledger.clone());
     let api = Arc::new(Api { gateway, admission, reads, survey });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
-    let places = Places::of_node(config.memory_bytes());
+    let places = Places::of_node(config.memory_bytes(), config.security.http.is_some());
     accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)
 }
 

@@ -71,7 +71,15 @@ async fn serve(brokers: &str, mut model: Model, producer: &QueuedProducer) {
     let (mut scratch, mut position) = (Scratch::default(), 0);
     loop {
         let Delivery { partition, content, .. } = deliveries.next().await;
-        let Content::Records(fetched) = content else { panic!("{partition}: {content:?}") };
+        let fetched = match content {
+            Content::Records(fetched) => fetched,
+            // A broker that lags may not know the topic. The consumer goes on trying.
+            Content::Failed { error, .. } => {
+                eprintln!("The serial ledger cannot read {partition}: {error}");
+                continue;
+            }
+            Content::Diverged { .. } => panic!("{partition}: {content:?}"),
+        };
         let answer_next = |input: Record| {
             answer(&mut model, &partition, &input, position, producer);
             position += 1;

@@ -10,3 +10,5 @@ A node that runs does delete them, also before the fix. The 12 s were probably n
 **What it costs.** A standby reads the ledger's proposals when it starts. One that starts only after a further reconfiguration, or never, still keeps its folder, like any node that was removed.
 
 **The test.** `a_new_node_deletes_what_it_loaded_for_a_cancelled_resize_even_if_it_was_down_then`.
+
+**The attack.** A reviewer only read the change. A standby deletes nothing while a proposal is open, and nothing that it would have kept had it been running.

@@ -11,3 +11,5 @@ With a small bound, or many gateways, they did not fit, and the lane held them u
 once it is a million events over, so that the backlog stays bounded whatever gateways do.
 
 **The test.** `clients_that_take_turns_are_refused_before_the_backlog_passes_its_bound` and `requests_that_were_sent_before_the_backlog_was_full_run_and_the_next_are_refused`.
+
+**The attack.** A reviewer only read the change, and found nothing.

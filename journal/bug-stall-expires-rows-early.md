@@ -12,3 +12,5 @@ Only a batch's author has changed. Readers take a logged time as before, so ever
 
 **The test.** `a_stall_adds_at_most_a_minute_however_many_batches_are_cut_in_it` stalls four shards' engines in simulated time, by a shard or by the log. `the_time_keeps_pace_while_epochs_finish_though_no_checkpoint_does` holds the other side.
 A restart within the stall was only reasoned about.
+
+**The attack.** On real processes, the sequencer was killed and restarted three times within a stall of 153 s. A row that lives for 90 s was still there afterwards.

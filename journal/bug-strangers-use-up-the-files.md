@@ -15,3 +15,6 @@ The state store no longer takes such an error for corrupt tables. Those three fi
 
 **The tests.** `silent_strangers_leave_a_server_its_files`, `silent_strangers_leave_the_ledger_its_files`, `servers_that_run_out_of_files_wait_for_some_and_lose_nothing`,
 `a_failed_read_of_its_identity_does_not_make_a_disk_count_as_lost`, `a_shortage_is_taken_neither_for_damage_nor_for_a_bad_disk`, `a_lack_of_open_files_is_taken_neither_for_a_bad_disk_nor_for_a_lost_log`.
+
+**The attack.** With a soft limit of 1,024, nodes and log servers raise it before they take their shares. With a hard limit of 4,096 the tests of hostile clients pass, but for one whose own process opens 8,000 connections.
+The backlog after a pause was bounded by files and not by memory, which is [a bug of its own](bug-tls-strangers-outgrow-memory.md). The three files without a test were read again, and not tried.

@@ -23,3 +23,6 @@ A batch with posted events ends in one more number, which says how many traces t
 
 **The test.** `times_that_a_wrong_clock_let_in_are_not_refused_when_they_really_come` in the simulation, whose other runs now keep 0, 1, 8 or all traces, and check that nothing runs twice. `crates/protocol/tests/dealing.rs` has the rules
 for dropped, inherited and older traces. `a_node_that_sides_with_one_of_two_clocks_sends_the_others_clients_elsewhere` runs real processes.
+
+**The attack.** An embedded ledger ran 20 keyed requests on 61cd04c and 20 after the upgrade, and sealed 20 more. Once all were forgotten, its clock was set back to each group's time. Every copy was refused as expired.
+New keys ran with the times of the last two groups, and not with the older build's, which have no traces. Dropped and inherited traces, `refuse_times` and mixed settings were only read: none can end a refusal.

@@ -146,6 +146,11 @@ impl Driver {
         ending
     }
 
+    fn report(&self) -> Report {
+        let answered_before = self.shell.answers.first_answered(self.replica.unanswered_batches());
+        Report { answered_before, ..self.replica.report() }
+    }
+
     /// Tells the replica which tables should be resident, and how much room they have.
     fn review_tables(&mut self) {
         let Shell { state_store, imager, .. } = &self.shell;
@@ -197,6 +202,7 @@ impl Driver {
 
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
+        let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
         loop {
             let woke_at = self.started.elapsed();
@@ -221,10 +227,8 @@ impl Driver {
             while let Some(output) = self.next_output() {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
-                if let Output::Done(trace) = &output
-                    && self.replica.end_of_replay().is_some_and(|end| end <= trace.epoch)
-                {
-                    self.shell.answers.note_replayed();
+                if let Output::Done(trace) = &output {
+                    done = trace.epoch;
                 }
                 if let Output::Done(trace) = &output
                     && has_caught_up
@@ -244,6 +248,10 @@ impl Driver {
                     break;
                 }
             }
+            if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
+                has_replayed = true;
+                self.shell.answers.note_replayed();
+            }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;
                 self.shell.gateway.note_caught_up();
@@ -259,7 +267,7 @@ impl Driver {
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
                 recv(self.questions) -> question => match question {
-                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Ok(asker) => drop(asker.send(self.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
@@ -309,6 +317,7 @@ impl Shell {
                 self.checkpointer.completed(epoch);
                 self.log.completed(epoch);
                 self.gateway.note_complete(epoch);
+                self.workers.sentry.note_complete(epoch);
             }
             Output::Done(mut trace) => {
                 self.gateway.note_logged(trace.epoch);

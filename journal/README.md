@@ -211,6 +211,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
 - [A slow node called a healthy checkpoint store damaged](bug-healthy-store-called-damaged.md)
 - [A lost file of idempotency keys kept every node from starting](bug-lost-keys-keep-nodes-down.md)
+- [A lost file of results raised no alert](bug-lost-results-go-unnoticed.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
 - [A new version read old rows as other values](bug-upgrade-misreads-rows.md)
@@ -228,6 +229,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Four connections with the `read` token had every post refused](bug-readers-starve-the-writers.md)
 - [A stranger without a certificate deposed the order log's leaders](bug-strangers-force-elections.md)
 - [Silent strangers made log servers exit, with the advice to empty their folders](bug-strangers-use-up-the-files.md)
+- [Unfinished TLS handshakes took more than a quarter of a node's memory](bug-tls-strangers-outgrow-memory.md)
 - [A web page could read and delete the checkpoints of `local up`](bug-web-page-reaches-local-s3.md)
 - [After one clock had been ahead, every request with the right time was refused as expired](bug-wrong-clock-refuses-right-times.md)
 
@@ -260,6 +262,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
+- [A forgotten node wrote its parts into a ledger that had started over](bug-spares-reach-another-history.md)
 - [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)
 - [`verify --recording` ran out of files and memory](bug-verify-runs-out-of-files.md)

@@ -214,6 +214,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lost file of results raised no alert](bug-lost-results-go-unnoticed.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
+- [A forgotten node wrote its parts into a ledger that had started over](bug-spares-reach-another-history.md)
 - [A new version read old rows as other values](bug-upgrade-misreads-rows.md)
 
 ### In the HTTP API, its clients, and other ports
@@ -262,7 +263,6 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
-- [A forgotten node wrote its parts into a ledger that had started over](bug-spares-reach-another-history.md)
 - [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)
 - [`verify --recording` ran out of files and memory](bug-verify-runs-out-of-files.md)

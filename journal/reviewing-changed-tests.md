@@ -282,15 +282,10 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
 | the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |
 
-<<<<<<< HEAD
 ## The patrol, spare copies and memory bounds
 
 These fixes only added tests. Three calls of `Patrol::step` in them gained the node's own checkpoint as an argument, and assert what they did before.
-||||||| e6de9de
 
-
-||||||| f810993
-=======
 ## The tests of `doctor`, of `bench` and of a slow patrol
 
 | test | change | verdict |
@@ -298,10 +293,7 @@ These fixes only added tests. Three calls of `Patrol::step` in them gained the n
 | `it_names_slow_brokers_and_unsafe_settings_…` | It waits until every broker knows of a deletion or a setting. | Stricter: it waits for the very value, where any change would do. At a load average of 170 its margins were wide: 153 ms against 0.8, 52 ms against 1.5, and stalls of 49% against none. |
 | `SerialLedger`, in the tests of `bench` | It reads with Ledgerline's consumer. | As strict. It panicked at a failed read, which the old one ignored and which a lagging broker may cause. The reviewer had it print that and go on. Unanswered events still fail the test. |
 | `a_node_that_keeps_losing_races_…` | It takes a step of the patrol, and ignores that step's error. | As strict about damage: with the fix taken out it failed 11 times in 11. A node only logs such an error, and tries again. |
-||||||| 0247bea
 
-
->>>>>>> security
 ## The tests that went back to Kafka 4.4
 
 A reviewer who had made none of these changes read them, and ran the first three once on Kafka 4.2.2.

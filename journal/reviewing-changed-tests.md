@@ -282,6 +282,18 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
 | the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |
 
+## The patrol, spare copies and memory bounds
+
+These fixes only added tests. Three calls of `Patrol::step` in them gained the node's own checkpoint as an argument, and assert what they did before.
+
+## The tests of `doctor`, of `bench` and of a slow patrol
+
+| test | change | verdict |
+| --- | --- | --- |
+| `it_names_slow_brokers_and_unsafe_settings_…` | It waits until every broker knows of a deletion or a setting. | Stricter: it waits for the very value, where any change would do. At a load average of 170 its margins were wide: 153 ms against 0.8, 52 ms against 1.5, and stalls of 49% against none. |
+| `SerialLedger`, in the tests of `bench` | It reads with Ledgerline's consumer. | As strict. It panicked at a failed read, which the old one ignored and which a lagging broker may cause. The reviewer had it print that and go on. Unanswered events still fail the test. |
+| `a_node_that_keeps_losing_races_…` | It takes a step of the patrol, and ignores that step's error. | As strict about damage: with the fix taken out it failed 11 times in 11. A node only logs such an error, and tries again. |
+
 ## The tests that went back to Kafka 4.4
 
 A reviewer who had made none of these changes read them, and ran the first three once on Kafka 4.2.2.
@@ -292,6 +304,12 @@ A reviewer who had made none of these changes read them, and ran the first three
 | `random_odd_batches_are_read_as_java_reads_them` | It names 4.4. | As strict as at 61cd04c, but it no longer tests the broker that we recommend, and **there it fails**. Of 2,000 batches, 4.2.2 stores 5 in formats of Zstandard from before 1.0. The ledger cannot read those, so any producer can have a partition held until an operator runs `skip-input`. Nothing else differs. That is an open bug, and not a fault of the test. |
 | `poison_that_exits_names_no_event` | It took the event's name from the node's `/v1/status`. | Accepted. The fault, the waits and the verdict were the same, and the race that it avoided got a script of its own. The script has since gone, with its bug. |
 | `checks/known-bugs/run.py` | A repeat of failed set-ups was added, and undone. | Accepted. The file was left exactly as it was before. |
+
+## Poison events that end the process
+
+No existing test was weakened: `Site` only moved to a file of its own, and the test application gained ways to fail. Two new tests were changed by their reviewer.
+`an_event_that_ends_the_process_in_any_way_is_named_and_rejected` asserted that the first alert names its event. But a healthy call on another thread is rightly named too, if it was there at two deaths. The test now waits for the alert that names its event.
+`a_trial_that_is_killed_from_outside_proves_nothing` now waits until the trial and its control both run, and checks that the kernel would treat them alike.
 
 ## Upgrades, exports, placements and gaps in the digests
 
@@ -306,6 +324,12 @@ A reviewer who had made none of these changes read them, and ran the first three
 
 `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` now expects `version activate` to refuse before anything is approved. Its earlier assertions went, unchanged, into
 `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation`. A reader who had not written the change found the two together stricter than the old test.
+
+## Two tests of events that end the process
+
+`an_event_that_ends_the_process_in_any_way_…` now waits for the alert that names its own event, since an innocent call on another thread may be named first. It still fails unless that event is named and rejected.
+`a_trial_that_is_killed_…` gained a check. A reader who had not written these changes found both as strict as before.
+
 
 ## Positions with a trail
 

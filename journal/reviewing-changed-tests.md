@@ -329,3 +329,12 @@ No existing test was weakened: `Site` only moved to a file of its own, and the t
 
 `an_event_that_ends_the_process_in_any_way_…` now waits for the alert that names its own event, since an innocent call on another thread may be named first. It still fails unless that event is named and rejected.
 `a_trial_that_is_killed_…` gained a check. A reader who had not written these changes found both as strict as before.
+
+
+## Positions with a trail
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_result…`, and the cluster simulation's forgeries | They no longer make a forgery look older. | Stricter. |
+| `a_late_batch_of_the_old_topic_skips_nothing_of_the_new_one`, and tests that build a position | Helpers were split, and `Position::new` is used. | No assertion changed. |
+| `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` | This reviewer added a second reader at its end. | Only an addition. It passes on Kafka 4.2 and 3.9. |

@@ -154,6 +154,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
 - [When a peer fails, Kafka elects the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
+- [Events ran twice where a leader epoch began without a landmark](bug-trails-that-differ-ran-events-twice.md)
 - [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
 - [One results partition that could not be written stopped every source of its shard](bug-unwritable-results-stopped-all-sources.md)
 

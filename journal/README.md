@@ -154,6 +154,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
 - [When a peer fails, Kafka elects the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
+- [Events ran twice where a leader epoch began without a landmark](bug-trails-that-differ-ran-events-twice.md)
 - [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
 - [One results partition that could not be written stopped every source of its shard](bug-unwritable-results-stopped-all-sources.md)
 
@@ -211,8 +212,10 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
 - [A slow node called a healthy checkpoint store damaged](bug-healthy-store-called-damaged.md)
 - [A lost file of idempotency keys kept every node from starting](bug-lost-keys-keep-nodes-down.md)
+- [A lost file of results raised no alert](bug-lost-results-go-unnoticed.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
+- [A forgotten node wrote its parts into a ledger that had started over](bug-spares-reach-another-history.md)
 - [A new version read old rows as other values](bug-upgrade-misreads-rows.md)
 
 ### In the HTTP API, its clients, and other ports
@@ -228,6 +231,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Four connections with the `read` token had every post refused](bug-readers-starve-the-writers.md)
 - [A stranger without a certificate deposed the order log's leaders](bug-strangers-force-elections.md)
 - [Silent strangers made log servers exit, with the advice to empty their folders](bug-strangers-use-up-the-files.md)
+- [Unfinished TLS handshakes took more than a quarter of a node's memory](bug-tls-strangers-outgrow-memory.md)
 - [A web page could read and delete the checkpoints of `local up`](bug-web-page-reaches-local-s3.md)
 - [After one clock had been ahead, every request with the right time was refused as expired](bug-wrong-clock-refuses-right-times.md)
 

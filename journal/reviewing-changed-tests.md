@@ -282,6 +282,18 @@ These fixes weakened no existing test. `divergence` became a folder, and its tab
 | the expected failure `poison_that_exits_names_no_event` | It takes the event's name from the restarted node's own alert, and not from `status`. | Its control met another bug, which now has its own expected failure: a starting node answers `poison reject` before it has read its crashes. The reviewer found that cause and asked for this change. The verdict is the same. |
 | the runner of the expected failures | It was to repeat a failed set-up once. | Refused and undone, as that would have hidden the bug above. |
 
+## The patrol, spare copies and memory bounds
+
+These fixes only added tests. Three calls of `Patrol::step` in them gained the node's own checkpoint as an argument, and assert what they did before.
+
+## The tests of `doctor`, of `bench` and of a slow patrol
+
+| test | change | verdict |
+| --- | --- | --- |
+| `it_names_slow_brokers_and_unsafe_settings_…` | It waits until every broker knows of a deletion or a setting. | Stricter: it waits for the very value, where any change would do. At a load average of 170 its margins were wide: 153 ms against 0.8, 52 ms against 1.5, and stalls of 49% against none. |
+| `SerialLedger`, in the tests of `bench` | It reads with Ledgerline's consumer. | As strict. It panicked at a failed read, which the old one ignored and which a lagging broker may cause. The reviewer had it print that and go on. Unanswered events still fail the test. |
+| `a_node_that_keeps_losing_races_…` | It takes a step of the patrol, and ignores that step's error. | As strict about damage: with the fix taken out it failed 11 times in 11. A node only logs such an error, and tries again. |
+
 ## The tests that went back to Kafka 4.4
 
 A reviewer who had made none of these changes read them, and ran the first three once on Kafka 4.2.2.
@@ -318,6 +330,16 @@ No existing test was weakened: `Site` only moved to a file of its own, and the t
 `an_event_that_ends_the_process_in_any_way_…` now waits for the alert that names its own event, since an innocent call on another thread may be named first. It still fails unless that event is named and rejected.
 `a_trial_that_is_killed_…` gained a check. A reader who had not written these changes found both as strict as before.
 
+
+## Positions with a trail
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_result…`, and the cluster simulation's forgeries | They no longer make a forgery look older. | Stricter. |
+| `a_late_batch_of_the_old_topic_skips_nothing_of_the_new_one`, and tests that build a position | Helpers were split, and `Position::new` is used. | No assertion changed. |
+| `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` | This reviewer added a second reader at its end. | Only an addition. It passes on Kafka 4.2 and 3.9. |
+
+
 ## Waiting for every replica
 
 A reader who had not written these changes checked them.
@@ -328,3 +350,4 @@ A reader who had not written these changes checked them.
 | `a_node_that_keeps_running_…` | The same. | Accepted. Its dead sibling now holds the lane too, so it no longer shows the wait for Kafka. It still needs the halt, and `a_whole_log_waits_for_kafka_…` shows that wait on running nodes. |
 | `without_kafka_a_copy_holds_…` | After a restart of the log server, an export must be refused, and hold every event with the flag. | Accepted. It only gained assertions. |
 | the cluster simulation's operator | It gives up lost replicas. | Accepted, as the promise has changed. It acts only after a resumption and on an alert, so any other stall still fails. It cannot tell a needless resumption from a needed one, which `an_election_on_slow_disks_…` tests. |
+||||||| f810993

@@ -11,7 +11,7 @@ use ledgerline_engine::Epoch;
 
 use super::part::PartRecord;
 use super::patrol::Pass;
-use super::{CheckpointStore, Manifest, PARTS, Result};
+use super::{CheckpointStore, Manifest, PARTS, Result, Stamp};
 
 /// About what the bookkeeping of one file takes.
 const ENTRY_BYTES: usize = 256;
@@ -22,6 +22,8 @@ pub(super) struct Spares {
     pub keys: Shelf,
     /// They have a bound of their own, as they can be far larger and matter less.
     pub results: Shelf,
+    /// What is wrong with results that this node could not put back, by their part's document.
+    pub lost_results: BTreeMap<String, String>,
 }
 
 /// Files by their checkpoint and path. The oldest give way, as they are needed for the least time.
@@ -63,16 +65,18 @@ impl CheckpointStore {
     /// given. It forgets earlier ones, which may be from a history that was abandoned.
     pub fn keep_spares(&self, key_bytes: usize, result_bytes: usize) {
         let shelf = |most_bytes| Shelf { most_bytes, ..Shelf::default() };
-        *self.spares.lock() = Spares { keys: shelf(key_bytes), results: shelf(result_bytes) };
+        let (keys, results) = (shelf(key_bytes), shelf(result_bytes));
+        *self.spares.lock() = Spares { keys, results, ..Spares::default() };
     }
 
     /// Puts back the files that are missing, and those of the next few of `pass` that are corrupt.
     pub(super) async fn mend_from_spares(
         &self,
+        own: Stamp,
         pass: &mut Pass,
         step_bytes: impl Fn(u64) -> u64,
     ) -> Result<()> {
-        let needed = self.needed_spares(&self.newest_manifest().await?);
+        let needed = self.needed_spares(own, &self.newest_manifest().await?);
         let folders = needed.keys().filter_map(|path| Some(path.rsplit_once('/')?.0));
         let mut listed = BTreeSet::new();
         for folder in BTreeSet::from_iter(folders) {
@@ -89,7 +93,7 @@ impl CheckpointStore {
             };
             // It may have been collected since the first look at the manifest.
             if !self.objects.get(path).await?.is_some_and(is_whole)
-                && self.needed_spares(&self.newest_manifest().await?).contains_key(path)
+                && self.needed_spares(own, &self.newest_manifest().await?).contains_key(path)
             {
                 let object = self.objects.locate(path);
                 tracing::warn!("{object} was lost or corrupt; putting back this node's copy");
@@ -99,10 +103,14 @@ impl CheckpointStore {
         Ok(())
     }
 
-    fn needed_spares(&self, newest: &Manifest) -> BTreeMap<String, Bytes> {
-        let oldest = newest.checkpoint.lanes.iter().filter_map(|lane| lane.keys.oldest_epoch());
-        let oldest = oldest.min().unwrap_or(newest.epoch().next());
-        let Spares { keys, results } = &mut *self.spares.lock();
-        [keys, results].into_iter().flat_map(|it| it.between(oldest, newest.epoch())).collect()
+    fn needed_spares(&self, own: Stamp, newest: &Manifest) -> BTreeMap<String, Bytes> {
+        // The store may have been rolled back, or begun anew, under a node that was paused or
+        // forgotten. A part of another history would there stand in for true ones.
+        if !newest.lineage.includes(own) {
+            return BTreeMap::new();
+        }
+        let oldest = newest.oldest_epoch_with_keys();
+        let Spares { keys, results, .. } = &mut *self.spares.lock();
+        [keys, results].into_iter().flat_map(|it| it.between(oldest, own.0)).collect()
     }
 }

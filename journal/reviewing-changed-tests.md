@@ -338,3 +338,16 @@ No existing test was weakened: `Site` only moved to a file of its own, and the t
 | `a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_result…`, and the cluster simulation's forgeries | They no longer make a forgery look older. | Stricter. |
 | `a_late_batch_of_the_old_topic_skips_nothing_of_the_new_one`, and tests that build a position | Helpers were split, and `Position::new` is used. | No assertion changed. |
 | `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` | This reviewer added a second reader at its end. | Only an addition. It passes on Kafka 4.2 and 3.9. |
+
+
+## Waiting for every replica
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_node_that_slept_past_the_trim_…`, `a_node_that_returns_after_the_restored_log_…` | They give up the absent node after the log's restart. | Accepted. Their set-up relied on the bug, and no assertion changed. The command waits for a leader itself, so it has no race. |
+| `a_node_that_keeps_running_…` | The same. | Accepted. Its dead sibling now holds the lane too, so it no longer shows the wait for Kafka. It still needs the halt, and `a_whole_log_waits_for_kafka_…` shows that wait on running nodes. |
+| `without_kafka_a_copy_holds_…` | After a restart of the log server, an export must be refused, and hold every event with the flag. | Accepted. It only gained assertions. |
+| the cluster simulation's operator | It gives up lost replicas. | Accepted, as the promise has changed. It acts only after a resumption and on an alert, so any other stall still fails. It cannot tell a needless resumption from a needed one, which `an_election_on_slow_disks_…` tests. |
+||||||| f810993

@@ -180,6 +180,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
 - [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
 - [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
+- [One log server's restart on slow disks made the ledger wait for a dead node](bug-slow-election-waits-for-a-dead-node.md)
 - [A lane that was not in use held the ledger up](bug-unused-lanes-hold-the-ledger-up.md)
 
 ### In commands
@@ -190,6 +191,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An export beside restored log disks made a recoverable loss permanent](bug-export-forks-a-restored-log.md)
 - [Starting over lost results that a power cut had taken from Kafka](bug-export-trusts-stale-marks.md)
 - [An export that could not write never ended](bug-export-waits-for-ever.md)
+- [Exports from a backup of the checkpoint store ruined the real one](bug-exports-from-a-backup-trim-the-log.md)
 - [`--from` a folder without tables made an empty ledger](bug-from-folder-without-tables.md)
 - [A failed `init` with several locations could not be repeated](bug-init-with-locations-not-repeatable.md)
 - [A ledger was made in a location that held other data](bug-ledger-made-in-a-used-location.md)

@@ -6,7 +6,7 @@ had paid them, and the ledger halted only when that node returned. By reading, a
 **The cause.** A witness's silence was taken for consent.
 
 **The fix.** A replica writes a *deposition* to the checkpoint store before it reads a timeline, once it has checked that against its own notes. A lane that has resumed takes no batch while a replica
-of its shard was last known to read another timeline. An alert names it. `order-log recover --without NODE` gives it up, until it runs again. (`runtime/src/log/order/replicas.rs`)
+of any shard was last known to read another timeline of its own lanes. An alert names it. `order-log recover --without NODE` gives it up, until it runs again. (`runtime/src/log/order/replicas.rs`)
 
 A node that stops cleanly, or is about to restore its tables, puts its notes in its deposition instead, and the others judge those. So neither maintenance nor a long restore holds a lane. Nor does a node that has never run, or any after
 `--accept-data-loss`. A failover, or the restart of a minority, begins no timeline and waits for nobody. A replay needs each replica's folder or deposition, and Kafka unless `--accept-missing-results` is given.
@@ -26,6 +26,12 @@ the cluster simulation's operator, but only after a resumption, and only for a l
 **The attack.** With one node dead, an independent attempt restarted the log servers in turn, paused all of them for 8 s, replaced all of them, and made their fsyncs take up to 8 s. None of that began a timeline.
 But the restart of one leader, beside fsyncs of a second, did, and [stopped the ledger](bug-slow-election-waits-for-a-dead-node.md). By reading, no step of `chaos`, of the independent check or of `local` expects progress after a resumption
 before it has started every node, the leaving ones included.
+
+At first a lane waited only for the replicas of its own shard, and the independent check got a wrong answer out of that. With two shards, the only witness was paused, and the other shard's lane took new batches. On waking, the
+witness sent its payloads of the lost epochs, and the histories mixed: two clients were answered for the same position, or the ledger halted because "replicas disagree", and `order-log recover` then refused the newer disks.
+Now every lane that has resumed waits for all shards, each judged by its own lanes' timelines, which are asked for anew at each poll. Each replica deposes before it waits, so none waits for one that only waits.
+No further node is waited for, since every epoch needed the witness's own lane anyway. But every waiting replica now polls every node's deposition, and waits until every lane has a leader.
+The test is `the_lanes_of_every_shard_wait_for_the_only_witness_of_a_restored_log`. A node's notes still name only its own shard's lanes. So, by reading, it proves nothing if only the lanes of other shards come back old.
 
 The wait itself breaks the earlier promise that results flow while each shard has a replica, and so fails the independent check's step `retire-lanes+sleepers+kill-logs`, which the usual check does not run. We found no sound way to narrow it: a sibling sees
 the same after a plain restart as after a restore that lost what only the absent node had read. Two histories are worse than a wait, so the fix stays, and the wait is the expected failure `resumed_lane_waits_for_a_dead_node`.

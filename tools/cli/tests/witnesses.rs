@@ -20,7 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const LOGS: [&str; 3] = ["log-0", "log-1", "log-2"];
 const NODES: [&str; 2] = ["node-0-0", "node-0-1"];
 
-/// One shard of two replicas, one lane and three log servers. Only a test asks for checkpoints.
+/// Three log servers, and by default one lane and one shard of two replicas. Only a test asks for
+/// checkpoints.
 struct Cluster {
     reaper: Reaper,
     root: TempDir,
@@ -33,6 +34,10 @@ impl Cluster {
     }
 
     fn with_lanes(brokers: u8, lanes: u8) -> Cluster {
+        Cluster::of_shape(&format!("--shards 1 --replicas 2 --lanes {lanes} --brokers {brokers}"))
+    }
+
+    fn of_shape(shape: &str) -> Cluster {
         let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(16).unwrap());
         fs::create_dir(root.path().join("tables")).unwrap();
         let wallets = "id,currency,balance\n1,USD,1000000\n2,USD,0\n";
@@ -40,8 +45,8 @@ impl Cluster {
         let base = ports.base();
         let cluster = Cluster { reaper: Reaper::start().unwrap(), root, ports };
         cluster.succeeds(&format!(
-            "local up --dir cluster --shards 1 --replicas 2 --lanes {lanes} --brokers {brokers} \
-             --from tables --tune checkpoint_interval_ms=3600000 --port-base {base}"
+            "local up --dir cluster {shape} --from tables --tune checkpoint_interval_ms=3600000 \
+             --port-base {base}"
         ));
         cluster
     }
@@ -338,6 +343,36 @@ fn no_client_is_answered_from_a_restored_log_while_its_only_witness_is_down() {
     cluster.launch(&[wiped]);
     cluster.assert_waits(wiped, &format!("--without {witness}"));
     assert_says(&cluster.start_and_halt(witness), "which node node-0-1 shows");
+}
+
+#[test]
+fn the_lanes_of_every_shard_wait_for_the_only_witness_of_a_restored_log() {
+    let cluster = Cluster::of_shape("--shards 2 --replicas 1 --lanes 2 --brokers 0");
+    let nodes @ [witness, wiped] = ["node-0-0", "node-1-0"];
+    cluster.transfer(wiped, "first");
+    cluster.back_up("old");
+    (0..20).for_each(|round| cluster.transfer(wiped, &format!("lost-{round}")));
+    cluster.process(witness).unwrap().pause();
+    cluster.kill(&[&[wiped], &LOGS[..]].concat());
+    cluster.back_up("new");
+    cluster.restore_logs("old");
+    cluster.wipe(&[wiped]);
+    cluster.launch(&[wiped]);
+    // No replica of the witness's own shard runs, so only the other shard can say this.
+    cluster.assert_waits(wiped, &format!("--without {witness}"));
+
+    cluster.process(witness).unwrap().resume();
+    eventually("both have stopped", || {
+        assert_eq!(cluster.try_transfer(wiped, "later"), None, "it went on from a short log");
+        nodes.iter().all(|node| cluster.process(node).is_none())
+    });
+    assert_says(&cluster.await_halt(), "its order log may have lost batches");
+
+    cluster.restore_logs("new");
+    cluster.succeeds(&format!("order-log recover {CONFIG}"));
+    cluster.launch(&nodes);
+    cluster.transfer(wiped, "last");
+    assert_eq!(cluster.balance(wiped), 22);
 }
 
 #[test]

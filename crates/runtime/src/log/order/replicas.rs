@@ -1,15 +1,20 @@
-//! Hearing every replica of a shard before one of its lanes goes on in a new timeline.
+//! Hearing every replica before a lane goes on in a new timeline.
 //!
 //! Any one replica may be the only witness of batches that the lane has lost, and may have answered
 //! clients from them. So a replica leaves a [`Deposition`] in the checkpoint store before it reads a
 //! timeline, and the lane waits for each that was last known to read another. It does not wait for
 //! one that has stopped cleanly, is restoring its tables or has never run: what those remember is in
 //! their depositions. An operator can give up the others by name.
+//!
+//! A lane waits for the replicas of other shards too. They have not read it, but every epoch has a
+//! batch of each lane. One that wakes would send its payloads of the lost epochs, and if this lane had
+//! new batches for those by then, the two histories would mix before that replica could halt the ledger.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
 use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
@@ -23,7 +28,7 @@ use crate::status::listening;
 
 const LEADER_PATIENCE: Duration = Duration::from_secs(60);
 
-/// What the replicas of one shard have said about some timelines.
+/// What some replicas have said about the timelines of their own shards' lanes.
 #[derive(Default)]
 pub(super) struct Hearing {
     /// The records that idle ones remember, each with its witness.
@@ -33,7 +38,29 @@ pub(super) struct Hearing {
 }
 
 impl Hearing {
-    pub async fn of(
+    /// Hears every shard about its lanes as they are now. It waits until each lane has a leader, as
+    /// one that has none may be about to resume.
+    pub async fn of_all(
+        client: &Client,
+        identity: &Identity,
+        store: &CheckpointStore,
+    ) -> Result<Hearing> {
+        let hear = |shard| async move {
+            let lanes = identity.layout.lanes_of(shard);
+            let histories = join_all(lanes.map(|lane| client.history(lane.0))).await;
+            let unused = histories.iter().filter(|it| is_unused(it));
+            let timelines = Vec::from_iter(unused.map(History::timeline));
+            Hearing::of((identity, shard), &timelines, store).await
+        };
+        let mut all = Hearing::default();
+        for hearing in try_join_all(identity.layout.all_shards().map(hear)).await? {
+            all.read.extend(hearing.read);
+            all.awaited.extend(hearing.awaited);
+        }
+        Ok(all)
+    }
+
+    async fn of(
         (identity, shard): (&Identity, ShardId),
         timelines: &[u64],
         store: &CheckpointStore,
@@ -72,7 +99,7 @@ pub(super) fn waiting_for(nodes: &[String]) -> String {
     )
 }
 
-/// The replicas of a shard that its lanes wait for just now.
+/// The replicas of a shard that lanes wait for just now.
 pub async fn awaited_replicas(
     client: &Client,
     (identity, shard): (&Identity, ShardId),

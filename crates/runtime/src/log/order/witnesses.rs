@@ -2,7 +2,7 @@
 //!
 //! Log servers cannot tell a restart from disks that were restored from a backup. So a replica neither
 //! reads nor appends in a lane's new timeline until the lane has been checked against this node's disk,
-//! the checkpoint store and Kafka, and [its siblings](super::replicas) have been heard. A proven loss
+//! the checkpoint store and Kafka, and [every replica](super::replicas) has been heard. A proven loss
 //! halts the ledger, and each node looks for that halt.
 //!
 //! The wait matters, as some witnesses only name an epoch, and a lane that goes on soon has a batch
@@ -29,7 +29,7 @@ use super::judge::{Judge, Loss, Saved};
 use super::replicas::{Hearing, is_unused, waiting_for};
 use crate::log::cluster::Setup;
 
-/// How long a lane that has resumed waits for the nodes of other shards.
+/// How long a lane that has resumed waits for nodes that no deposition makes it wait for.
 const HEARING: Duration = Duration::from_secs(1);
 /// How long a replay waits for a Kafka that an operator has said may be gone for good.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
@@ -205,7 +205,7 @@ impl Witnesses {
             }
             if !unused.is_empty() {
                 tokio::select! {
-                    all = self.until_all_heard(&heard, &judge, &unused) => all?,
+                    all = self.until_all_heard(&heard, &judge) => all?,
                     () = self.until_used(&unused) => {}
                 }
                 patiently(|| checkpoint_store.check_not_halted()).await?;
@@ -218,25 +218,19 @@ impl Witnesses {
         tokio::try_join!(hear, go_on).map(drop)
     }
 
-    /// Returns once Kafka and the store are `heard`, and every replica has spoken on these lanes.
-    async fn until_all_heard(
-        &self,
-        heard: &CancellationToken,
-        judge: &Mutex<Judge>,
-        lanes: &[(LaneId, History)],
-    ) -> Result<()> {
-        let Setup { identity, own, shard, checkpoint_store, replay, .. } = &*self.setup;
+    /// Returns once Kafka and the store are `heard`, and every replica has spoken on its own lanes.
+    async fn until_all_heard(&self, heard: &CancellationToken, judge: &Mutex<Judge>) -> Result<()> {
+        let Setup { identity, own, checkpoint_store, replay, .. } = &*self.setup;
         let others = async {
             let patience = if replay.spares_kafka { REPLAY_PATIENCE } else { Duration::MAX };
             let _ = timeout(patience, heard.cancelled()).await;
             self.awaited.send_modify(|it| it.kafka_or_store = false);
             Ok(())
         };
-        let timelines = Vec::from_iter(lanes.iter().map(|(_, history)| history.timeline()));
         let replicas = async {
             loop {
                 let Hearing { read, mut awaited } =
-                    Hearing::of((identity, *shard), &timelines, checkpoint_store).await?;
+                    Hearing::of_all(&self.client, identity, checkpoint_store).await?;
                 for (position, node) in read {
                     judge.lock().await.read(position, &format!("node {node}")).await?;
                 }

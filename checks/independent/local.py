@@ -20,6 +20,12 @@ def alive(pid):
         return False
 
 
+def birth(pid):
+    """When the process began, which tells it from a later process or thread that was given its pid."""
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+
+
 class Local(Cluster):
     def local(self, verb, *flags):
         self.command("local", verb, "--dir", self.folder, *flags)
@@ -69,10 +75,11 @@ def resize(cluster, is_interrupted, *more_flags):
 
 def down_twice(cluster, _clients):
     before = cluster.processes
+    born = {process["pid"]: birth(process["pid"]) for process in before}
     for _ in range(2):
         cluster.close()
         left = [process["name"] for process in cluster.processes if process["pid"] is not None]
-        left += [process["name"] for process in before if alive(process["pid"])]
+        left += [process["name"] for process in before if alive(pid := process["pid"]) and birth(pid) == born[pid]]
         if left or len(cluster.processes) != len(before):
             raise RuntimeError(f"after `local down`, {len(cluster.processes)} are listed, and {left} run or have a pid")
 

@@ -154,6 +154,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
 - [When a peer fails, Kafka elects the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
+- [Events ran twice where a leader epoch began without a landmark](bug-trails-that-differ-ran-events-twice.md)
 - [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
 - [One results partition that could not be written stopped every source of its shard](bug-unwritable-results-stopped-all-sources.md)
 
@@ -179,6 +180,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
 - [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
 - [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
+- [One log server's restart on slow disks made the ledger wait for a dead node](bug-slow-election-waits-for-a-dead-node.md)
 - [A lane that was not in use held the ledger up](bug-unused-lanes-hold-the-ledger-up.md)
 
 ### In commands
@@ -189,6 +191,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An export beside restored log disks made a recoverable loss permanent](bug-export-forks-a-restored-log.md)
 - [Starting over lost results that a power cut had taken from Kafka](bug-export-trusts-stale-marks.md)
 - [An export that could not write never ended](bug-export-waits-for-ever.md)
+- [Exports from a backup of the checkpoint store ruined the real one](bug-exports-from-a-backup-trim-the-log.md)
 - [`--from` a folder without tables made an empty ledger](bug-from-folder-without-tables.md)
 - [A failed `init` with several locations could not be repeated](bug-init-with-locations-not-repeatable.md)
 - [A ledger was made in a location that held other data](bug-ledger-made-in-a-used-location.md)

@@ -3,6 +3,46 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## The check repeated on f6e7d81
+
+Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds, beginning with what the check below had not reached. The ledger had the prebuilt RocksDB
+and the mended Kafka 4.2.2. Four runs at a time, and briefly six, shared a 32-core VM with other work, at load averages of up to 190.
+**One attack got a wrong answer, and the wait for a dead witness breaks D11 and D12.** D35 now holds.
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts with Kafka and transactions, 6 steps: two brokers in a change of lanes, a replaced topic, cuts in recovery, and an export; 78 disks cut | 23001 | 158,000 | passed |
+| the same with S3, 3 steps: an empty and an old broker disk, and a sideline; 22 disks cut | 23002 | 47,000 | passed |
+| the same with six transactional producers, 8 steps; and with three controllers, 4 steps; 149 disks cut | 23003, 23004 | 183,000 | both passed |
+| power cuts without Kafka, 8 steps: log majorities and nodes cut again and again, and going on without a server; 105 disks cut | 23021 | 13,000 | passed |
+| power cuts with S3, 12 drawn steps; of the embedded ledger, 12 drawn steps; with the crowd, 3 steps | 23023, 23031, 23034 | 142,000 | all passed |
+| `cluster.py` with Kafka | 23011 | 73,000 | **failed** `progress` in step 2 of 7, `retire-lanes+sleepers+kill-logs`; no other judge objected |
+| the same 7 steps, with the sleepers given up by `order-log recover --without`: a split, a crash loop, an export without nodes, cut links and restored log disks | 23012 | 97,000 | passed |
+| 8 steps: a sideline with a wiped broker, a full disk, rolling restarts, collection, a copy and a foreign writer | 23013 | 161,000 | passed |
+| unsynced sources, 6 steps | 23014 | 88,000 | passed |
+| 10 steps: `kafka restore`, a full log disk, garbage, a twin, a flood and replaced disks; 5 steps: outages of the store and of Kafka, and a huge record | 23015, 23016 | 301,000 | both passed |
+| `--brokers 0`, 6 steps: revived lanes with sleepers that are given up, and recoveries of the log; the crowd, 6 steps | 23022, 23024 | 204,000 | both passed |
+| `--local` without Kafka, 6 steps | 23035 | 32,000 | passed |
+| `--local` with Kafka: a lost last disk, and `down-twice` | 23036 | 165,000 | **failed** `progress` in step 2 of 3, by a fault of the check; no other judge objected |
+| `--local` with the mended check: `down-twice` twice, and a lost last disk beside a sideline | 23039 | 65,000 | passed |
+| `chaos`: wrong clocks, `results release` and `skip-input` | 23041 | 71,000 | passed |
+| `tools/fuzz` with two poison events or more: on two shards, embedded, and on five shards | 23032, 23033, 23038 | | all passed |
+| `tools/fuzz` | 23037 | | **not judged**: it was given `forget` by mistake, a planted bug that is only for an embedded ledger |
+| `embedded.py`; `edges.py` | 1 | | both passed |
+| the promises that need a quiet cluster, and A4 to A6, by hand | | | held. The first run **failed** D70, as it followed the old runbook, and `init` rightly refused an export without `--final` |
+| cuts before the steps of a first start, `init` and an export; full and failing disks; `local up` | | | held. The first run **failed** for `init`, as it exported each new ledger to one folder, which is now refused |
+| by hand, under load: 19 rounds in which a log majority restarts while nodes are dead, stopped, paused or wiped | 23051 | 3,400 | held, once those nodes were back or given up |
+| the same run, and 25 more tries: all log disks come back old, and all nodes are wiped but one witness | | | **failed** with a paused witness; held in all 5 tries with a killed one |
+
+- **Two histories, with two shards.** Only the lanes of [the witness's own shard](../bug-dead-witness-allows-two-histories.md) waited for it, and the other shard's lanes took new batches. On waking, it sent the payloads that it had kept of the lost epochs.
+  In 18 of 21 tries the ledger halted with "replicas disagree", which names the wrong cause, and in the one that went on to put the newer disks back, `order-log recover` refused. In 2 of the 11 tries with one lost and one new event,
+  the payloads fitted: before the halt, a client got 200 for an epoch and position that another had been given, with a balance that lacked the other's payment.
+- **23011.** One replica of each shard was paused while the log servers restarted. Nothing was answered for 120 s, and `status` named those replicas and the way out. That is the cost of the same fix.
+  The four steps `...+sleepers+kill-logs` are unchanged and so will fail, since a step that gives the sleepers up is less strict. The short forms of the check run none of them.
+- **23036.** The check found a node's pid alive after `local down`, though its peers had seen it exit nearly 20 s before. That machine went through all its pids in about 37 s, so we take it that the pid was reused. The check now compares the start time too.
+- **The count.** Of the 115 promises, 87 held within the limits that their lines state, 23 were broken and 5 were not checked. These runs broke B1, B2, B7, B9, D1, D10, D11, D12, D26, D27 and D90.
+  The open bugs of that commit, whose scripts were not run again, also break B6, B8, B11, B12, D6, D15, D41, D46, D53, D58, D77 and D80. No run covered D67, D93, D94, A3 or A7.
+
 ## The check repeated on b53184c
 
 Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds and new combinations of faults. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.

@@ -350,3 +350,7 @@ A reader who had not written these changes checked them.
 | `a_node_that_keeps_running_…` | The same. | Accepted. Its dead sibling now holds the lane too, so it no longer shows the wait for Kafka. It still needs the halt, and `a_whole_log_waits_for_kafka_…` shows that wait on running nodes. |
 | `without_kafka_a_copy_holds_…` | After a restart of the log server, an export must be refused, and hold every event with the flag. | Accepted. It only gained assertions. |
 | the cluster simulation's operator | It gives up lost replicas. | Accepted, as the promise has changed. It acts only after a resumption and on an alert, so any other stall still fails. It cannot tell a needless resumption from a needed one, which `an_election_on_slow_disks_…` tests. |
+
+## `down-twice` in the independent check
+
+It now counts a process as still running only if its start time is unchanged too, since process ids are soon used again. A process that outlives `local down` keeps its start time, so a reader who had not written the change found it as strict.

@@ -8,8 +8,20 @@ Each of these happened once while the bugs of 61cd04c were being fixed, on a 32-
 | `every_promise_holds_beside_a_steady_foreign_writer_on_the_results` | It failed, and its output was not kept. | It has passed in every run since. |
 | one of four tests of the suite `log` | It timed out after 60 s, and its output was not kept. | The timing suggests `trimming_frees_space_and_a_reader_…`. About 100 further runs passed. |
 | a long run on mended brokers | Four producers stopped, and no in-sync set grew for 150 s. | Slow disks delay the metadata of unmended brokers alike. The producers' stop did not recur. |
+| `no_committed_record_is_lost_or_changed_and_progress_resumes` | A log server had ended by itself, and logged nothing. | A signal from outside would fit. It passed when run again, and the rig now prints the exit status. |
 
 The log servers' chaos test once gave no result for 300 s on starved cores, at 61cd04c with seed 760456913027546. That is not explained either, though [copies that choked the order log](../bug-copies-choke-the-order-log.md) would fit.
+
+## Tests that fail on a starved machine
+
+These failed at load averages of 300 to 490, and passed in the full checks. Starvation fits each of them, but only the first was run often enough to show a pattern. None of them was changed.
+
+| test | what happened |
+| --- | --- |
+| `more_servers_share_the_lanes_…` | In 5 of 10 runs, elections went on, so the leaders were never spread evenly. |
+| `reads_and_events_over_many_large_rows` | Four small reads were refused after forty huge ones, while fetches from the state store took 9 to 12 s. |
+| `…30000_foreign_batches` and `a_writer_that_never_pauses_…` | The tests' own flood of batches timed out. |
+| `javas_client_sends_each_event_once_while_brokers_fail` | The first result came so late that the load ended before the faults. |
 
 ## Earlier failures
 

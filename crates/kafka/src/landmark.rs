@@ -48,7 +48,9 @@ impl From<Landmark> for (i32, i64, u32) {
 
 /// What a log has in a landmark's place.
 enum Sight {
-    Same,
+    Same {
+        leader_epoch: i32,
+    },
     Other {
         leader_epoch: i32,
     },
@@ -73,7 +75,7 @@ impl Connection {
         let current_leader_epoch = self.leader_epoch(partition)?;
         for &landmark in landmarks.iter().rev() {
             let found = match self.look_at((partition, topic_id), landmark).await? {
-                Sight::Same | Sight::Trimmed => return Ok(None),
+                Sight::Same { .. } | Sight::Trimmed => return Ok(None),
                 Sight::Unreadable => continue,
                 // No leader loses what it has committed in its own term.
                 Sight::Nothing if current_leader_epoch <= landmark.leader_epoch => {
@@ -129,11 +131,21 @@ impl Connection {
             Sight::Nothing => return Err(unreplicated()),
             Sight::Other { .. } => false,
             Sight::Trimmed if end <= self.offset(partition, OffsetOf::Start).await? => true,
-            Sight::Same | Sight::Trimmed | Sight::Unreadable => {
+            Sight::Same { .. } | Sight::Trimmed | Sight::Unreadable => {
                 self.end_of_epoch(partition, shared.leader_epoch).await?.is_none_or(|it| it >= end)
             }
         };
         Ok(Some(newest).filter(|_| !is_as_read))
+    }
+
+    /// Whether this leader has that very batch, under the same leader epoch.
+    pub async fn still_has(
+        &self,
+        partition: (&TopicPartition, TopicId),
+        landmark: Landmark,
+    ) -> Result<bool> {
+        let sight = self.look_at(partition, landmark).await?;
+        Ok(matches!(sight, Sight::Same { leader_epoch } if leader_epoch == landmark.leader_epoch))
     }
 
     fn leader_epoch(&self, partition: &TopicPartition) -> Result<i32> {
@@ -164,7 +176,7 @@ impl Connection {
         });
         Ok(match batch.as_ref().and_then(Landmark::of) {
             None => Sight::Unreadable,
-            Some(found) if found.checksum == checksum => Sight::Same,
+            Some(it) if it.checksum == checksum => Sight::Same { leader_epoch: it.leader_epoch },
             Some(Landmark { leader_epoch, .. }) => Sight::Other { leader_epoch },
         })
     }

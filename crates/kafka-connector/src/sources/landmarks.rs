@@ -129,6 +129,11 @@ impl Landmarks {
         self.check(name, trail, &self.recall(name, FIRST_STORE_PATIENCE).await).await
     }
 
+    /// Whether the partition's leader has that very batch, under the same leader epoch.
+    pub async fn is_kept(&self, name: &TopicPartition, batch: Landmark) -> kafka::Result<bool> {
+        self.leader_of(name).await?.still_has((name, self.topics.id(&name.topic)), batch).await
+    }
+
     async fn check(
         &self,
         name: &TopicPartition,

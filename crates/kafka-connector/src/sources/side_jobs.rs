@@ -32,6 +32,9 @@ pub(super) enum Finding {
     /// What the landmarks say of the log behind this connection of the consumer's, which brought this.
     /// The position was in this leader epoch.
     Overwritten((u64, i32), Content, kafka::Result<Option<kafka::Landmark>>),
+    /// The leader says that the log differs before the batch at this offset, and yet has that batch as
+    /// it was read. So it believes a damaged leader epoch, and going back would repeat records.
+    FalseDivergence(i64),
 }
 
 impl Sources {
@@ -56,8 +59,18 @@ impl Sources {
     ) {
         let (landmarks, partition) = (self.landmarks.clone(), name.clone());
         let Position { leader_epoch, trail, .. } = self.followed[name].position;
+        let said_lost = trail.last().copied().map(kafka::Landmark::from).filter(|newest| {
+            newest.leader_epoch == leader_epoch
+                && matches!(&content, Content::Diverged { to, .. } if to.offset < newest.offset)
+        });
         self.start_side_job(name, async move {
-            let lost = landmarks.overwritten(&partition, trail).await;
+            let mut lost = landmarks.overwritten(&partition, trail).await;
+            if let (Ok(None), Some(newest)) = (&lost, said_lost) {
+                match landmarks.is_kept(&partition, newest).await {
+                    Ok(true) => return Finding::FalseDivergence(newest.offset),
+                    other => lost = other.map(|_| None),
+                }
+            }
             Finding::Overwritten((connection, leader_epoch), content, lost)
         });
         let source = self.source(name);
@@ -140,6 +153,10 @@ impl Sources {
                 if self.followed[name].mistrusts >= MISTRUSTS {
                     self.holds.hold_restored(name, landmark);
                 }
+                self.rest(name, HELD_PACE);
+            }
+            Finding::FalseDivergence(offset) => {
+                self.holds.hold_falling_epoch(name, offset);
                 self.rest(name, HELD_PACE);
             }
             // The leader has changed or failed, which the consumer finds out too.

@@ -268,6 +268,38 @@ async fn a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_r
     assert_eq!(node.values_until(&mut ordered, "c"), ["c"]);
 }
 
+/// The broker then says that the reader's leader epoch has ended before that batch.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_batch_but_one_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let file = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    let send = |value| {
+        let place = path.metadata().unwrap().len() + FORMAT_AT as u64 - 1;
+        ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+        place
+    };
+    let [_, place, _] = ["a", "b", "c"].map(send);
+    let (mut at, mut later) = (START, [0]);
+    ledger.following().await.values_until(&mut at, "c");
+    let restart_with = |epoch| {
+        ledger.kafka.kill_broker(0);
+        file.write_all_at(&[epoch], place).unwrap();
+        std::fs::remove_file(path.with_file_name("leader-epoch-checkpoint")).unwrap();
+        ledger.kafka.restart();
+    };
+    let right = at.leader_epoch as u8;
+    restart_with(right);
+    file.read_exact_at(&mut later, send("d")).unwrap();
+
+    restart_with(later[0]);
+    let node = ledger.start().await;
+    node.follow(0, at);
+    assert_says(node.wait_for_alert("source_damaged"), &["offset 2", "leader epoch"]);
+    restart_with(right);
+    assert_eq!(node.values_until(&mut at, "d"), ["d"]);
+}
+
 /// With the first two offsets, the batch seems to hold its records at other offsets. With the
 /// others, the broker passes over it.
 #[tokio::test(flavor = "multi_thread")]

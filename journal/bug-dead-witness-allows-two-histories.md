@@ -38,3 +38,6 @@ which has not been tried. It is the expected failure `old_lane_without_a_witness
 
 The wait itself breaks the earlier promise that results flow while each shard has a replica, and so fails the independent check's step `retire-lanes+sleepers+kill-logs`, which the usual check does not run. We found no sound way to narrow it: a sibling sees
 the same after a plain restart as after a restore that lost what only the absent node had read. Two histories are worse than a wait, so the fix stays, and the wait is the expected failure `resumed_lane_waits_for_a_dead_node`.
+
+**The second attack** was on the wait for every shard, and only by reading. It found no deadlock. `layout apply` creates new lanes before it proposes them, a node stands down before it takes its part in a new layout,
+and nobody waits for a shard without lanes. An export waits for no node that one of its shards did not wait for before.

@@ -29,3 +29,5 @@ Inferring the rule from the made-up keys, and using it in place of the function,
 The command now tries the keys that its build has not been checked through before it proposes anything, and the error names a build that can run. It costs such an activation two more checkpoints. `a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started` fails without it.
 A key that comes during the switch itself still stops the nodes until the edit is undone. After a stop in a rolling restart, going back to the old build kept the row, in three layouts. Where siblings had run different builds, they had halted the ledger, and `HALTED` had to be deleted first.
 Harmless rebuilds, rolled before and after a resize, raised no alarm.
+
+**The third attack** only read the command's check, and found nothing. The nodes still make their own, so a key that the command leaves out is not missed for that.

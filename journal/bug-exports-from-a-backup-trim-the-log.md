@@ -9,3 +9,5 @@
 **What it costs.** The log keeps a few small batches for each export, until the nodes run again.
 
 **The test.** `exports_from_a_backup_of_the_store_leave_the_real_one_able_to_catch_up`, which failed without the fix.
+
+**The attack.** It was only by reading. Beside full log disks a replay still appends to the servers' reserve, and its checkpoint needs no trim. But it now gives none of that reserve back, until the nodes run again.

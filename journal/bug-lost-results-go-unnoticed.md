@@ -12,3 +12,5 @@ That is not `checkpoint_store_damaged`: holding collection and restarts would me
 **What is left.** The answer itself needs a backup, which `lost_file_needs_a_backup` in `checks/known-bugs` shows. Results that only a topic could need are not read back.
 
 **The test.** `results_that_a_retry_may_need_raise_an_alert_while_they_are_lost_or_corrupt` in the suite `checkpointing`.
+
+**The attack.** It was only by reading, and found no false alert. A part's document is written after its files. The collector and the discarding of disputed checkpoints delete it before them, also after a resize, and the patrol looks for it again before it blames a file.

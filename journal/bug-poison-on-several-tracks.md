@@ -13,3 +13,5 @@
 **The attack.** The test above gave the same result in 200 runs, and fails without the fix. But tracks that met a held call never gave way to a serial run. The first run may have done so, or may have had fewer cores,
 and then answered the slices before the event. The replay did not get as far, so the event could not be rejected. Such tracks now give up as any others do: if one is full, or all together are.
 `tracks_get_as_far_before_a_held_event_as_a_serial_run` failed without each half of that.
+
+**The second attack** only read that change, and found nothing. Jobs take the tracks' locks in one order, and only one of them can take the slices for the serial run.

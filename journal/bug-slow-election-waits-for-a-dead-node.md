@@ -10,3 +10,5 @@
 So elections that fail for a whole minute still begin a timeline, and an alert then names the node to start or to give up.
 
 **The test.** `an_election_on_slow_disks_begins_no_timeline`, which failed without the fix.
+
+**The attack.** It was only by reading. A group that lacks a majority of live ids is still founded at once. The log's own tests of restarts and of seeded faults heal their cuts before they expect such a group to go on, so none should wait the minute.

@@ -10,3 +10,5 @@ Within 20 s the node had "put back" a part of its own there, and the new ledger 
 **What it costs.** A node mends nothing while its tables hold rows of an unfinished burst, or are over 2,048 checkpoints behind.
 
 **The test.** `a_node_puts_nothing_into_a_store_that_has_started_over` in the suite `checkpointing`, which failed without the fix.
+
+**The attack.** It was only by reading, and found nothing. Tables that hold no checkpoint yet pass for every history, but then no spare is old enough to be put back.

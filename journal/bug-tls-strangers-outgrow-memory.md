@@ -11,3 +11,5 @@ docs/limits.md allows a quarter beyond `memory_mib`.
 A client whose connection is closed after a pause gets no 503, and retries as after any broken connection.
 
 **The test.** `strangers_hold_at_most_a_quarter_of_a_nodes_memory_even_after_a_pause` checks the arithmetic. The memory itself was measured by hand, before and after.
+
+**The attack.** It was only by reading, and found nothing. A connection that finds no place after a pause is closed unread, so none of its events runs.

@@ -12,3 +12,6 @@ So a replica goes back only for a sibling's batch, after which none of its own i
 **What it costs.** Nothing. The format is the same.
 
 **The test.** `a_reader_whose_trail_differs_from_the_logs_orders_no_record_twice` and `a_run_names_the_first_landmark_of_a_leader_epoch_that_an_earlier_run_began_without_one`. The trial then gave one result for each event.
+
+**The attack.** By reading, a reader that is called back always starts at or before the queue's tail, so nothing is skipped. It takes on the ordered trail, so it is not called back in a loop.
+But on real processes an event [still ran twice](bug-high-leader-epoch-ran-an-event-twice.md) if the damaged batch was the last but one that had been read.

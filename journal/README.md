@@ -132,6 +132,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Bugs
 
 Each file says how one bug showed, its cause, the fix, what that costs, and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
+[One comparison](cost-of-the-fixes.md) measures what the fixes cost together.
 
 ### In Kafka, and in our use of it
 
@@ -141,6 +142,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One empty broker disk erased a whole source](bug-empty-broker-erases-a-source.md)
 - [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](bug-fix-topics-left-transactions-unsynced.md)
 - [One flipped bit in a batch's leader epoch dropped events](bug-flipped-leader-epoch-dropped-events.md)
+- [An event ran again after damage to its batch's leader epoch](bug-high-leader-epoch-ran-an-event-twice.md)
 - [After starting over, the sources were never trimmed](bug-inherited-sources-never-trimmed.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)

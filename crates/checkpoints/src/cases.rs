@@ -77,6 +77,15 @@ impl CheckpointStore {
             self.close_case(cases.len() - 1, Finding::Withdrawn).await?;
         }
         let (path, case) = (case_path(cases.len(), "case"), document::encode(&call));
+        let finding = case_path(cases.len(), "finding");
+        // That finding would pass for this case's, without a trial.
+        if self.objects.get(&finding).await?.is_some() && self.objects.get(&path).await?.is_none() {
+            return Err(CheckpointStoreError::Refused(format!(
+                "{} is lost. Restore it from a backup, or delete {}, and try again",
+                self.objects.locate(&path),
+                self.objects.locate(&finding),
+            )));
+        }
         if self.objects.create(&path, case.clone()).await? != case {
             let problem = "another event is being judged at this moment; try again afterwards";
             return Err(CheckpointStoreError::Refused(problem.into()));

@@ -74,7 +74,11 @@ impl CheckpointStore {
     pub async fn identity_in(&self, configuration: u32) -> Result<Identity> {
         match configuration {
             0 => self.identity().await?.ok_or_else(|| self.holds_no_ledger()),
-            _ => Ok(self.objects.read::<Proposal>(&proposal_path(configuration)).await?.identity),
+            _ => {
+                let path = proposal_path(configuration);
+                let proposal = self.find_identity::<Proposal>(configuration, &path).await?;
+                Ok(proposal.ok_or_else(|| self.objects.missing(&path))?.identity)
+            }
         }
     }
 

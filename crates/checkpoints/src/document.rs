@@ -50,6 +50,17 @@ impl Objects {
         self.get(path).await?.map(|bytes| self.decode(path, &bytes)).transpose()
     }
 
+    /// As [`Self::find`], for a caller that can do without a corrupt one too.
+    pub async fn find_whole<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        match self.find(path).await {
+            Err(error) if error.is_damage() => {
+                tracing::warn!("{error}");
+                Ok(None)
+            }
+            found => found,
+        }
+    }
+
     /// A document that should be there.
     pub async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.find(path).await?.ok_or_else(|| self.missing(path))

@@ -105,7 +105,7 @@ impl CheckpointStore {
     /// The ledger's identity in its first configuration, or `None` if the checkpoint store holds no
     /// ledger.
     pub async fn identity(&self) -> Result<Option<Identity>> {
-        let root: Option<Root> = self.objects.find(IDENTITY).await?;
+        let root: Option<Root> = self.find_identity(0, IDENTITY).await?;
         if root.is_none() && !self.checkpoints().await?.is_empty() {
             return Ok(Some(self.objects.read::<Root>(IDENTITY).await?.identity));
         }
@@ -172,6 +172,12 @@ impl CheckpointStore {
 
     pub(super) fn holds_no_ledger(&self) -> CheckpointStoreError {
         CheckpointStoreError::Refused(format!("{} holds no ledger; run `init` first", self.url()))
+    }
+
+    /// The manifest of epoch 0, as the ledger's creator described it.
+    pub(super) async fn first_manifest(&self) -> Result<Manifest> {
+        let Root { attempt, .. } = self.objects.read(IDENTITY).await?;
+        Ok(self.objects.read::<Genesis>(&genesis_path(attempt)).await?.manifest)
     }
 
     /// Writes epoch 0's indexes and manifest. They are determined by the identity, so any process

@@ -4,7 +4,7 @@ use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Checkpoint, Epoch, LaneState, Layout};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result};
+use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result, document};
 
 /// A complete checkpoint: all that is needed to resume from it, or to find its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,16 +51,44 @@ impl CheckpointStore {
     pub async fn newest_manifest(&self) -> Result<Manifest> {
         let mut collected = None;
         loop {
-            let Some(&newest) = self.checkpoints().await?.last() else {
-                return self.finish_creating().await;
-            };
+            let mut kept = self.checkpoints().await?;
+            let Some(newest) = kept.pop() else { return self.finish_creating().await };
             match self.manifest(newest).await {
                 Err(CheckpointStoreError::Missing { .. }) if collected < Some(newest) => {
                     collected = Some(newest);
                 }
+                // One flipped bit can also pass for another format.
+                Err(
+                    error @ (CheckpointStoreError::Corrupt { .. }
+                    | CheckpointStoreError::Refused(_)),
+                ) => {
+                    return match self.make_manifest_again(newest, kept.pop()).await {
+                        Ok(Some(manifest)) => {
+                            tracing::warn!("a manifest was made again from its parts: {error}");
+                            Ok(manifest)
+                        }
+                        Err(outage) if outage.is_retryable() => Err(outage),
+                        Ok(None) | Err(_) => Err(error),
+                    };
+                }
                 found => return found,
             }
         }
+    }
+
+    /// No checkpoint can follow one whose manifest is unreadable, and no backup is that recent.
+    async fn make_manifest_again(
+        &self,
+        epoch: Epoch,
+        previous: Option<Epoch>,
+    ) -> Result<Option<Manifest>> {
+        let manifest = match previous {
+            Some(previous) => self.join_parts(self.manifest(previous).await?, epoch, None).await?,
+            None => Some(self.first_manifest().await?),
+        };
+        let Some(manifest) = manifest.filter(|it| it.epoch() == epoch) else { return Ok(None) };
+        self.objects.put(&manifest_path(epoch), document::encode(&manifest)).await?;
+        Ok(Some(manifest))
     }
 
     /// One checkpoint. It is [`CheckpointStoreError::Missing`] if it is incomplete or collected.

@@ -7,6 +7,7 @@
 //! when another has overtaken it. The mark then gets a copy, which only saves readers a search.
 
 use ledgerline_config::LogServers;
+use ledgerline_engine::Epoch;
 
 use super::{CONFIGURATIONS, CheckpointStore, ORDER_LOG, Result, document};
 
@@ -25,6 +26,13 @@ impl CheckpointStore {
             servers = later;
         }
         Ok(Some(servers))
+    }
+
+    /// Whether this is a cluster whose nodes have run. A checkpoint shows that if the mark is lost.
+    pub async fn has_used_log_servers(&self) -> Result<bool> {
+        let has_checkpoint = self.checkpoints().await?.pop() > Some(Epoch(0));
+        Ok(self.log_servers().await?.is_some()
+            || has_checkpoint && self.identity_in(0).await?.is_cluster())
     }
 
     /// Whether the record of the log servers has a later revision than this.

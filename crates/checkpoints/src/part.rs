@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::keys::{KeysFile, digest_keys, write_keys};
 use super::layer::{LayerName, LayerWriter};
 use super::manifest::manifest_path;
-use super::objects::{REQUESTS_AT_ONCE, block_on, spawn_blocking};
+use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
 use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
@@ -64,6 +64,9 @@ impl SortedPart {
 #[derive(Serialize, Deserialize)]
 pub(super) struct PartRecord {
     summary: Summary,
+    /// A part in the older format does not say.
+    #[serde(default)]
+    ends_configuration: Option<bool>,
     /// The delta, each file with its table.
     pub files: Vec<(u8, RowFile)>,
     pub results: Vec<ResultsSegment>,
@@ -107,12 +110,12 @@ impl CheckpointStore {
         // layout.
         let earlier = match is_complete && newest.configuration > 0 {
             true => match self.manifest(part.previous).await {
-                Err(error) if error.is_missing() => return Ok(true),
+                Err(error) if error.is_damage() => return Ok(true),
                 found => Some(found?),
             },
             false => None,
         };
-        let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part);
+        let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part.previous, part.epoch);
         let path = name.index_path();
         let (results, keys) = (part.results.clone(), part.keys.clone());
         let summary = Summary {
@@ -122,15 +125,20 @@ impl CheckpointStore {
             results_digest: spawn_blocking(move || digest_results(&results)).await,
             keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
         };
-        let first: PartRecord = match self.objects.find(&path).await? {
-            Some(first) => first,
-            None if is_complete => return Ok(true),
-            None => {
+        let first: PartRecord = match self.objects.find(&path).await {
+            Ok(Some(first)) => first,
+            Err(error) if !error.is_damage() => return Err(error),
+            _ if is_complete => return Ok(true),
+            found => {
                 self.save_marks().await?;
                 let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
                 let name = name.clone();
-                let first = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
-                self.objects.decode(&path, &first)?
+                let own = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
+                if let Err(error) = found {
+                    tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
+                    self.objects.put(&path, own.clone()).await?;
+                }
+                self.objects.decode(&path, &self.objects.create(&path, own).await?)?
             }
         };
         if let Some(what) = first.summary.difference(&summary) {
@@ -144,40 +152,59 @@ impl CheckpointStore {
         Ok(is_complete || self.complete(newest, shard, part).await?)
     }
 
-    async fn complete(
-        &self,
-        mut previous: Manifest,
-        own: ShardId,
-        part: &SortedPart,
-    ) -> Result<bool> {
-        let shards = previous.layout.all_shards();
-        let paths: Vec<_> =
-            shards.map(|shard| part_name(&previous, shard, part).index_path()).collect();
-        if !self.has_all(&paths, own).await? {
+    async fn complete(&self, previous: Manifest, own: ShardId, part: &SortedPart) -> Result<bool> {
+        if !self.has_all(&part_paths(&previous, part.epoch), own).await? {
             return Ok(false);
         }
-        let reads = stream::iter(paths).map(|path| async move { self.objects.find(&path).await });
+        // Only the parts of a complete checkpoint are ever deleted.
+        match self.join_parts(previous, part.epoch, Some(part.ends_configuration)).await {
+            Ok(None) => Ok(true),
+            Ok(Some(manifest)) => {
+                let path = manifest_path(part.epoch);
+                self.objects.create(&path, document::encode(&manifest)).await.map(|_| true)
+            }
+            // That part's shard uploads it again.
+            Err(error @ CheckpointStoreError::Corrupt { .. }) => {
+                tracing::warn!("checkpoint {} cannot be completed yet: {error}", part.epoch);
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The manifest of `epoch`, which follows from the one before and the parts, unless one of
+    /// those is gone. If the caller does not know whether it `ends_configuration`, a part must say.
+    pub(super) async fn join_parts(
+        &self,
+        mut previous: Manifest,
+        epoch: Epoch,
+        ends_configuration: Option<bool>,
+    ) -> Result<Option<Manifest>> {
+        let paths = stream::iter(part_paths(&previous, epoch));
+        let reads = paths.map(|path| async move { self.objects.find(&path).await });
         let records: Vec<Option<PartRecord>> =
             reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
-        // Only the parts of a complete checkpoint are ever deleted.
         let Some(records) = records.into_iter().collect::<Option<Vec<_>>>() else {
-            return Ok(true);
+            return Ok(None);
+        };
+        let Some(ends_configuration) =
+            ends_configuration.or(records.iter().find_map(|part| part.ends_configuration))
+        else {
+            return Ok(None);
         };
         let summaries: Vec<_> = records.iter().map(|part| &part.summary).collect();
-        previous.lineage.extend(part.epoch, &document::encode(&summaries));
+        previous.lineage.extend(epoch, &document::encode(&summaries));
         let mut lanes: Vec<_> = records.into_iter().flat_map(|part| part.summary.lanes).collect();
         lanes.sort_by_key(|state| state.lane);
         if !lanes.iter().map(|state| state.lane).eq(previous.layout.all_lanes()) {
-            let parts = format!("{PARTS}/{:020}_*", part.epoch.0);
+            let parts = format!("{PARTS}/{:020}_*", epoch.0);
             return Err(self.objects.corrupt(&parts, "the parts do not name each lane once"));
         }
-        let checkpoint = Checkpoint { epoch: part.epoch, lanes };
-        let mut manifest = Manifest { checkpoint, ..previous };
-        if part.ends_configuration {
-            manifest = self.open_next_configuration(manifest).await?;
+        let manifest = Manifest { checkpoint: Checkpoint { epoch, lanes }, ..previous };
+        match ends_configuration {
+            true => self.open_next_configuration(manifest).await.map(Some),
+            false => Ok(Some(manifest)),
         }
-        self.objects.create(&manifest_path(part.epoch), document::encode(&manifest)).await?;
-        Ok(true)
     }
 
     /// Whether every shard's part is there, and durable. A listing grows with the shards and every
@@ -198,20 +225,27 @@ impl CheckpointStore {
     }
 }
 
-fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerName {
+fn part_name(manifest: &Manifest, shard: ShardId, from: Epoch, to: Epoch) -> LayerName {
     let slots = manifest.layout.slots_of(shard);
-    LayerName { from: Some(part.previous), to: part.epoch, slots, table: None, attempt: 0 }
+    LayerName { from: Some(from), to, slots, table: None, attempt: 0 }
 }
 
-/// Writes the files and then the document, and returns the document that won.
+/// Where each shard's part of the checkpoint after `previous` goes.
+fn part_paths(previous: &Manifest, epoch: Epoch) -> Vec<String> {
+    let shards = previous.layout.all_shards();
+    shards.map(|shard| part_name(previous, shard, previous.epoch(), epoch).index_path()).collect()
+}
+
+/// Writes the files, and returns the document that lists them.
 fn write(
     CheckpointStore { objects, threads, spares, .. }: &CheckpointStore,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
 ) -> Result<Bytes> {
-    let record = PartRecord { summary, files: Vec::new(), results: Vec::new(), keys: Vec::new() };
-    let record = Mutex::new(record);
+    let (ends_configuration, (files, results, keys)) =
+        (Some(part.ends_configuration), Default::default());
+    let record = Mutex::new(PartRecord { summary, ends_configuration, files, results, keys });
     // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
     let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
     background::share(*threads, 0..*threads, |_| {
@@ -240,5 +274,5 @@ fn write(
     })?;
     let mut record = record.into_inner();
     record.files.sort_by_key(|(table, _)| *table);
-    block_on(objects.create(&name.index_path(), document::encode(&record)))
+    Ok(document::encode(&record))
 }

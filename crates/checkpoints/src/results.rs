@@ -88,8 +88,16 @@ impl CheckpointStore {
             .buffered(REQUESTS_AT_ONCE);
         let (mut found, mut next, mut bytes) = (Vec::new(), count, 0);
         let mut parts_left = if epoch.is_some() { PARTS_AHEAD } else { 1 };
+        let mut corrupt = None;
         while let Some(part) = parts.next().await {
-            for segment in part?.into_iter().flat_map(|part| part.results) {
+            let part = match part {
+                Err(error) if error.is_damage() => {
+                    corrupt = Some(error);
+                    None
+                }
+                part => part?,
+            };
+            for segment in part.into_iter().flat_map(|part| part.results) {
                 let fits = found.is_empty()
                     || (segment.counts.start == next && bytes + segment.raw_bytes <= SEGMENT_BYTES);
                 if segment.partition == partition && segment.counts.contains(&next) && fits {
@@ -109,7 +117,7 @@ impl CheckpointStore {
         let (url, stream, index) = (self.url(), partition.stream.0, partition.number());
         let kind = if partition.is_posted() { "posted result" } else { "result" };
         let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
-        Err(CheckpointStoreError::Missing { what })
+        Err(corrupt.unwrap_or(CheckpointStoreError::Missing { what }))
     }
 
     /// For each partition that has had results, the number of the first from which on all are kept.
@@ -148,7 +156,8 @@ impl CheckpointStore {
             return Ok(());
         }
         for object in self.objects.list(RELEASED).await? {
-            let theirs: Vec<(Partition, u64)> = self.objects.read(&object.path).await?;
+            let theirs: Vec<(Partition, u64)> =
+                self.objects.find_whole(&object.path).await?.unwrap_or_default();
             let mut released = self.released.lock();
             for (partition, count) in theirs {
                 let known = released.entry(partition).or_default();
@@ -168,7 +177,14 @@ impl CheckpointStore {
         if self.awaited.lock().get(part).is_some_and(is_held) {
             return Ok(false);
         }
-        let record: Option<PartRecord> = self.objects.find(&part.index_path()).await?;
+        let record: Option<PartRecord> = match self.objects.find(&part.index_path()).await {
+            // Its results may be unpublished, and a backup can make them readable again.
+            Err(error) if error.is_damage() => {
+                tracing::warn!("{error}, or delete it to give up its results");
+                return Ok(false);
+            }
+            found => found?,
+        };
         let segments = record.iter().flat_map(|it| &it.results);
         let held = segments.map(|segment| (segment.partition, segment.counts.end)).find(is_held);
         self.awaited.lock().extend(held.map(|held| (part.clone(), held)));

@@ -1,23 +1,26 @@
-//! Spare copies of the files that remember posted requests, in a node's memory.
+//! Spare copies of a ledger's identity and of the files that remember posted requests, in a node's
+//! memory.
 //!
 //! Lost rows can be written anew from a node's tables, but nothing else holds keys and results in
-//! their stored form, and no replica starts without its keys. They are small, and needed only for
-//! the idempotency window. So a node keeps what it has read or made, and puts back what is damaged.
+//! their stored form. They are small, and needed only for the idempotency window. So a node keeps
+//! what it has read or made, and puts back what is damaged. No node starts without the identity.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_engine::Epoch;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
-use super::part::PartRecord;
 use super::patrol::Pass;
-use super::{CheckpointStore, Manifest, PARTS, Result, Stamp};
+use super::{CheckpointStore, Manifest, Result, Stamp};
 
 /// About what the bookkeeping of one file takes.
 const ENTRY_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Spares {
+    /// The documents with the identity, by configuration, each with its path.
+    identities: BTreeMap<u32, (String, Bytes)>,
     /// Files of keys, and the documents of their parts.
     pub keys: Shelf,
     /// They have a bound of their own, as they can be far larger and matter less.
@@ -66,7 +69,21 @@ impl CheckpointStore {
     pub fn keep_spares(&self, key_bytes: usize, result_bytes: usize) {
         let shelf = |most_bytes| Shelf { most_bytes, ..Shelf::default() };
         let (keys, results) = (shelf(key_bytes), shelf(result_bytes));
-        *self.spares.lock() = Spares { keys, results, ..Spares::default() };
+        let spares = &mut *self.spares.lock();
+        (spares.keys, spares.results, spares.lost_results) = (keys, results, BTreeMap::new());
+    }
+
+    /// Reads the document with a configuration's identity, if it is there, and keeps a spare.
+    pub(super) async fn find_identity<T: DeserializeOwned>(
+        &self,
+        configuration: u32,
+        path: &str,
+    ) -> Result<Option<T>> {
+        let Some(bytes) = self.objects.get(path).await? else { return Ok(None) };
+        let found = self.objects.decode(path, &bytes)?;
+        let spare = (path.into(), Bytes::copy_from_slice(&bytes));
+        self.spares.lock().identities.insert(configuration, spare);
+        Ok(Some(found))
     }
 
     /// Puts back the files that are missing, and those of the next few of `pass` that are corrupt.
@@ -87,8 +104,8 @@ impl CheckpointStore {
         suspects.extend(needed.keys().filter(|path| !listed.contains(*path)).cloned());
         // Documents go first, since a collector deletes files that have none.
         for path in suspects.iter().rev() {
-            let is_whole = |found: Bytes| match path.starts_with(PARTS) {
-                true => self.objects.decode::<PartRecord>(path, &found).is_ok(),
+            let is_whole = |found: Bytes| match path.ends_with(".json") {
+                true => self.objects.decode::<IgnoredAny>(path, &found).is_ok(),
                 false => found == needed[path],
             };
             // It may have been collected since the first look at the manifest.
@@ -110,7 +127,9 @@ impl CheckpointStore {
             return BTreeMap::new();
         }
         let oldest = newest.oldest_epoch_with_keys();
-        let Spares { keys, results, .. } = &mut *self.spares.lock();
-        [keys, results].into_iter().flat_map(|it| it.between(oldest, own.0)).collect()
+        let Spares { identities, keys, results, .. } = &mut *self.spares.lock();
+        let identities = [0, newest.configuration].map(|it| identities.get(&it).cloned());
+        let files = [keys, results].into_iter().flat_map(|it| it.between(oldest, own.0));
+        files.chain(identities.into_iter().flatten()).collect()
     }
 }

@@ -170,7 +170,7 @@ async fn replay_here(
 /// Whether the ledger may have events that its first checkpoint lacks.
 pub(crate) async fn has_run(checkpoint_store: &CheckpointStore) -> Result<bool> {
     let is_embedded = !checkpoint_store.identity_in(0).await?.is_cluster();
-    Ok(is_embedded || checkpoint_store.log_servers().await?.is_some())
+    Ok(is_embedded || checkpoint_store.has_used_log_servers().await?)
 }
 
 async fn open_after_checkpoint(

@@ -237,8 +237,12 @@ pub enum Doubt {
     /// The broker remembers a batch under the ledger's producer id that is not in the log.
     #[error("Kafka keeps refusing the next result as out of sequence")]
     Refused,
-    /// Kafka has lost results long after they were published, or a release named too few.
-    #[error("the next result is so old that the checkpoint store no longer keeps it")]
+    /// Kafka has lost results long after they were published, or a release named too few, or the
+    /// checkpoint store is damaged.
+    #[error(
+        "the next result is so old that the checkpoint store no longer keeps it, or its file there \
+         is lost or corrupt"
+    )]
     Collected,
 }
 

@@ -31,7 +31,7 @@ impl Origin {
         let left = lanes.iter().map(|lane| lane.keys.time_left(lane.time)).max();
         Ok(Origin {
             ledger: format!("{:016x}", checkpoint_store.identity_in(0).await?.ledger),
-            has_log_servers: checkpoint_store.log_servers().await?.is_some(),
+            has_log_servers: checkpoint_store.has_used_log_servers().await?,
             is_final: checkpoint_store.is_final(manifest.epoch()).await?,
             request_times: KeyWindow::times_ever(lanes),
             taken_ms: now_ms(),

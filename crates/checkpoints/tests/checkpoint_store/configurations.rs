@@ -8,7 +8,7 @@ use crate::ledger::{
     Changes, IMPATIENT, Ledger, PARTITION, files_under, identity, key, open_folder, wait,
 };
 
-fn proposal(shards: u16, tables: &[&str]) -> Proposal {
+pub fn proposal(shards: u16, tables: &[&str]) -> Proposal {
     let tables = tables.iter().map(|&name| name.to_owned()).collect();
     Proposal {
         identity: identity(1, shards),
@@ -20,7 +20,7 @@ fn proposal(shards: u16, tables: &[&str]) -> Proposal {
 }
 
 /// Ends the running configuration at the next checkpoint, and returns that.
-fn reconfigure(ledger: &mut Ledger, proposal: Proposal) -> Epoch {
+pub fn reconfigure(ledger: &mut Ledger, proposal: Proposal) -> Epoch {
     let running = wait(ledger.checkpoint_store.newest_manifest()).unwrap().configuration;
     let proposal = wait(ledger.checkpoint_store.propose(running, proposal)).unwrap();
     wait(ledger.checkpoint_store.decide(proposal.configuration(), Verdict::Approved)).unwrap();
@@ -31,7 +31,7 @@ fn reconfigure(ledger: &mut Ledger, proposal: Proposal) -> Epoch {
     ledger.newest()
 }
 
-const TABLES: &[&str] = &["accounts", "history"];
+pub const TABLES: &[&str] = &["accounts", "history"];
 
 #[test]
 fn a_configuration_has_one_successor_and_a_verdict_is_final() {

@@ -4,6 +4,7 @@
 mod checkpoints;
 mod configurations;
 mod damage;
+mod documents;
 mod forgery;
 mod garbage;
 mod ledger;

@@ -311,7 +311,8 @@ impl Shell {
                     sleep(STORE_RETRY).await;
                     Vec::new()
                 }
-                Err(error) if error.is_missing() => {
+                Err(error) if error.is_damage() => {
+                    tracing::warn!("cannot fill {place}: {error}");
                     return Ok((Input::Collected(partition, first), None));
                 }
                 recalled => recalled.with_context(|| format!("cannot fill {place}"))?,

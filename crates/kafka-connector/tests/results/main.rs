@@ -141,6 +141,25 @@ fn a_tail_lost_while_idle_is_published_again_from_checkpoints_and_memory() {
     ledger.assert_holds(1..21);
 }
 
+#[test]
+fn a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    ledger.checkpoint(2);
+    let mut files = std::fs::read_dir(ledger.kafka.dir().join("store/data/0000-4096")).unwrap();
+    let file = files.next().unwrap().unwrap().path();
+    let original = std::fs::read(&file).unwrap();
+    std::fs::write(&file, vec![0; original.len()]).unwrap();
+    let replica = ledger.replica();
+    replica.publish(3..4, true);
+    assert!(replica.await_alert("results_held").contains("lost or corrupt"));
+    drop(replica);
+
+    std::fs::write(file, original).unwrap();
+    let replica = ledger.replica();
+    replica.publish(3..4, true);
+    ledger.assert_holds(1..4);
+}
+
 /// A replica that catches up fsyncs every 100 records, so it can lose the last 99, however old.
 #[test]
 fn checkpoints_keep_each_partitions_last_hundred_results_however_old_they_are() {

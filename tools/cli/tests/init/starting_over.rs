@@ -102,3 +102,19 @@ fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
     assert!(site.transfer("timed", sent_ms).contains("expired"));
     assert!(site.transfer("new", now_ms()).contains("applied"));
 }
+
+#[test]
+fn a_store_that_has_lost_its_record_of_the_log_servers_is_not_taken_for_one_that_never_ran() {
+    let (site, _log, node) = running_ledger();
+    site.succeeds("snapshot export --config old.toml --out export");
+    site.transfer("after-the-checkpoint", None);
+    drop(node);
+    let lose_record = || fs::remove_file(site.path("old/order-log.json")).unwrap();
+    lose_record();
+    site.succeeds("snapshot export --config old.toml --out export");
+    assert_eq!(sorted_rows(&site.path("export"), "entries").len(), 2);
+
+    lose_record();
+    site.succeeds("snapshot export --config old.toml --out export --accept-missing-events");
+    site.refuses(INIT, "--final");
+}

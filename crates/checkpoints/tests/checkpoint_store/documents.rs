@@ -1,0 +1,131 @@
+//! One damaged document keeps no ledger down, and stops no collection for good.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ledgerline_api::erased::SLOTS;
+use ledgerline_checkpoints::Finding;
+use ledgerline_engine::{CallId, CallKind, Epoch, ShardId};
+
+use crate::configurations::{TABLES, proposal, reconfigure};
+use crate::ledger::*;
+
+const DAMAGES: [fn(&mut Vec<u8>); 4] = [
+    |bytes| bytes.clear(),
+    |bytes| bytes.truncate(bytes.len() / 2),
+    |bytes| *bytes.iter_mut().rfind(|it| it.is_ascii_alphanumeric()).unwrap() ^= 1,
+    // The format's version.
+    |bytes| *bytes.iter_mut().find(|it| it.is_ascii_digit()).unwrap() ^= 1,
+];
+
+/// Returns what the file held.
+fn damage(file: &Path, how: fn(&mut Vec<u8>)) -> Vec<u8> {
+    let original = fs::read(file).unwrap();
+    let mut bytes = original.clone();
+    how(&mut bytes);
+    fs::write(file, bytes).unwrap();
+    original
+}
+
+fn last_in(ledger: &Ledger, folder: &str) -> PathBuf {
+    files_under(&ledger.folder().join(folder)).pop().unwrap()
+}
+
+#[test]
+fn a_corrupt_newest_manifest_is_made_again_as_it_was() {
+    let mut ledger = Ledger::in_folder(2, 1);
+    let steps: [fn(&mut Ledger); 4] = [
+        |_| {},
+        |ledger| ledger.run(2),
+        |ledger| _ = reconfigure(ledger, proposal(3, TABLES)),
+        |ledger| ledger.run(1),
+    ];
+    for step in steps {
+        step(&mut ledger);
+        ledger.compact_and_collect(PATIENT);
+        let newest = wait(ledger.checkpoint_store.newest_manifest()).unwrap();
+        for how in DAMAGES {
+            let file = last_in(&ledger, "manifests");
+            let original = damage(&file, how);
+            assert_eq!(wait(ledger.checkpoint_store.newest_manifest()).unwrap(), newest);
+            assert_eq!(fs::read(file).unwrap(), original);
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_part_of_an_unfinished_checkpoint_is_uploaded_again() {
+    let mut ledger = Ledger::in_folder(2, 2);
+    let changes = ledger.random_changes(30, 20);
+    let parts = ledger.parts(&changes);
+    let upload = |shard: usize| {
+        wait(ledger.checkpoint_store.upload_part(parts[shard].0, &parts[shard].1)).unwrap()
+    };
+    assert!(!upload(0));
+    damage(&last_in(&ledger, "parts"), DAMAGES[1]);
+    assert!(!upload(1));
+    assert!(upload(0));
+    ledger.checkpoint(changes);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_corrupt_old_part_hides_no_other_results_and_keeps_no_other_garbage() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    ledger.run(12);
+    ledger.merge(ShardId(0));
+    ledger.run(3);
+    let (store, parts) = (&ledger.checkpoint_store, files_under(&ledger.folder().join("parts")));
+    damage(&parts[5], DAMAGES[2]);
+
+    assert_eq!(wait(store.results_from(PARTITION, 0)).unwrap()[0].first, 0);
+    let lost = wait(store.results_from(PARTITION, 5 * RESULTS_PER_CHECKPOINT)).unwrap_err();
+    assert!(lost.to_string().contains(parts[5].to_str().unwrap()), "{lost}");
+
+    ledger.compact_and_collect(PATIENT);
+    assert!(!parts[4].exists() && parts[5].exists() && !parts[6].exists());
+    ledger.assert_kept_checkpoints_restore();
+}
+
+/// Nobody writes it again.
+#[test]
+fn a_corrupt_count_of_a_removed_shards_results_stops_no_collection() {
+    let mut ledger = Ledger::in_folder(2, 4);
+    reconfigure(&mut ledger, proposal(1, TABLES));
+    ledger.run(3);
+    fs::create_dir(ledger.folder().join("released")).unwrap();
+    fs::write(ledger.folder().join("released/1.json"), "{").unwrap();
+    ledger.compact_and_collect(PATIENT);
+}
+
+#[test]
+fn a_patrol_puts_back_the_identities_without_which_no_node_starts() {
+    let mut ledger = Ledger::in_folder(2, 5);
+    let epoch = reconfigure(&mut ledger, proposal(1, TABLES));
+    let store = &ledger.checkpoint_store;
+    wait(store.identity()).unwrap();
+    let own = wait(store.newest_manifest()).unwrap().lineage.stamp(epoch);
+    let patrol = || wait(store.patrol(0..SLOTS).step(own, |all_bytes| all_bytes)).unwrap();
+    for name in ["ledger.json", "configurations/0000000001.proposal.json"] {
+        let file = ledger.folder().join(name);
+        for how in DAMAGES {
+            let original = damage(&file, how);
+            patrol();
+            assert_eq!(fs::read(&file).unwrap(), original);
+        }
+        fs::remove_file(&file).unwrap();
+        patrol();
+        assert!(file.exists());
+    }
+}
+
+#[test]
+fn a_new_case_never_inherits_the_finding_of_a_lost_one() {
+    let ledger = Ledger::in_folder(1, 6);
+    let store = &ledger.checkpoint_store;
+    let call = |position| CallId { epoch: Epoch(1), position, kind: CallKind::Apply };
+    wait(store.close_case(wait(store.open_case(call(0))).unwrap(), Finding::Poison)).unwrap();
+    fs::remove_file(ledger.folder().join("poison/0000000000.case.json")).unwrap();
+    assert!(wait(store.open_case(call(1))).is_err());
+    assert_eq!(wait(store.cases(&[])).unwrap(), []);
+}

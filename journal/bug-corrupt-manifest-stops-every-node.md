@@ -1,0 +1,13 @@
+# One flipped bit in the newest manifest stopped every node for good
+
+**How it showed.** It was found by reading, and then in a test. Each node exited at its next upload, and none started again. The error advised a backup, which never has a manifest that is seconds old.
+A corrupt part of an unfinished checkpoint did the same.
+
+**The cause.** Every upload and every start reads the newest manifest, and a corrupt object was fatal there.
+
+**The fix.** A manifest follows from the one before it and from its parts, which are kept. So whoever finds the newest one unreadable makes it again, byte for byte. Epoch 0's comes from `genesis/`.
+A shard that finds its own unfinished part corrupt uploads it again, and the other shards wait for that.
+
+**What it costs.** A part's document also says whether it ends a configuration. Older builds ignore that, and a manifest whose parts they wrote is not made again. Deleting it has the ledger go on from the checkpoint before.
+
+**The test.** `a_corrupt_newest_manifest_is_made_again_as_it_was` and `a_corrupt_part_of_an_unfinished_checkpoint_is_uploaded_again` in the suite `checkpoint_store`. Both failed before.

@@ -9,9 +9,10 @@ When merges were kept from running for 2,745 checkpoints of large rows, the next
 
 **What it costs.** Rows of such a pile are merged twice.
 
-**What is left.** A restore from nothing still reads all layers at once, so one that meets thousands of unmerged deltas of large rows can pass the bound. A forged pile of 6,009 deltas took a start with 512 MiB to 990, and `restore_of_piled_up_deltas` in `checks/known-bugs` shows it.
-Applying them in stages would put older rows on a disk whose label names a newer checkpoint.
+**A restore had the same fault.** It read all layers at once, and a forged pile of 6,009 deltas took a start with 512 MiB to 990. Planning alone took memory by the square of their number, as it copied the way to each epoch.
+A plan now keeps only the last step to each. A restore whose reader would take over half of the state store's memory, for more than 300 layers, first merges the deltas in the checkpoint store, 300 at a time. So it then waits for a store that is full.
+Applying them in stages was rejected, as it would put older rows on a disk whose label names a newer checkpoint.
 
-**The test.** `deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time` in the suite `checkpoint_store`.
+**The test.** `deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time` in the suite `checkpoint_store`, and `deltas_that_have_piled_up_are_merged_before_they_are_restored` in `checkpointing`, which failed before.
 
 **The attack.** Three merges at once, each up to another checkpoint, worked on 680 deltas with deletions, between collections. Every kept checkpoint still restored, from nothing and from eight earlier epochs. Expiry and resizes were only read, and no fault was found.

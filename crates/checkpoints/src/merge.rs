@@ -8,18 +8,18 @@
 //! logarithmic number of times. Merging a table that is only inserted into frees no space, so that
 //! waits much longer.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::NodeId;
+use ledgerline_engine::{Epoch, NodeId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 
 use super::layer::{Catalog, LayerName, LayerWriter, overlap};
 use super::objects::block_on;
-use super::plan::{Chain, Layer};
+use super::plan::{Chain, Layer, Piece, Plan};
 use super::{CheckpointStore, MANIFESTS, Manifest, Result, document};
 
 /// How many deltas make a merge due for replica 0.
@@ -116,7 +116,7 @@ impl CheckpointStore {
         for chain in merges.iter_mut().filter(|chain| chain.layers.len() > MOST_LAYERS) {
             let first = chain.layers.iter().position(is_delta).unwrap_or(0);
             let first = first.min(chain.layers.len() - MOST_LAYERS);
-            chain.keep_only(first..first + MOST_LAYERS);
+            *chain = chain.of_only(&chain.layers[first..first + MOST_LAYERS]);
         }
         // A pin would keep the order log for as long as the merge takes. Without one, a layer goes
         // only once somebody else has merged it.
@@ -145,6 +145,37 @@ impl CheckpointStore {
             Err(None) => {}
         }
         Ok(merged.into_inner())
+    }
+
+    /// Merges the deltas that have piled up, if reading `plan` would take more than `memory_bytes`
+    /// and more than a merge does. Says whether it did, so that a new plan is better. The other
+    /// arguments are those of the [plan](Self::plan_by_table). It blocks.
+    pub fn merge_piles(
+        &self,
+        (plan, memory_bytes): (&Plan, u64),
+        slots: Range<u16>,
+        from: impl Fn(TableId) -> Option<Epoch>,
+        to: &Manifest,
+    ) -> Result<bool> {
+        let is_pile =
+            |it: &Piece| it.layers.len() > MOST_LAYERS && it.reader_bytes() > memory_bytes;
+        if !plan.pieces.iter().any(is_pile) {
+            return Ok(false);
+        }
+        let (chains, _pin) = block_on(self.chains(slots, from, to))?;
+        for chain in chains.iter().filter(|chain| chain.layers.len() > MOST_LAYERS) {
+            let table = &to.tables[usize::from(chain.table.0)];
+            tracing::info!(table, layers = chain.layers.len(), "merging deltas that have piled up");
+            // Merged layers may be huge, and are few.
+            for run in chain.layers.split(|layer| !is_delta(layer)) {
+                for deltas in run.chunks(MOST_LAYERS).filter(|deltas| deltas.len() > 1) {
+                    let unhurried = |_| ControlFlow::Continue(());
+                    let _ =
+                        self.merge(&chain.of_only(deltas), table, unhurried, &Mutex::default())?;
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Whether a merge may be due, judging by names and by the newest delta's size.

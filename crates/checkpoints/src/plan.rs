@@ -3,6 +3,7 @@
 //! Slots are cut wherever a layer starts or ends, so it does not matter which shards wrote them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::iter::successors;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -205,19 +206,23 @@ fn cut(slots: &Range<u16>, layers: &[&LayerName]) -> Vec<Range<u16>> {
 /// The chain from one epoch to another that takes the fewest bytes to read.
 fn cheapest(mut layers: Vec<Layer>, from: Option<Epoch>, to: Epoch) -> Option<Vec<Layer>> {
     layers.sort_by_key(|layer| layer.name.to);
-    let mut reached = BTreeMap::from([(from, (0, Vec::new()))]);
+    // For each epoch, the least cost of reaching it, and the last step: a layer, and where it began.
+    let mut reached = BTreeMap::from([(from, (0, None))]);
     for (index, Layer { name, bytes, .. }) in layers.iter().enumerate() {
         // A base holds every row, so no older layer is needed beneath it.
         let starts =
             if name.from.is_none() { from..Some(name.to) } else { name.from..Some(name.to) };
-        let Some((cost, chain)) = reached.range(starts).map(|(_, way)| way).min() else { continue };
-        let way = (cost + bytes + LAYER_COST_BYTES, [chain.as_slice(), &[index]].concat());
+        let starts = reached.range(starts).map(|(&start, &(cost, _))| (cost, start));
+        let Some((cost, start)) = starts.min() else { continue };
+        let way = (cost + bytes + LAYER_COST_BYTES, Some((index, start)));
         if reached.get(&Some(name.to)).is_none_or(|known| way < *known) {
             reached.insert(Some(name.to), way);
         }
     }
-    let (_, chain) = reached.get(&Some(to))?;
-    Some(chain.iter().map(|&index| layers[index].clone()).collect())
+    let steps = successors(reached.get(&Some(to))?.1, |(_, start)| reached[start].1);
+    let mut chain = Vec::from_iter(steps.map(|(index, _)| layers[index].clone()));
+    chain.reverse();
+    Some(chain)
 }
 
 impl Layer {
@@ -259,10 +264,10 @@ impl Chain {
         Piece::new(self.table, self.time, slots, self.replaces(), layers)
     }
 
-    /// Cuts it down to some of its layers. They may end before its checkpoint, so no row of theirs
-    /// counts as expired.
-    pub fn keep_only(&mut self, layers: Range<usize>) {
-        (self.layers, self.time) = (self.layers[layers].to_vec(), None);
+    /// A chain of some of its layers. They may end before its checkpoint, so no row of theirs counts
+    /// as expired.
+    pub fn of_only(&self, layers: &[Layer]) -> Chain {
+        Chain { table: self.table, time: None, slots: self.slots.clone(), layers: layers.to_vec() }
     }
 
     pub fn replaces(&self) -> bool {

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{
-    CheckpointStore, CheckpointStoreError, Manifest, Piece, put_row, rows_in,
+    CheckpointStore, CheckpointStoreError, Manifest, Piece, Plan, block_on, put_row, rows_in,
 };
-use ledgerline_engine::{Checkpoint, Layout, RestoredKeys, ShardId};
+use ledgerline_engine::{Checkpoint, Epoch, Layout, RestoredKeys, ShardId};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::background;
 use tokio_util::sync::CancellationToken;
@@ -179,9 +179,7 @@ async fn reach(
     };
     let starts = persist(STEP, || write(writer, begin.clone())).await?;
     if starts.iter().any(|&start| start != Some(epoch)) {
-        let start_of = |table: TableId| starts[usize::from(table.0)];
-        let plan = || checkpoint_store.plan_by_table(state_store.slots(), start_of, target);
-        let plan = persist(STEP, plan).await?;
+        let plan = persist(STEP, || plan(state_store, checkpoint_store, &starts, target)).await?;
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
         let resources = state_store.resources();
@@ -202,6 +200,28 @@ async fn reach(
     let time = target.checkpoint.time();
     let commit = move |writer: &Writer| writer.expire(time).and_then(|()| writer.commit(epoch));
     persist(STEP, || write(writer, commit)).await
+}
+
+/// Plans the way from each table's start. Reading takes memory for each layer, so a pile of them is
+/// merged first.
+async fn plan(
+    state_store: &StateStore,
+    checkpoint_store: &CheckpointStore,
+    starts: &[Option<Epoch>],
+    target: &Manifest,
+) -> Result<Plan, CheckpointStoreError> {
+    let (store, slots, target) = (checkpoint_store.clone(), state_store.slots(), target.clone());
+    let (starts, memory_bytes) = (starts.to_vec(), state_store.resources().memory_bytes);
+    let plan = move || {
+        let start_of = |table: TableId| starts[usize::from(table.0)];
+        let plan = || block_on(store.plan_by_table(slots.clone(), start_of, &target));
+        let first = plan()?;
+        match store.merge_piles((&first, memory_bytes / 2), slots.clone(), start_of, &target)? {
+            true => plan(),
+            false => Ok(first),
+        }
+    };
+    background::run("restore", plan).await
 }
 
 async fn write<T: Send + 'static>(

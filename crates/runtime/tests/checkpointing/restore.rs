@@ -226,3 +226,22 @@ async fn save_until_killed(folder: &Path) {
         println!("stored");
     }
 }
+
+/// Reading takes memory for each layer.
+#[tokio::test]
+async fn deltas_that_have_piled_up_are_merged_before_they_are_restored() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    let small = |name| open(&folder.path().join(name), &ledger.identity, 64 << 20).unwrap();
+    let (old, empty) = (small("old"), small("empty"));
+    ledger.upload([1]).await;
+    ledger.restore(&old).await;
+    ledger.upload(2..=320).await;
+    for state_store in [old, empty] {
+        assert_eq!(ledger.restore(&state_store).await, 320);
+        check_holds(&state_store, 320);
+        let (store, slots) = (&ledger.checkpoint_store, state_store.slots());
+        let plan = store.plan(slots, None, &store.newest_manifest().await.unwrap()).await.unwrap();
+        assert!(plan.pieces.iter().all(|piece| piece.reader_bytes() <= 16 << 20));
+    }
+}

@@ -11,8 +11,14 @@ The patrol lists and reads them, and puts back the same bytes. Rebuilding keys f
 **What it costs.** Up to a twenty-fourth of the memory for keys, and a sixty-fourth for results. Past those bounds the oldest copies go. Every replica now encodes the keys, and not only the uploader.
 
 **What is left.** Results have no spare if the uploader has restarted, if they are too many, or if their checkpoint has no posted request. Losing those [raises an alert](bug-lost-results-go-unnoticed.md) if a retry may need them.
-A node has no other copy of them, and replaying them needs an order log that is trimmed after three checkpoints. Keys that are lost while no replica of their shard runs need a backup. `lost_file_needs_a_backup` in `checks/known-bugs` shows both.
+A node has no other copy of them, and replaying them needs an order log that is trimmed after three checkpoints. `lost_file_needs_a_backup` in `checks/known-bugs` shows that.
+
+**Keys without a spare** kept their shard down for good, as only a running lane forgets keys. A node now starts without them, and raises `stored_keys_lost`. A checkpoint counts each cohort's records, so the node knows which cohorts are incomplete.
+Until those are forgotten it orders no keyed request that it does not know in full, and says nothing of one, so that a sibling with the keys can answer. Waiting requests keep the lane's time moving.
+Letting in requests by their `Idempotency-Time` was rejected: a client that changes it between tries is safe today, and would not be.
+If a lost request goes on in batches after the checkpoint, its later pieces join the incomplete cohort that ends last. Should that be the wrong one of several, a sibling that has the keys disagrees, and the ledger halts. That was only reasoned.
 
 **The test.** `a_node_puts_back_the_keys_that_it_has_read_or_made_if_they_are_lost_or_corrupt` in the suite `checkpointing`, and `keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_ledger` in `embedded`.
+Without a spare: `a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_window_has_passed` in `outages`, and `a_ledger_starts_without_keys_that_are_lost_or_corrupt_and_says_so` in `embedded`.
 
 **The attack.** A node [wrote its spares into another ledger's store](bug-spares-reach-another-history.md), which is fixed. A restart before the patrol's next step still loses the spares.

@@ -14,3 +14,4 @@ That is not `checkpoint_store_damaged`: holding collection and restarts would me
 **The test.** `results_that_a_retry_may_need_raise_an_alert_while_they_are_lost_or_corrupt` in the suite `checkpointing`.
 
 **The attack.** It was only by reading, and found no false alert. A part's document is written after its files. The collector and the discarding of disputed checkpoints delete it before them, also after a resize, and the patrol looks for it again before it blames a file.
+The test was later seen to fail with that reading switched off.

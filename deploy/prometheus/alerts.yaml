@@ -234,6 +234,13 @@ groups:
           summary: "The checkpoint store has lost results that retries may ask for."
           runbook: docs/operations.md#ledgerlinestoredresultslost
 
+      - alert: LedgerlineStoredKeysLost
+        expr: max by (job, subject) (ledgerline_alert{kind="stored_keys_lost"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.subject }} lacks idempotency keys that the checkpoint store has lost."
+          runbook: docs/operations.md#ledgerlinestoredkeyslost
+
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
         expr: |

@@ -1,7 +1,5 @@
-"""Spare copies of keys and results live only in running nodes. Here the checkpoint store loses the file of `keys`, or of `results`,
-while the ledger is down."""
+"""Spare copies of results live only in running nodes. Here the checkpoint store loses a file of them while the ledger is down."""
 from rig import *
-import sys
 with Rig() as rig:
     def serve(*words):
         rig.spawn("serve", "serve", "--dir", rig.dir / "e", "--listen", f"127.0.0.1:{PORT}", "--memory-mib", 512, *words)
@@ -12,11 +10,8 @@ with Rig() as rig:
     first = serve(*rig.wallets(10, 0)) and send()
     if not first or first[0] != 200 or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200: print("the request failed"), exit(2)
     rig.kill("serve")
-    for file in rig.dir.glob(f"e/checkpoints/data/*/*.{sys.argv[1]}"): file.unlink()
-    if not serve():
-        log = (rig.dir / "serve.log").read_text()
-        if "cannot restore the keys" not in log: print(log), exit(2)
-        print("BUG: the ledger does not start:", log.splitlines()[-1].strip()), exit(1)
+    for file in rig.dir.glob("e/checkpoints/data/*/*.results"): file.unlink()
+    if not serve(): print((rig.dir / "serve.log").read_text()), exit(2)
     again = send()
     if again == first: print("the retry got its answer"), exit(0)
     print("BUG: the retry got", again), exit(1)

@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneId, Layout, RestoredKeys, ShardId};
+use ledgerline_engine::{
+    Checkpoint, Epoch, KeyRecords, LaneId, Layout, Malformed, RestoredKeys, ShardId,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -50,8 +52,8 @@ impl CheckpointStore {
         Ok(keys)
     }
 
-    /// Adds what `keys` lack. It skips files that are gone, as a newer checkpoint may not need
-    /// them, so the caller must ask whether the keys are complete.
+    /// Adds what `keys` lack. It skips files that are gone or corrupt, as a newer checkpoint may not
+    /// need them, so the caller must ask whether the keys are complete.
     pub async fn read_keys(&self, mut keys: RestoredKeys, layout: &Layout) -> Result<RestoredKeys> {
         let Some(oldest) = oldest_needed(&keys, layout) else { return Ok(keys) };
         // After a reconfiguration, any shard's part may hold some of these lanes' keys.
@@ -62,7 +64,7 @@ impl CheckpointStore {
         names.sort_by_key(|name| name.to);
 
         let parts = stream::iter(names).map(|name| async move {
-            Result::Ok((self.objects.find::<PartRecord>(&name.index_path()).await?, name))
+            Result::Ok((self.objects.find_whole::<PartRecord>(&name.index_path()).await?, name))
         });
         let (mut parts, mut files) = (parts.buffered(REQUESTS_AT_ONCE), Vec::new());
         while let Some((part, name)) = parts.try_next().await? {
@@ -73,7 +75,10 @@ impl CheckpointStore {
         }
         let read = |(epoch, file): (Epoch, KeysFile)| async move {
             match self.objects.get_range(&file.path, file.range.clone()).await {
-                Err(error) if error.is_missing() => Ok((epoch, file, None)),
+                Err(error) if error.is_damage() => {
+                    tracing::warn!("{error}");
+                    Ok((epoch, file, None))
+                }
                 bytes => Result::Ok((epoch, file, Some(bytes?))),
             }
         };
@@ -81,12 +86,14 @@ impl CheckpointStore {
         while let Some((epoch, file, bytes)) = contents.try_next().await? {
             let Some(bytes) = bytes else { continue };
             let (objects, spares) = (self.objects.clone(), self.spares.clone());
-            let add = move || match file.add_to(&mut keys, &bytes) {
-                Ok(()) => {
-                    spares.lock().keys.keep(epoch, &file.path, &bytes);
-                    Ok(keys)
+            let add = move || {
+                if xxh3_64(&bytes) != file.checksum {
+                    tracing::warn!("{}", objects.corrupt(&file.path, "it fails its checksum"));
+                    return Ok(keys);
                 }
-                Err(problem) => Err(objects.corrupt(&file.path, problem)),
+                add_to(&mut keys, &bytes).map_err(|error| objects.corrupt(&file.path, error))?;
+                spares.lock().keys.keep(epoch, &file.path, &bytes);
+                Ok(keys)
             };
             keys = spawn_blocking(add).await?;
         }
@@ -107,14 +114,8 @@ fn oldest_needed(keys: &RestoredKeys, layout: &Layout) -> Option<Epoch> {
     (0..layout.lanes_ever()).filter_map(|lane| keys.needed_from(LaneId(lane))).min()
 }
 
-impl KeysFile {
-    fn add_to(&self, keys: &mut RestoredKeys, bytes: &Bytes) -> Result<(), String> {
-        if xxh3_64(bytes) != self.checksum {
-            return Err("it fails its checksum".into());
-        }
-        let all = KeyRecords::decode_all(bytes).map_err(|error| error.to_string())?;
-        all.iter().try_for_each(|records| keys.add(records)).map_err(|error| error.to_string())
-    }
+fn add_to(keys: &mut RestoredKeys, bytes: &Bytes) -> Result<(), Malformed> {
+    KeyRecords::decode_all(bytes)?.iter().try_for_each(|records| keys.add(records))
 }
 
 /// It is 0 for no keys, as for a part that an earlier version wrote.

@@ -38,6 +38,9 @@ pub struct Report {
     pub queued_events: u64,
     /// The keys of posted requests that its lanes remember.
     pub remembered_keys: u64,
+    /// Whether the checkpoint store had lost some of those when this replica started.
+    #[serde(default)]
+    pub lacks_keys: bool,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
     /// Why it never forwards rows from one epoch's executors to the next's, if it doesn't.

@@ -62,6 +62,9 @@ pub(crate) struct KeyTable {
     slots: BTreeMap<u16, Slot>,
     /// The next slot to sweep is this one, or the first after it.
     sweep_from: u16,
+    /// The cohorts of which the checkpoint store had lost some records up to `restored`.
+    incomplete: Vec<u32>,
+    restored: Epoch,
 }
 
 #[derive(Default)]
@@ -106,11 +109,30 @@ impl Known<'_> {
 
 impl KeyTable {
     fn new(lane: LaneId) -> KeyTable {
-        KeyTable { lane, slots: BTreeMap::new(), sweep_from: 0 }
+        let (slots, sweep_from, incomplete, restored) = Default::default();
+        KeyTable { lane, slots, sweep_from, incomplete, restored }
+    }
+
+    /// Of the remembered cohorts that lack some keys, the one whose window ends last.
+    pub fn incomplete_cohort(&self, window: &KeyWindow) -> Option<u32> {
+        let remembered = self.incomplete.iter().filter_map(|&id| window.index_of(id));
+        remembered.map(|index| &window.cohorts()[index]).max_by_key(|it| it.ends).map(|it| it.id)
+    }
+
+    /// Whether a lost record may have said that some lines of this request have run. One without a
+    /// client's key is never ordered before its gateway has received it.
+    fn may_have_lost(&self, request: &Request, window: &KeyWindow) -> bool {
+        let is_whole = |(_, known): (_, Known)| {
+            known.pieces().map(|it| u32::from(it.count)).sum::<u32>() == u32::from(request.lines)
+        };
+        self.incomplete_cohort(window).is_some()
+            && (request.is_keyed || request.after < self.restored)
+            && !self.find(request.key, window).is_some_and(is_whole)
     }
 
     /// What is known of a request after the batch of epoch `logged`, or else why it must not run.
-    /// A refusal without an outcome means that this replica is too far behind to speak for the lane.
+    /// A refusal without an outcome means that this replica cannot speak for the lane: it is too far
+    /// behind, or lacks some keys.
     pub fn look_up(
         &self,
         request: &Request,
@@ -119,6 +141,9 @@ impl KeyTable {
     ) -> Result<Known<'_>, Option<PostOutcome>> {
         if window.is_too_late_for(request) {
             return Err(Some(PostOutcome::Stale));
+        }
+        if self.may_have_lost(request, window) {
+            return Err(None);
         }
         let Some((entry, known)) = self.find(request.key, window) else {
             let is_safe = !window.may_have_forgotten(request.key, request.sent_ms)
@@ -181,7 +206,9 @@ impl KeyTable {
             let cohort = match first_line {
                 0 => Some(state.keys.cohort_for(piece, *retention, (epoch, time))),
                 // The key may have been forgotten while this piece was on its way into the log.
-                _ => self.find(key, &state.keys).map(|(entry, _)| entry.cohort),
+                // If it is lost instead, this piece must count once a backup brings it back.
+                _ => (self.find(key, &state.keys).map(|(entry, _)| entry.cohort))
+                    .or_else(|| self.incomplete_cohort(&state.keys)),
             };
             if let Some(cohort) = cohort {
                 state.keys.count(cohort, piece, *retention);
@@ -356,7 +383,21 @@ impl RestoredKeys {
         Ok(())
     }
 
-    /// Whether it holds every piece that the checkpoint counts. A replica starts from nothing less.
+    /// Goes on without the records that it lacks. Until their cohorts are forgotten, the lanes that
+    /// had them run no request that may be among them.
+    pub fn give_up_missing(&mut self) {
+        for wanted in self.wanted.values_mut().filter(|wanted| wanted.found != wanted.pieces) {
+            wanted.pieces = wanted.found;
+            for (_, lane, cohort) in &wanted.heirs {
+                let (table, _) = self.lanes.get_mut(lane).expect("an heir is of this shard");
+                table.incomplete.push(*cohort);
+                table.restored = self.epoch;
+            }
+        }
+    }
+
+    /// Whether it holds every piece that the checkpoint counts, apart from those that were
+    /// [given up](Self::give_up_missing). A replica starts from nothing less.
     pub fn is_complete(&self) -> bool {
         self.wanted.values().all(|wanted| wanted.found == wanted.pieces)
     }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, MeshCommand, NodeId, Output, Post,
-    PostOutcome, Replica, Request, RequestKey, RestoredKeys, Settings, Setup, ShardId, Ticket,
+    Checkpoint, Epoch, Input, KeyWindow, LaneId, Layout, LogCommand, MeshCommand, NodeId, Output,
+    Post, PostOutcome, Replica, Request, RequestKey, RestoredKeys, Seal, Settings, Setup, ShardId,
+    Ticket,
 };
+use ledgerline_protocol::posted::Retention;
 
 const SHARDS: u16 = 4;
 const TICK: Duration = Duration::from_millis(50);
@@ -44,6 +46,8 @@ struct Ledger {
     wanted_offset: Option<i64>,
     /// The ledger's time in the last epoch that the sequencer has done.
     time_s: u64,
+    newest_done: u64,
+    saved_parts: usize,
     /// The last word on each request.
     outcomes: BTreeMap<u64, Option<PostOutcome>>,
 }
@@ -54,10 +58,16 @@ fn node(shard: u16) -> NodeId {
 
 impl Ledger {
     fn new(settings: Settings) -> Ledger {
+        Ledger::after_losing_keys(settings, KeyWindow::default())
+    }
+
+    /// Its lane remembers `window`, and the checkpoint store has none of those keys.
+    fn after_losing_keys(settings: Settings, window: KeyWindow) -> Ledger {
         let application = Application::builder("desk", 1).stream::<Note>("notes", 1);
         let application = Arc::new(application.build().unwrap());
         let layout = Layout::new(&application, SHARDS, 1, 1);
-        let checkpoint = Checkpoint::genesis(&layout, []);
+        let mut checkpoint = Checkpoint::genesis(&layout, []);
+        checkpoint.lanes[0].keys = window;
         let start = |shard| {
             let setup = Setup {
                 application: application.clone(),
@@ -70,7 +80,8 @@ impl Ledger {
                 threads: Default::default(),
                 filter: Default::default(),
             };
-            let keys = RestoredKeys::new(&checkpoint, &layout, ShardId(shard));
+            let mut keys = RestoredKeys::new(&checkpoint, &layout, ShardId(shard));
+            keys.give_up_missing();
             (Replica::resume(setup, &checkpoint, keys, Duration::ZERO), VecDeque::new())
         };
         let mut ledger = Ledger { replicas: (0..SHARDS).map(start).collect(), ..Ledger::default() };
@@ -86,17 +97,21 @@ impl Ledger {
     }
 
     fn post(&mut self, gateway: u16, lines: u16) {
+        self.post_as(gateway, lines, true);
+    }
+
+    fn post_as(&mut self, gateway: u16, lines: u16, is_keyed: bool) {
         let number = self.outcomes.len() as u64;
         self.outcomes.insert(number, None);
         let request = Request {
             ticket: Ticket { node: node(gateway), number },
             key: RequestKey([number, number]),
-            is_keyed: true,
+            is_keyed,
             fingerprint: 0,
             stream: StreamId(0),
             lines,
             sent_ms: None,
-            after: Epoch(0),
+            after: Epoch(self.newest_done),
         };
         let post = Post::new(request, std::iter::repeat_n(&b"null"[..], lines.into()));
         self.give(gateway, Input::Post { post, is_new: true });
@@ -132,7 +147,10 @@ impl Ledger {
             Output::Mesh(MeshCommand::Send(to, message)) => {
                 self.give(to.shard.0, Input::Peer(node(shard), message));
             }
-            Output::Done(trace) if shard == 0 => self.time_s = trace.time.0 / 1000,
+            Output::Done(trace) if shard == 0 => {
+                (self.time_s, self.newest_done) = (trace.time.0 / 1000, trace.epoch.0);
+            }
+            Output::Save(_) => self.saved_parts += 1,
             Output::Posted(replies) => {
                 self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
             }
@@ -213,4 +231,28 @@ fn requests_that_were_sent_before_the_backlog_was_full_run_and_the_next_are_refu
     }
     let (ran, refused) = ledger.ran_and_refused();
     assert!(ran + refused == 12 && refused >= 4, "{ran} ran, and {refused} were refused");
+}
+
+#[test]
+fn a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_window_has_passed() {
+    let (mut window, key) = (KeyWindow::default(), RequestKey([0, 0]));
+    let mut piece = Seal { ticket: Ticket::FIRST, key, sent_ms: None }.as_piece();
+    piece.is_keyed = true;
+    let retention = Retention { window_ms: 60_000, grace_ms: 10_000, most_traces: 0 };
+    let cohort = window.cohort_for(&piece, retention, (Epoch(0), LedgerTime(0)));
+    window.count(cohort, &piece, retention);
+    let mut ledger = Ledger::after_losing_keys(Settings::default(), window);
+    let lacks_keys = |ledger: &Ledger| ledger.replicas[0].0.report().lacks_keys;
+
+    // The first is a retry of the lost one. Nothing else moves the lane's time.
+    ledger.post(1, 1);
+    ledger.post_as(1, 1, false);
+    ledger.run_for(Duration::from_secs(65));
+    assert!(lacks_keys(&ledger) && ledger.ran_and_refused() == (1, 0));
+    ledger.run_for(Duration::from_secs(30));
+    assert!(!lacks_keys(&ledger));
+    assert_eq!(ledger.outcomes[&0], Some(PostOutcome::Stale));
+    ledger.post(1, 1);
+    ledger.run_for(Duration::from_secs(1));
+    assert_eq!(ledger.ran_and_refused(), (2, 0));
 }

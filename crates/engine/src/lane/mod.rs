@@ -86,6 +86,11 @@ impl Lane {
         self.head.state.keys.pieces()
     }
 
+    /// Whether this replica lacks some of those keys.
+    pub fn lacks_keys(&self) -> bool {
+        self.sequencer.posts.lacks_keys(&self.head)
+    }
+
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
         self.sequencer.posts.handle_post(post, &self.head, leads, context);

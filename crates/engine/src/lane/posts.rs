@@ -120,6 +120,7 @@ impl Posts {
         let known = match self.keys.look_up(request, &head.state.keys, head.epoch) {
             Ok(known) => known,
             Err(refusal) => {
+                self.has_refused |= self.lacks_keys(head);
                 self.dismiss(id, refusal, head, context);
                 return false;
             }
@@ -204,9 +205,14 @@ impl Posts {
         self.answers.handle_published(stream, count);
     }
 
+    /// Whether the lane remembers keys that the checkpoint store had lost when this replica started.
+    pub(super) fn lacks_keys(&self, head: &Head) -> bool {
+        self.keys.incomplete_cohort(&head.state.keys).is_some()
+    }
+
     /// Whether requests wait for keys to be forgotten. Only a batch moves the lane's time.
     pub(super) fn need_time(&self, head: &Head, context: &Context) -> bool {
-        head.state.keys.pieces() >= nearly(context.settings().most_keys)
+        (head.state.keys.pieces() >= nearly(context.settings().most_keys) || self.lacks_keys(head))
             && (self.has_refused || self.queue.has_uncut() || self.seals.are_waiting())
     }
 

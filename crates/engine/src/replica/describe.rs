@@ -24,6 +24,7 @@ impl Replica {
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
+            lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
             unpublished_posted: self
                 .lanes
                 .iter()

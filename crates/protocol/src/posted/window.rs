@@ -73,7 +73,7 @@ pub struct Cohort {
     /// The `Idempotency-Time` of each.
     times: Times,
     /// When its window ends, or did end.
-    ends: LedgerTime,
+    pub ends: LedgerTime,
     grace_ms: u32,
     /// The epoch in which it did.
     pub ended: Option<Epoch>,

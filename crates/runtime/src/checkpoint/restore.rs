@@ -11,7 +11,7 @@ use ledgerline_checkpoints::{
 };
 use ledgerline_engine::{Checkpoint, Epoch, Layout, RestoredKeys, ShardId};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
-use ledgerline_support::background;
+use ledgerline_support::{Alert, background};
 use tokio_util::sync::CancellationToken;
 
 use super::failure::{Backoff, Failure, persist};
@@ -19,6 +19,10 @@ use super::failure::{Backoff, Failure, persist};
 const STEP: &str = "restoring the tables";
 const KEYS_STEP: &str = "restoring the keys of posted requests";
 const NO_KEYS: &str = "cannot restore the keys of posted requests";
+const LOST_KEYS: &str = "the checkpoint store has lost some idempotency keys. So that no retry runs \
+    twice, this node takes no request with a key that it does not know, until their window has \
+    passed. To end that sooner, put the file back from a backup and restart the node";
+
 /// If reading keys took this long, their checkpoint may no longer be the newest. Peers drop what a
 /// replay from it needs, so the replica would only state-sync and read them all again.
 const LONG_ROUND_OF_KEYS: Duration = Duration::from_millis(100);
@@ -109,8 +113,8 @@ pub async fn restore_with_keys(
     }
 }
 
-/// The keys that `shard`'s lanes remember at `checkpoint`. It is `None` if some were collected
-/// because newer checkpoints have replaced that one. It waits out outages.
+/// The keys that `shard`'s lanes remember at `checkpoint`, without any that are lost. It is `None` if
+/// some were collected because newer checkpoints have replaced that one. It waits out outages.
 async fn restore_keys(
     checkpoint_store: &CheckpointStore,
     checkpoint: &Checkpoint,
@@ -118,15 +122,25 @@ async fn restore_keys(
     shard: ShardId,
 ) -> anyhow::Result<Option<RestoredKeys>> {
     let restore = async {
-        match persist(KEYS_STEP, || checkpoint_store.keys_at(checkpoint, layout, shard)).await {
-            Err(missing @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. })) => {
-                let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await?;
-                if kept.contains(&checkpoint.epoch) { Err(missing) } else { Ok(None) }
+        let read =
+            || checkpoint_store.read_keys(RestoredKeys::new(checkpoint, layout, shard), layout);
+        let mut keys = persist(KEYS_STEP, read).await?;
+        if !keys.is_complete() {
+            let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await?;
+            if !kept.contains(&checkpoint.epoch) {
+                return Ok(None);
             }
-            outcome => outcome.map(Some),
+            tracing::error!("{LOST_KEYS}");
+            keys.give_up_missing();
         }
+        Ok(Some(keys))
     };
     restore.await.map_err(Failure::into_cause).context(NO_KEYS)
+}
+
+/// An alert for a replica that runs without some keys.
+pub(crate) fn lost_keys_alert(node: &str) -> Alert {
+    Alert { kind: "stored_keys_lost".into(), subject: node.into(), message: LOST_KEYS.into() }
 }
 
 async fn reach_newest(

@@ -376,6 +376,9 @@ impl Gateway {
         }
         status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
         status.problems.extend(status.engine.as_ref().and_then(stall));
+        if status.engine.as_ref().is_some_and(|report| report.lacks_keys) {
+            status.alerts.push(crate::checkpoint::lost_keys_alert(&self.name));
+        }
         status.phase = match &status.engine {
             Some(report) if report.caught_up => Phase::Serving,
             Some(_) => Phase::CatchingUp,

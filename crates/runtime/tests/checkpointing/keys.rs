@@ -90,9 +90,9 @@ async fn keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again() {
     let keys = RestoredKeys::new(&next, layout, ShardId(0)).going_on_from(earlier);
     assert!(store.read_keys(keys, layout).await.unwrap().is_complete());
 
-    // A node that lacks them still refuses to start.
-    let restored = restore_with_keys(&ledger.store("own"), store, 0, (layout, ShardId(0))).await;
-    assert!(restored.is_err_and(|error| format!("{error:#}").contains("with the keys of")));
+    // A node that did not read them finds that they are lost.
+    let lost = store.keys_at(&next, layout, ShardId(0)).await;
+    assert!(lost.is_err_and(|error| error.to_string().contains("with the keys of")));
 }
 
 #[tokio::test]

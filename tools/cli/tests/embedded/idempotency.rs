@@ -221,6 +221,33 @@ fn at_the_bound_on_keys_new_requests_are_turned_away_and_known_ones_answered_unt
 }
 
 #[test]
+fn a_ledger_starts_without_keys_that_are_lost_or_corrupt_and_says_so() {
+    let site = site();
+    let send = |server: &Server| {
+        server.client.post_with(TRANSFER, &[(KEY, "key")], &transfer("t", 1, 2, 1))
+    };
+    let has_alert = |server: &Server| server.client.get("/v1/status").contains("stored_keys_lost");
+    let server = site.serve();
+    let first = send(&server);
+    server.client.post("/v1/checkpoints", "");
+    drop(server);
+    let files = fs::read_dir(site.dir().join("checkpoints/data/0000-4096")).unwrap();
+    let mut files = files.map(|entry| entry.unwrap().path());
+    let file = files.find(|file| file.extension().is_some_and(|it| it == "keys")).unwrap();
+    let original = fs::read(&file).unwrap();
+    for content in [Some(vec![0; original.len()]), Some(Vec::new()), None] {
+        content.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+        let server = site.serve();
+        assert!(has_alert(&server));
+        assert_eq!(server.client.balance(2), 1);
+    }
+    fs::write(file, original).unwrap();
+    let server = site.serve();
+    assert!(!has_alert(&server));
+    assert_eq!(send(&server), first);
+}
+
+#[test]
 fn keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_ledger() {
     let site = site();
     let send = |server: &Server| {

@@ -256,3 +256,19 @@ fn a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_window_has_passed
     ledger.run_for(Duration::from_secs(1));
     assert_eq!(ledger.ran_and_refused(), (2, 0));
 }
+
+/// Only a checkpoint frees that memory, and the usual one is far off.
+#[test]
+fn a_node_asks_for_a_checkpoint_well_before_what_is_unsaved_reaches_its_bound() {
+    let checkpoint_interval = Duration::from_secs(3600);
+    for (unsaved_bytes, saved_parts) in [(1 << 30, 0), (1 << 20, SHARDS.into())] {
+        let mut ledger =
+            Ledger::new(Settings { unsaved_bytes, checkpoint_interval, ..Settings::default() });
+        while ledger.replicas[0].0.report().unsaved_bytes < 1 << 19 {
+            ledger.post(0, 1000);
+            ledger.run_for(Duration::from_secs(1));
+            assert_eq!(ledger.ran_and_refused(), (ledger.outcomes.len(), 0));
+        }
+        assert_eq!(ledger.saved_parts, saved_parts);
+    }
+}

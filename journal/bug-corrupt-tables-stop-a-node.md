@@ -10,4 +10,6 @@
 
 **The test.** `rows_that_prove_corrupt_while_a_node_runs_are_restored_by_that_same_process` in the suite `cluster`.
 
-**The attack.** Its script passed again. By reading, a disk that keeps corrupting tables holds only one set of them aside, and its node logs an error and is not ready during each restore. No alert of its own names the cause.
+**The attack.** Its script passed again. By reading, a disk that keeps corrupting tables holds only one set of them aside, and its node logs an error and is not ready during each restore.
+
+**No alert named the cause** of such a loop. A node that sets its tables aside, at its start or later, now raises `tables_corrupt` for an hour, with a count, also while it restores. The test above and `rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start` look for it.

@@ -241,6 +241,13 @@ groups:
           summary: "{{ $labels.subject }} lacks idempotency keys that the checkpoint store has lost."
           runbook: docs/operations.md#ledgerlinestoredkeyslost
 
+      - alert: LedgerlineTablesCorrupt
+        expr: max by (job, subject) (ledgerline_alert{kind="tables_corrupt"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} has found its own tables corrupt."
+          runbook: docs/operations.md#ledgerlinetablescorrupt
+
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
         expr: |

@@ -19,6 +19,8 @@ use ledgerline_support::background;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use crate::status::DiskTroubles;
+
 /// Where a node keeps its state store, within its folder.
 pub const STATE_STORE_FOLDER: &str = "store";
 const RELEASE_POLL: Duration = Duration::from_millis(10);
@@ -30,6 +32,7 @@ pub(crate) struct StateStores {
     first_slots: Option<Range<u16>>,
     application: Arc<Application>,
     resources: Resources,
+    troubles: Arc<DiskTroubles>,
     /// What all caches may take together. It is less than their share while memory is short.
     cache_bytes: AtomicU64,
     open: Mutex<Vec<Arc<StateStore>>>,
@@ -44,6 +47,7 @@ impl StateStores {
         first_slots: Option<Range<u16>>,
         application: Arc<Application>,
         resources: Resources,
+        troubles: Arc<DiskTroubles>,
     ) -> Arc<StateStores> {
         let (open, closing) = Default::default();
         let cache_bytes = resources.memory_bytes.into();
@@ -53,6 +57,7 @@ impl StateStores {
             first_slots,
             application,
             resources,
+            troubles,
             cache_bytes,
             open,
             closing,
@@ -75,6 +80,7 @@ impl StateStores {
             let folder = this.folder_of(&slots);
             let state_store =
                 StateStore::open(&folder, &identity, shard, &this.application, this.resources)?;
+            state_store.set_aside().inspect(|problem| this.troubles.note_corruption(problem));
             open.push(state_store.clone());
             this.share_memory(&open);
             Ok(state_store)

@@ -65,6 +65,7 @@ pub struct StateStore {
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
+    set_aside: Option<String>,
     mark: Mutex<Option<Mark>>,
     /// As in the mark, but also kept while there is none.
     newest: Mutex<Stamp>,
@@ -99,10 +100,12 @@ impl StateStore {
         let database_bytes = memory_bytes / DATABASE_MEMORY_PARTS;
         let expiry = Expiry::new(application);
         let open = || open_database(&folder, &names, &expiry, database_bytes, resources.cores);
+        let mut set_aside = None;
         let (database, mark) = match open() {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
+                set_aside = Some(problem);
                 open()?
             }
             opened => opened?,
@@ -130,6 +133,7 @@ impl StateStore {
             labelling: Mutex::new(()),
             names: names.into_iter().map(String::from).collect(),
             resources,
+            set_aside,
             newest: Mutex::new(mark.as_ref().map(|mark| mark.newest).unwrap_or_default()),
             mark: Mutex::new(mark),
             newest_writer: RwLock::new(0),
@@ -187,6 +191,11 @@ impl StateStore {
     /// Whether any thread has found the tables corrupt.
     pub fn is_corrupt(&self) -> bool {
         self.tables.folder.check_undamaged().is_err()
+    }
+
+    /// What was wrong with the tables, if opening it has set them aside.
+    pub fn set_aside(&self) -> Option<&str> {
+        self.set_aside.as_deref()
     }
 
     /// The shard's slots.

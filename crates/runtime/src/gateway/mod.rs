@@ -41,7 +41,7 @@ pub use self::window::{Place, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
-use crate::status::{Phase, Preparation, Status, cut_off, stall};
+use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, stall};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
@@ -106,6 +106,7 @@ pub struct Gateway {
     pub(crate) posts: Posts,
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
+    pub(crate) disk: Arc<DiskTroubles>,
     stored: StoredAnswers,
     clocks: Clocks,
     /// The newest epoch that every lane is known to have logged.
@@ -141,6 +142,7 @@ impl Gateway {
             tickets: Tickets::new(),
             posts: Posts::default(),
             window: Arc::default(),
+            disk: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             logged: AtomicU64::new(0),
@@ -337,6 +339,7 @@ impl Gateway {
         status.admission = self.window.report();
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
+        self.disk.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {

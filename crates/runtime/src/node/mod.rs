@@ -200,7 +200,9 @@ impl Node {
             cores: self.config.cores(),
         };
         let (dir, application) = (self.own.dir.clone(), self.application.clone());
-        let state_stores = StateStores::new(dir, first.ledger, first_slots, application, resources);
+        let troubles = self.gateway.disk.clone();
+        let state_stores =
+            StateStores::new(dir, first.ledger, first_slots, application, resources, troubles);
         self.memory.govern(&state_stores);
         Ok(Ledger { id: first.ledger, checkpoint_store, state_stores })
     }

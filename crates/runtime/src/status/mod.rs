@@ -3,6 +3,7 @@
 mod activity;
 mod addressee;
 mod diagnosis;
+mod disk;
 mod order_log;
 mod overview;
 
@@ -21,6 +22,7 @@ pub use self::activity::{Activity, HotKey, RecentEpochs};
 pub use self::addressee::{LEDGER_HEADER, accepted, addressed_to};
 pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
+pub(crate) use self::disk::DiskTroubles;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};

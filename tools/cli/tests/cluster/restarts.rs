@@ -83,6 +83,7 @@ fn rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start()
     }
     ledger.start();
     assert!(store.join("set-aside/damage").exists());
+    assert!(node.request("GET", "/v1/status", "").unwrap().1.contains("tables_corrupt"));
     assert_eq!(node.request("GET", wallet, "").unwrap(), before);
 }
 
@@ -124,6 +125,7 @@ fn rows_that_prove_corrupt_while_a_node_runs_are_restored_by_that_same_process()
         assert_eq!(crate::json(&row)["balance"], id);
         is_set_aside
     });
+    assert!(node.request("GET", "/v1/status", "").unwrap().1.contains("tables_corrupt"));
 }
 
 /// A limit on the size of the node's files fails one write, once the manifest is its largest file.

@@ -34,7 +34,7 @@ These were written down before 61cd04c and never diagnosed. This is what is know
 | A race test saw [rows vanish](../store-ingestion.md) in 2 of 1,060 runs. | Those runs used range deletions, which restores no longer do. One more run of that test, on two overloaded cores, passed, which proves nothing further. |
 | Seed 1311 of real nodes [lacked 23 results](../images.md). | The test's fault: it looked in a checkpoint that was older than those results. Delaying a copy on purpose gave the same failure in 4 of 131 seeds. What delayed it then is unknown, and the commit is lost. |
 | Ten of 17 [tests of sidelining](../slow-brokers.md) failed at a load of 400. | Six or more are explained by brokers that were starved. The rest are **still unexplained,** and were not tried again. |
-| Two embedded ledgers [no longer answered](benchmarks-one-home.md) `verify`, perhaps on a full disk. | Not reproduced in 4 tries that filled the disk of a running ledger. It stayed alive, refused events with 503, and resumed within a second of having room. But `POST /v1/checkpoints` gets no answer while the disk is full, which would fit a `verify` that asks for the final tables. |
+| Two embedded ledgers [no longer answered](benchmarks-one-home.md) `verify`, perhaps on a full disk. | Not reproduced in 4 tries that filled the disk of a running ledger. It stayed alive, refused events with 503, and resumed within a second of having room. But `POST /v1/checkpoints` [got no answer](../bug-checkpoint-request-gets-no-answer.md) while the disk was full, which would fit a `verify` that asks for the final tables. |
 | `chaos` [crashed while exiting](../chaos.md), once. | The exit handlers in which it crashed are now skipped. It was not tried again. |
 | [Some ten tests](../failures-under-load.md) failed under load, and so did [a run of the heavy suite](../kafka-edges-review.md), with no output kept. | **Unknown.** Three causes were found then, and [a clash of inodes](../bug-simulator-confuses-inodes.md) since. The heavy suite came within 6 MiB of its bound on memory, so its failure may have been a real one. |
 | `bench` stalled for 5 to 9 s under backpressure. | Explained and fixed in 89797f3: checkpoints ran at a low priority. |

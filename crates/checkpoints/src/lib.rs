@@ -160,6 +160,7 @@ pub struct CheckpointStore {
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
+    upload_failure: Arc<Mutex<Option<String>>>,
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     /// For uploading parts, and for merging.
@@ -179,6 +180,7 @@ impl CheckpointStore {
             marks,
             bases_asked,
             late_shard,
+            upload_failure: Arc::default(),
             damage,
             spares,
             threads: 1,

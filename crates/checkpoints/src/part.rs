@@ -101,6 +101,17 @@ impl CheckpointStore {
     ///
     /// Fails with [`CheckpointStoreError::Diverged`] if another replica's part differs.
     pub async fn upload_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
+        let outcome = self.try_part(shard, part).await;
+        *self.upload_failure.lock() = outcome.as_ref().err().map(ToString::to_string);
+        outcome
+    }
+
+    /// Why this process's last [upload of a part](Self::upload_part) failed, if it did.
+    pub fn upload_failure(&self) -> Option<String> {
+        self.upload_failure.lock().clone()
+    }
+
+    async fn try_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let newest = self.newest_manifest().await?;
         let is_complete = newest.epoch() >= part.epoch;
         if !is_complete && newest.epoch() != part.previous {

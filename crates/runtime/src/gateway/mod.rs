@@ -48,6 +48,8 @@ const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
 const RESULT_PATIENCE: Duration = Duration::from_secs(30);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
+/// A request for a checkpoint is told why it waits after this long, if its upload fails.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
@@ -284,13 +286,20 @@ impl Gateway {
     /// Waits for a complete checkpoint that includes every result seen before the call.
     pub async fn checkpoint(&self) -> Result<Epoch, Failure> {
         let wanted = self.read(&[]).await?.epoch;
-        let deadline = Instant::now() + CHECKPOINT_PATIENCE;
+        let began = Instant::now();
         let mut newest = self.newest_complete.subscribe();
-        while Instant::now() < deadline {
-            self.with_replica(|running| running.inputs.send(Input::WantCheckpoint(wanted))).await?;
+        while began.elapsed() < CHECKPOINT_PATIENCE {
+            let want = |running: &Running| {
+                running.inputs.send(Input::WantCheckpoint(wanted));
+                running.checkpoint_store.upload_failure()
+            };
+            let failure = self.with_replica(want).await?;
             let complete = newest.wait_for(|&epoch| epoch >= wanted);
             if let Ok(Ok(epoch)) = timeout(WANT_CHECKPOINT_INTERVAL, complete).await {
                 return Ok(*epoch);
+            }
+            if let Some(failure) = failure.filter(|_| began.elapsed() > UPLOAD_PATIENCE) {
+                return Err(Failure::Unavailable(format!("the checkpoint is delayed: {failure}")));
             }
         }
         Err(Failure::Unavailable(format!(

@@ -151,3 +151,18 @@ fn a_lost_configuration_file_can_be_written_again_as_the_error_says_or_with_any_
         succeeds(ledgerline().args(["status", "--config"]).arg(site.config()));
     }
 }
+
+#[test]
+fn a_request_for_a_checkpoint_is_told_why_the_disk_takes_none() {
+    let site = Site::new();
+    let server = site.serve();
+    let obstacle = site.dir().join("checkpoints/data");
+    std::fs::write(&obstacle, "a file where the results must go").unwrap();
+    server.client.post(crate::support::TRANSFER, transfer("t", 1, 2, 1));
+    let (status, answer) = server.client.try_post("/v1/checkpoints", "").unwrap();
+    assert!(status.as_u16() == 503 && answer.contains("checkpoints/data"), "{status} {answer}");
+    std::fs::remove_file(obstacle).unwrap();
+    eventually("the checkpoint is complete", || {
+        server.client.try_post("/v1/checkpoints", "").unwrap().0.is_success().then_some(())
+    });
+}

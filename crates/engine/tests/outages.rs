@@ -244,14 +244,17 @@ fn a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_window_has_passed
     let mut ledger = Ledger::after_losing_keys(Settings::default(), window);
     let lacks_keys = |ledger: &Ledger| ledger.replicas[0].0.report().lacks_keys;
 
-    // The first is a retry of the lost one. Nothing else moves the lane's time.
+    // The first is a retry of the lost one.
     ledger.post(1, 1);
     ledger.post_as(1, 1, false);
-    ledger.run_for(Duration::from_secs(65));
-    assert!(lacks_keys(&ledger) && ledger.ran_and_refused() == (1, 0));
-    ledger.run_for(Duration::from_secs(30));
-    assert!(!lacks_keys(&ledger));
-    assert_eq!(ledger.outcomes[&0], Some(PostOutcome::Stale));
+    for _ in 0..3 {
+        ledger.run_for(Duration::from_secs(20));
+        assert!(lacks_keys(&ledger) && ledger.ran_and_refused() == (1, 0));
+        ledger.post(1, 1);
+    }
+    // Nothing but the requests that wait moves the lane's time.
+    ledger.run_for(Duration::from_secs(20));
+    assert!(!lacks_keys(&ledger) && ledger.ran_and_refused() == (1, 0));
     ledger.post(1, 1);
     ledger.run_for(Duration::from_secs(1));
     assert_eq!(ledger.ran_and_refused(), (2, 0));

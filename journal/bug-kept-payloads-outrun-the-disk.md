@@ -5,10 +5,14 @@
 **The cause.** A thread moves kept payloads to disk, and nothing slowed the engine when that fell behind, whether for want of disk or of a core. Backpressure holds only new epochs, and one epoch can send gigabytes in slices.
 
 **The fix.** The engine's thread takes no input while kept payloads fill twice their share. It still answers for `status`, and can be shut down. The thread that it waits for depends only on the disk, so there is no cycle.
-A disk that refuses writes is not waited for, since what fills it may go only after a checkpoint. Payloads then stay in memory, as before. Dropping them was rejected: a peer that has missed one could not get it again.
+A disk that refuses writes is not waited for, since what fills it may go only after a checkpoint. Payloads then stay in memory. Dropping them was rejected: a peer that has missed one could not get it again.
 
 **What it costs.** Such a burst runs at the disk's speed. A replica whose disk hangs stops once those shares are full, and its sibling carries on.
 
 **The test.** `a_sender_that_waits_for_room_never_outruns_the_disk_and_does_not_wait_for_a_broken_one` in the suite `mesh`. That the engine's thread waits was shown only by the bug's script, which now peaks at 454 MiB, and at 529 with a quick disk and all processes on one busy core.
 
-**The attack.** The script peaked at 455 MiB, and reading found no cycle of waits. With a disk that refuses writes, the same burst still passes the bound, which `burst_on_a_full_disk` in `checks/known-bugs` shows.
+**The attack.** The script peaked at 455 MiB, and reading found no cycle of waits.
+
+**With a disk that refuses writes,** the same burst still passed the bound, and so could large rows and results. The engine's thread now also waits while the disk refuses either and the process is measured to be near `memory_mib`, and `status` names that.
+A node with memory to spare runs on as before. After 30 s it begins a state sync, since its own files may be what fills the disk. So a burst that fits neither disk nor memory stops its shard until one has room.
+`a_burst_waits_for_a_full_disk` in the suite `heavy` tests it.

@@ -23,7 +23,12 @@ pub struct Spill(Option<Arc<dyn SpillStore>>);
 impl Spill {
     /// Spills into `store`. The default leaves all bytes where they are.
     pub fn new(store: impl SpillStore + 'static) -> Spill {
-        Spill(Some(Arc::new(store)))
+        Spill::shared(Arc::new(store))
+    }
+
+    /// As [`Spill::new`], for a store that its owner still looks at.
+    pub fn shared(store: Arc<dyn SpillStore>) -> Spill {
+        Spill(Some(store))
     }
 
     /// Returns the same bytes, which may now be backed by a file. Their readers must

@@ -76,7 +76,7 @@ impl Kept {
         }
     }
 
-    /// A disk that refuses writes is not waited for. What fills it may be payloads that go only
+    /// A disk that refuses writes is not waited for here. What fills it may be payloads that go only
     /// after the next checkpoint, which needs the engine.
     pub fn has_room_within(&self, patience: Duration) -> bool {
         let most_bytes = self.0.mesh.limits.kept_memory_bytes.saturating_mul(MOST_SHARES);
@@ -85,6 +85,12 @@ impl Kept {
         let mut state = self.0.state.lock();
         !is_behind(&mut state)
             || !self.0.has_room.wait_while_for(&mut state, is_behind, patience).timed_out()
+    }
+
+    pub fn is_disk_failing(&self) -> bool {
+        let state = self.0.state.lock();
+        // The keeper tries the disk only while there is too much in memory.
+        state.failed_at.is_some() && state.memory_bytes > self.0.mesh.limits.kept_memory_bytes
     }
 
     pub fn resend(&self, peer: NodeId, names: Vec<Name>) {

@@ -174,6 +174,11 @@ impl Mesh {
         self.kept.has_room_within(patience)
     }
 
+    /// Whether kept payloads are past their share of the memory because the disk refuses them.
+    pub fn is_disk_failing(&self) -> bool {
+        self.kept.is_disk_failing()
+    }
+
     /// Describes the mesh's state.
     pub fn report(&self) -> MeshReport {
         let mut report = MeshReport::default();

@@ -37,12 +37,14 @@ pub struct MemoryGauge {
     brake: Arc<Mutex<()>>,
     /// Whether large rows were seen since the last report.
     has_large_rows: Arc<AtomicBool>,
+    /// Whether the process was near its bound at the last report.
+    is_full: Arc<AtomicBool>,
 }
 
 impl MemoryGauge {
     pub(crate) fn new(bound_bytes: u64) -> MemoryGauge {
-        let (state_stores, brake, has_large_rows) = Default::default();
-        MemoryGauge { bound_bytes, state_stores, brake, has_large_rows }
+        let (state_stores, brake, has_large_rows, is_full) = Default::default();
+        MemoryGauge { bound_bytes, state_stores, brake, has_large_rows, is_full }
     }
 
     pub(crate) fn govern(&self, state_stores: &Arc<StateStores>) {
@@ -65,6 +67,11 @@ impl MemoryGauge {
         drop(self.brake.lock());
     }
 
+    /// Whether the process is near its bound, even after the allocator has given back what it can.
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
+    }
+
     /// Above this size, the allocator should give back what it can.
     pub fn high_bytes(&self) -> u64 {
         self.bound_bytes - HEADROOM_BYTES.clamp(self.bound_bytes / 8, self.bound_bytes / 4)
@@ -81,9 +88,11 @@ impl MemoryGauge {
             self.limit_caches(most_bytes.max(self.bound_bytes / LEAST_CACHE_PARTS));
         }
         if resident_bytes <= high_bytes {
+            self.is_full.store(false, Relaxed);
             return state_stores.map_or((), |it| it.grow_caches(self.bound_bytes / GROWTH_PARTS));
         }
         let excess_bytes = give_back().saturating_sub(high_bytes);
+        self.is_full.store(excess_bytes > (self.bound_bytes - high_bytes) / 4, Relaxed);
         let Some(state_stores) = state_stores.filter(|_| excess_bytes > 0) else { return };
         // A single live byte keeps a whole huge page resident. If the system refuses this, the
         // cache shrinks further instead.

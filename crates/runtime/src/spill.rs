@@ -6,17 +6,17 @@
 //! The files' checksums stay in memory, and readers [check](ledgerline_engine::spilled) against them.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_engine::SpillStore;
 use ledgerline_engine::spilled::{SpillFile, Spilled};
-use ledgerline_engine::{Spill, SpillStore};
 use ledgerline_support::Inputs;
 use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
@@ -37,16 +37,7 @@ const SWEEP_EVERY_BYTES: usize = 16 << 20;
 
 /// Keeps up to `memory_bytes` in memory, and the rest in `dir`, which is made when it is needed.
 /// Damage to a file stops the replica that has these `inputs`.
-pub(crate) fn spill_into(
-    dir: PathBuf,
-    memory_bytes: usize,
-    gauge: MemoryGauge,
-    inputs: Inputs,
-) -> Spill {
-    Spill::new(Spiller::new(dir, memory_bytes, gauge, inputs))
-}
-
-struct Spiller {
+pub(crate) struct Spiller {
     dir: PathBuf,
     memory_bytes: usize,
     gauge: MemoryGauge,
@@ -55,7 +46,8 @@ struct Spiller {
     /// A thread sweeps these for as long as there are any.
     mapped: Mutex<Vec<Weak<Mmap>>>,
     unswept_bytes: AtomicUsize,
-    is_failing: AtomicBool,
+    /// The size of the last piece, if the disk refused it, and otherwise 0.
+    refused_bytes: AtomicUsize,
 }
 
 impl SpillStore for Spiller {
@@ -63,16 +55,16 @@ impl SpillStore for Spiller {
         let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
         if !fits && bytes.len() >= LEAST_FILE_BYTES {
             self.gauge.note_large_rows();
-            let file =
-                std::fs::create_dir_all(&self.dir).and_then(|()| tempfile::tempfile_in(&self.dir));
-            let mapped = file.and_then(|mut file| self.clone().keep_in(&mut file, &bytes));
-            let was_failing = self.is_failing.swap(mapped.is_err(), Relaxed);
+            let mapped =
+                self.new_file().and_then(|mut file| self.clone().keep_in(&mut file, &bytes));
+            let refused_bytes = if mapped.is_err() { bytes.len() } else { 0 };
+            let was_failing = self.refused_bytes.swap(refused_bytes, Relaxed) > 0;
             match mapped {
                 Ok(mapped) => return mapped,
                 Err(_) if was_failing => {}
                 Err(error) => tracing::warn!(
                     "cannot spill large rows or results to {}: {error}. They stay in memory, \
-                     which may take the node over `memory_mib`; make room on that disk",
+                     and the node waits once that is full; make room on that disk",
                     self.dir.display()
                 ),
             }
@@ -92,9 +84,32 @@ impl SpillStore for Spiller {
 }
 
 impl Spiller {
-    fn new(dir: PathBuf, memory_bytes: usize, gauge: MemoryGauge, inputs: Inputs) -> Spiller {
-        let (used_bytes, mapped, unswept_bytes, is_failing) = Default::default();
-        Spiller { dir, memory_bytes, gauge, inputs, used_bytes, mapped, unswept_bytes, is_failing }
+    pub fn new(dir: PathBuf, memory_bytes: usize, gauge: MemoryGauge, inputs: Inputs) -> Spiller {
+        let (used_bytes, mapped, unswept_bytes, refused_bytes) = Default::default();
+        Spiller {
+            dir,
+            memory_bytes,
+            gauge,
+            inputs,
+            used_bytes,
+            mapped,
+            unswept_bytes,
+            refused_bytes,
+        }
+    }
+
+    /// Whether pieces are past their share of the memory, and the disk would still refuse the last.
+    pub fn is_disk_failing(&self) -> bool {
+        let refused_bytes = self.refused_bytes.load(Relaxed) as u64;
+        if refused_bytes == 0 || self.used_bytes.load(Relaxed) <= self.memory_bytes {
+            return false;
+        }
+        let write = |mut file| io::copy(&mut io::repeat(1).take(refused_bytes), &mut file);
+        self.new_file().and_then(write).inspect(|_| self.refused_bytes.store(0, Relaxed)).is_err()
+    }
+
+    fn new_file(&self) -> io::Result<File> {
+        std::fs::create_dir_all(&self.dir).and_then(|()| tempfile::tempfile_in(&self.dir))
     }
 
     fn keep_in(self: Arc<Self>, file: &mut File, bytes: &[u8]) -> io::Result<Bytes> {
@@ -191,7 +206,7 @@ mod tests {
 
     use ledgerline_api::erased::StreamId;
     use ledgerline_checkpoints::Delta;
-    use ledgerline_engine::{Epoch, LaneId, Message, Partition, Reply, Results, spilled};
+    use ledgerline_engine::{Epoch, LaneId, Message, Partition, Reply, Results, Spill, spilled};
 
     use super::*;
 

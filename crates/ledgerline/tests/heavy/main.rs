@@ -8,7 +8,8 @@ mod application;
 mod site;
 
 use std::process::ExitCode;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -29,6 +30,7 @@ const CASES: &[Case] = &[
     ("the_largest_events_with_the_least_memory", 512, 640, only_its_own_size_rejects_an_event),
     ("millions_of_new_rows_in_one_epoch", 512, 640, millions_of_new_rows_in_one_epoch),
     ("large_rows_that_pass_between_tracks", 2048, 2048, large_rows_that_pass_between_tracks),
+    ("a_burst_waits_for_a_full_disk", 512, 640, a_burst_waits_for_a_full_disk),
 ];
 
 /// Small events first, so that batches are as large as they get when the burst comes.
@@ -158,6 +160,26 @@ fn large_rows_that_pass_between_tracks(site: &mut Site) {
     }
     site.send(chores);
     site.check();
+}
+
+/// Nothing can be spilled, and the burst writes more than the memory holds.
+fn a_burst_waits_for_a_full_disk(site: &mut Site) {
+    let obstacles = site.block_spills();
+    let has_waited = site.watcher("its disk takes no more");
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            // Whether a node must wait depends on how the burst is cut into epochs.
+            let deadline = Instant::now() + Duration::from_secs(20);
+            while !is_done.load(Relaxed) && !has_waited() && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            obstacles.iter().for_each(|it| std::fs::remove_file(it).unwrap());
+        });
+        site.send((0..10_000).map(write_large_row));
+        site.check();
+        is_done.store(true, Relaxed);
+    });
 }
 
 fn main() -> ExitCode {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -112,6 +113,32 @@ impl Site {
     pub fn checkpoint(&self) {
         let (status, answer) = self.poster()("/v1/checkpoints", String::new());
         assert_eq!(status, 200, "{answer}");
+    }
+
+    /// Puts a file where each node would make its folder for spills, and returns those files.
+    pub fn block_spills(&self) -> Vec<PathBuf> {
+        let files = match &self.servers {
+            Servers::Cluster(ledger, _) => {
+                ledger.nodes.iter().map(|it| it.dir().join("kept")).collect()
+            }
+            Servers::Embedded(embedded) => vec![embedded.dir.path().join("kept")],
+        };
+        for file in &files {
+            self.eventually("the folder is a file", || {
+                let _ = fs::remove_dir_all(file);
+                fs::write(file, "").ok()
+            });
+        }
+        files
+    }
+
+    /// A way for another thread to ask whether any node reports this.
+    pub fn watcher(&self, text: &'static str) -> impl Fn() -> bool + Sync + use<> {
+        let (client, port) = (self.client.clone(), self.port());
+        move || {
+            let answer = client.get(format!("http://127.0.0.1:{port}/v1/overview")).send();
+            answer.and_then(|it| it.text()).is_ok_and(|it| it.contains(text))
+        }
     }
 
     fn port(&self) -> u16 {

@@ -32,6 +32,7 @@ use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
 use crate::poison::Sentry;
+use crate::spill::Spiller;
 
 /// The replica is polled after at most this many inputs, so that a flood of them does not delay the
 /// first.
@@ -41,6 +42,11 @@ const INPUTS_PER_POLL: usize = 32;
 const LARGE_FETCH_BYTES: usize = 2 << 20;
 /// While the replica waits for room, it answers questions this often.
 const ROOM_POLL: Duration = Duration::from_millis(20);
+/// It tries a disk that has refused writes this often.
+const FULL_DISK_POLL: Duration = Duration::from_millis(200);
+/// What fills that disk may be its own files, which a newer checkpoint has made needless. So after
+/// this long it drops them all, by a state sync.
+const FULL_DISK_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Where a replica's outputs go.
 pub(crate) struct Shell {
@@ -51,6 +57,7 @@ pub(crate) struct Shell {
     pub checkpointer: Checkpointer,
     pub workers: Workers,
     pub memory: MemoryGauge,
+    pub spiller: Arc<Spiller>,
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
@@ -187,17 +194,37 @@ impl Driver {
     fn wait_for_room(&self) -> ControlFlow<Ending> {
         self.shell.memory.wait_for_room();
         while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
-            loop {
-                match self.questions.try_recv() {
-                    Ok(asker) => drop(asker.send(self.replica.report())),
-                    Err(TryRecvError::Empty) => break,
-                    Err(TryRecvError::Disconnected) => {
-                        return ControlFlow::Break(Ending::Dismissed);
-                    }
-                }
+            self.answer_questions()?;
+        }
+        if !self.shell.is_out_of_room() {
+            return ControlFlow::Continue(());
+        }
+        self.shell.gateway.disk.note_out_of_room(true);
+        let outcome = self.wait_for_full_disk();
+        self.shell.gateway.disk.note_out_of_room(false);
+        outcome
+    }
+
+    fn wait_for_full_disk(&self) -> ControlFlow<Ending> {
+        let began = Instant::now();
+        while self.shell.is_out_of_room() {
+            if began.elapsed() > FULL_DISK_PATIENCE {
+                return ControlFlow::Break(Ending::StateSync);
             }
+            self.answer_questions()?;
+            std::thread::sleep(FULL_DISK_POLL);
         }
         ControlFlow::Continue(())
+    }
+
+    fn answer_questions(&self) -> ControlFlow<Ending> {
+        loop {
+            match self.questions.try_recv() {
+                Ok(asker) => drop(asker.send(self.replica.report())),
+                Err(TryRecvError::Empty) => return ControlFlow::Continue(()),
+                Err(TryRecvError::Disconnected) => return ControlFlow::Break(Ending::Dismissed),
+            }
+        }
     }
 
     fn drive_to_end(&mut self) -> Result<Ending> {
@@ -290,6 +317,14 @@ fn stop_for_divergence(error: anyhow::Error) -> Result<Input> {
 }
 
 impl Shell {
+    /// Whether the memory is full of what the disk refuses. Until then the replica runs on, since
+    /// the checkpoint that frees both may be near.
+    fn is_out_of_room(&self) -> bool {
+        self.memory.is_full()
+            && (self.mesh.as_ref().is_some_and(|mesh| mesh.is_disk_failing())
+                || self.spiller.is_disk_failing())
+    }
+
     fn carry_out(
         &self,
         output: Output,

@@ -10,7 +10,9 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::{CheckpointStore, Retention};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Replica, Setup};
+use ledgerline_engine::{
+    Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Replica, Setup, Spill,
+};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
@@ -25,7 +27,7 @@ use crate::log::Log;
 use crate::log::cluster::{self, ClusterLog};
 use crate::log::embedded::EmbeddedLog;
 use crate::poison::{Sentry, Tenure};
-use crate::spill::spill_into;
+use crate::spill::Spiller;
 
 /// How many requests for a report may wait for the engine's thread.
 const MAX_QUESTIONS: usize = 256;
@@ -85,11 +87,18 @@ impl Node {
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
         let mesh = self.start_mesh(role, sentry.cases, bulletins, &inputs)?;
+        let spiller = Arc::new(Spiller::new(
+            self.own.dir.join(KEPT_PAYLOADS_FOLDER),
+            self.budget(role).spill_bytes(),
+            self.memory(),
+            inputs.clone(),
+        ));
         let shell = Shell {
             gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),
             memory: self.memory(),
+            spiller: spiller.clone(),
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             answers,
@@ -111,12 +120,7 @@ impl Node {
             layout: identity.layout.clone(),
             node,
             settings: self.config.settings(self.budget(role)),
-            spill: spill_into(
-                self.own.dir.join(KEPT_PAYLOADS_FOLDER),
-                self.budget(role).spill_bytes(),
-                self.memory(),
-                inputs.clone(),
-            ),
+            spill: Spill::shared(spiller),
             threads: start_threads(
                 self.config.cores(),
                 identity.layout.ranges_of(node.shard).count(),

@@ -117,3 +117,15 @@ fn a_partition_that_takes_no_results_holds_back_events_only_for_a_while() {
     let recalled = Input::Recalled(FIRST, vec![results(FIRST, 1, 0..500)]);
     assert_eq!(story.handle(recalled), "write 0: 0..500");
 }
+
+/// docs/kafka.md promises that the checkpoints keep a published result for so long.
+#[test]
+fn by_default_results_count_as_flushed_only_after_twelve_minutes() {
+    let mut story = Story::at(5, Settings::default());
+    while !story.said(|it| matches!(it, Output::Flushed(_))) {
+        assert!(story.now < Duration::from_secs(13 * 60), "they are kept for ever");
+        story.wait();
+        story.ends(5, 5);
+    }
+    assert!(story.now >= Duration::from_secs(12 * 60));
+}

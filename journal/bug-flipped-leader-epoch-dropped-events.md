@@ -22,6 +22,5 @@ and a batch with that offset and checksum counts as read, whatever its epoch. `a
 It still ran twice if one replica ordered it from a healthy copy while the other, which had not heard of that yet, read it from the damaged one. Now that other replica drops what it has read, and starts again from what was ordered.
 `a_batch_that_a_sibling_has_ordered_is_not_ordered_again_from_a_copy_with_a_later_leader_epoch` and the end of the test above failed before that. The race was not staged with whole nodes.
 
-**A second attack** found a case that is open. If the damaged batch is the last but one of its epoch, and claims the next, it looks just like a healthy batch before one that is too low. So it runs, and the next is held.
-That hold stays on a healthy copy too, where it wrongly blames the leader's disk. No event is skipped, but the only way out is a new topic. The expected failure is `high_leader_epoch_holds_a_healthy_copy`.
-Holding the earlier batch too would cure it, but `skip-input` would then give up a healthy batch wherever the later one is the damaged one, which a test forbids.
+**A second attack.** If the damaged batch is the last but one of its epoch, and claims the next, it looks just like a healthy batch before one that is too low. So it runs, and the next is held.
+That hold [used to stay on a healthy copy](bug-high-leader-epoch-held-a-healthy-copy.md). Holding the earlier batch too would have `skip-input` give up a healthy batch wherever the later one is the damaged one.

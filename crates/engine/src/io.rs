@@ -167,9 +167,16 @@ pub enum Stop {
 #[derive(Clone, Debug)]
 pub enum LogCommand {
     /// Send [`Input::Source`] for this partition from this position on, until paused. A reader that
-    /// is already past `from` goes on from where it is, unless its trail departs from that one.
+    /// is already past `from` goes on from where it is, unless its trail contradicts that one.
     /// It is first said once the lane is at its end.
     Follow {
+        /// The partition to read.
+        partition: Partition,
+        /// Everything before this is ordered or already handed over.
+        from: Position,
+    },
+    /// Like `Follow`, but a reader that is past `from` goes back, as it may have read another log.
+    Rewind {
         /// The partition to read.
         partition: Partition,
         /// Everything before this is ordered or already handed over.

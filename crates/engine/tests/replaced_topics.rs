@@ -82,7 +82,9 @@ fn after(replica: &mut Replica, input: Input) -> (Option<Position>, bool) {
     let (mut follows, mut has_decided) = (None, false);
     while let Some(output) = replica.poll(Duration::ZERO) {
         match output {
-            Output::Log(LogCommand::Follow { from, .. }) => follows = Some(from),
+            Output::Log(LogCommand::Follow { from, .. } | LogCommand::Rewind { from, .. }) => {
+                follows = Some(from)
+            }
             Output::Log(LogCommand::Decided(_)) => has_decided = true,
             _ => {}
         }
@@ -156,7 +158,9 @@ impl Leading {
     fn poll(&mut self) {
         while let Some(output) = self.replica.poll(self.now) {
             match output {
-                Output::Log(LogCommand::Follow { from, .. }) => self.follows = Some(from),
+                Output::Log(LogCommand::Follow { from, .. } | LogCommand::Rewind { from, .. }) => {
+                    self.follows = Some(from)
+                }
                 Output::Log(LogCommand::Append { batch, .. })
                     if !self.appended.contains(&batch) =>
                 {
@@ -217,5 +221,41 @@ fn a_batch_that_a_sibling_has_ordered_is_not_ordered_again_from_a_copy_with_a_la
         assert_eq!((it.events(), it.follows), (0, Some(ordered)));
         it.handle(Input::Source(chunk(ordered, damaged(10))));
         assert_eq!(it.events(), 1);
+    }
+}
+
+/// The sibling has also ordered the next batch. Positions of an earlier release have no trail.
+#[test]
+fn records_that_a_sibling_has_ordered_are_not_ordered_again_under_a_later_leader_epoch() {
+    for landmarks in [0, 2] {
+        let at = |epoch, offset, newest| at(epoch, offset, &[(0, 0, 10), newest][..landmarks]);
+        let (saved, ordered) = (at(0, 5, (0, 4, 10)), at(0, 12, (0, 9, 12)));
+        let damaged = |offset| at(1, offset, (1, 5, 11));
+        for read_first in 0..=2 {
+            let mut read = vec![chunk(saved, damaged(7)), chunk(damaged(7), damaged(9))];
+            let late = read.split_off(read_first);
+            let mut it = Leading::after(read, chunk(saved, ordered));
+            late.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
+            assert_eq!((it.events(), it.follows), (0, Some(ordered)));
+            it.handle(Input::Source(chunk(ordered, damaged(13))));
+            assert_eq!(it.events(), 1);
+        }
+    }
+}
+
+/// It is the sibling that has read offset 5 from the damaged copy. Offset 6 sorts before that.
+#[test]
+fn a_record_that_sorts_before_a_siblings_damaged_batch_is_not_passed_over() {
+    let (saved, ordered) = (at(0, 5, &[]), at(1, 6, &[(1, 5, 11)]));
+    let before = at(0, 7, &[(0, 5, 11), (0, 6, 12)]);
+    let [next, last] = [8, 9].map(|offset| at(1, offset, &[(0, 5, 11), (1, 7, 13)]));
+    for read_first in 0..=3 {
+        let mut read = vec![chunk(saved, before), chunk(before, next), chunk(next, last)];
+        let late = read.split_off(read_first);
+        let mut it = Leading::after(read, chunk(saved, ordered));
+        late.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
+        assert_eq!((it.events(), it.follows), (0, Some(ordered)));
+        it.handle(Input::Source(chunk(ordered, last)));
+        assert_eq!(it.events(), 3);
     }
 }

@@ -145,6 +145,7 @@ impl KafkaLog {
     pub fn handle(&self, command: LogCommand) {
         match command {
             LogCommand::Follow { partition, from } => self.wishes.follow(partition, from),
+            LogCommand::Rewind { partition, from } => self.wishes.rewind(partition, from),
             LogCommand::Pause(partition) => self.wishes.pause(partition),
             LogCommand::ReadLog { .. } | LogCommand::Append { .. } => {}
             LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),

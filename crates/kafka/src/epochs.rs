@@ -5,7 +5,9 @@
 //! record of where each epoch ends, which a reader at the end of the log never needs to ask for.
 
 use crate::look_back::SOME_BATCHES;
-use crate::{Batch, Batches, Connection, FetchOutcome, FetchPartition, Fetched, Position, Result};
+use crate::{
+    Batch, Batches, Connection, FetchOutcome, FetchPartition, Fetched, Landmark, Position, Result,
+};
 
 impl Connection {
     /// Cuts a fetch short before the first batch whose leader epoch is not the one that the leader
@@ -70,6 +72,9 @@ impl Connection {
         };
         let mut epochs = Batches::new(&bytes).flatten().map(|it| it.leader_epoch());
         let is_lower = epochs.next().is_some_and(|next| (0..batch.leader_epoch()).contains(&next));
-        Ok(is_lower && epochs.next() != Some(batch.leader_epoch()))
+        // If it does come back, either batch may be the damaged one. A reader may take this one only
+        // if it can know it again in a healthy copy.
+        let comes_back = epochs.next() == Some(batch.leader_epoch());
+        Ok(is_lower && !(comes_back && Landmark::of(batch).is_some()))
     }
 }

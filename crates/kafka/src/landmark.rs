@@ -46,17 +46,16 @@ impl From<Landmark> for (i32, i64, u32) {
     }
 }
 
-/// What a log has in a landmark's place.
+/// What a log has at an offset.
 enum Sight {
-    Same {
-        leader_epoch: i32,
-    },
-    Other {
-        leader_epoch: i32,
-    },
+    Batch(Landmark),
     Nothing,
     Trimmed,
-    /// Damage, compaction and denials prove nothing, and the reader meets them by itself.
+    /// A batch that compaction may have changed.
+    Rewritten,
+    /// No batch, though a later one follows.
+    Gap,
+    /// Damage and denials prove nothing, and the reader meets them by itself.
     Unreadable,
 }
 
@@ -74,15 +73,15 @@ impl Connection {
     ) -> Result<Option<Landmark>> {
         let current_leader_epoch = self.leader_epoch(partition)?;
         for &landmark in landmarks.iter().rev() {
-            let found = match self.look_at((partition, topic_id), landmark).await? {
-                Sight::Same { .. } | Sight::Trimmed => return Ok(None),
-                Sight::Unreadable => continue,
+            let found = match self.look_at((partition, topic_id), landmark.offset).await? {
+                Sight::Batch(it) if it.checksum != landmark.checksum => Some(it.leader_epoch),
+                Sight::Batch(_) | Sight::Trimmed => return Ok(None),
+                Sight::Rewritten | Sight::Gap | Sight::Unreadable => continue,
                 // No leader loses what it has committed in its own term.
                 Sight::Nothing if current_leader_epoch <= landmark.leader_epoch => {
                     return Ok(Some(landmark));
                 }
                 Sight::Nothing => None,
-                Sight::Other { leader_epoch } => Some(leader_epoch),
             };
             let is_reused =
                 |it| it == landmark.leader_epoch || it < landmark.leader_epoch && is_synced;
@@ -109,9 +108,10 @@ impl Connection {
         is_wary: bool,
     ) -> Result<Option<Landmark>> {
         let Some(&newest) = trail.last() else { return Ok(None) };
-        let sight = self.look_at((partition, topic_id), newest).await?;
-        if !matches!(sight, Sight::Nothing | Sight::Other { .. }) {
-            return Ok(None);
+        match self.look_at((partition, topic_id), newest.offset).await? {
+            Sight::Batch(it) if it.checksum != newest.checksum => {}
+            Sight::Nothing => {}
+            _ => return Ok(None),
         }
         if self.leader_epoch(partition)? <= newest.leader_epoch {
             return Ok(Some(newest));
@@ -127,25 +127,38 @@ impl Connection {
                 end < trail[0].offset && end > self.offset(partition, OffsetOf::Start).await?;
             return Ok(Some(newest).filter(|_| is_unknown && is_wary));
         };
-        let is_as_read = match self.look_at((partition, topic_id), shared).await? {
+        let is_as_read = match self.look_at((partition, topic_id), shared.offset).await? {
             Sight::Nothing => return Err(unreplicated()),
-            Sight::Other { .. } => false,
+            Sight::Batch(it) if it.checksum != shared.checksum => false,
             Sight::Trimmed if end <= self.offset(partition, OffsetOf::Start).await? => true,
-            Sight::Same { .. } | Sight::Trimmed | Sight::Unreadable => {
+            _ => {
                 self.end_of_epoch(partition, shared.leader_epoch).await?.is_none_or(|it| it >= end)
             }
         };
         Ok(Some(newest).filter(|_| !is_as_read))
     }
 
-    /// Whether this leader has that very batch, under the same leader epoch.
-    pub async fn still_has(
+    /// Whether this leader may be wrong to say that a record which was read under `leader_epoch` is
+    /// lost. It says so too if it believes a damaged leader epoch at or before that `offset`.
+    ///
+    /// If the offset may have been passed without a record, `is_record` is false.
+    pub async fn may_have_kept(
         &self,
-        partition: (&TopicPartition, TopicId),
-        landmark: Landmark,
+        (partition, topic_id): (&TopicPartition, TopicId),
+        (leader_epoch, offset): (i32, i64),
+        is_record: bool,
     ) -> Result<bool> {
-        let sight = self.look_at(partition, landmark).await?;
-        Ok(matches!(sight, Sight::Same { leader_epoch } if leader_epoch == landmark.leader_epoch))
+        let log_end = self.end_of_epoch(partition, self.leader_epoch(partition)?).await?;
+        Ok(match self.look_at((partition, topic_id), offset).await? {
+            Sight::Batch(it) => it.leader_epoch <= leader_epoch,
+            Sight::Rewritten => true,
+            Sight::Gap => is_record,
+            // It is above a new leader's high watermark for a moment.
+            Sight::Nothing if log_end.is_some_and(|end| offset < end) => {
+                return Err(Error::refused(partition, ErrorCode::OffsetNotAvailable));
+            }
+            Sight::Nothing | Sight::Trimmed | Sight::Unreadable => false,
+        })
     }
 
     fn leader_epoch(&self, partition: &TopicPartition) -> Result<i32> {
@@ -156,7 +169,7 @@ impl Connection {
     async fn look_at(
         &self,
         (partition, topic_id): (&TopicPartition, TopicId),
-        Landmark { offset, checksum, .. }: Landmark,
+        offset: i64,
     ) -> Result<Sight> {
         let (current_leader_epoch, from) = (self.leader_epoch(partition)?, Position::at(offset));
         let asked =
@@ -172,12 +185,12 @@ impl Connection {
             _ => return Ok(Sight::Unreadable),
         };
         let batch = Batches::new(&bytes).next().and_then(Result::ok).filter(|batch| {
-            (batch.base_offset()..batch.end_offset()).contains(&offset) && batch.verify().is_ok()
+            batch.leader_epoch() >= 0 && offset < batch.end_offset() && batch.verify().is_ok()
         });
-        Ok(match batch.as_ref().and_then(Landmark::of) {
+        Ok(match batch {
             None => Sight::Unreadable,
-            Some(it) if it.checksum == checksum => Sight::Same { leader_epoch: it.leader_epoch },
-            Some(Landmark { leader_epoch, .. }) => Sight::Other { leader_epoch },
+            Some(batch) if offset < batch.base_offset() => Sight::Gap,
+            Some(batch) => Landmark::of(&batch).map_or(Sight::Rewritten, Sight::Batch),
         })
     }
 

@@ -62,19 +62,6 @@ impl Trail {
             .any(|own| beginnings(*other).any(|at| other[at].0 == own.0 && other[at] != own))
     }
 
-    /// Whether the newest batch of `other` begins a later leader epoch here, as in a damaged copy.
-    pub fn repeats(&self, other: &Trail) -> bool {
-        other.last().is_some_and(|&(leader_epoch, offset, checksum)| {
-            let later = self.iter().find(|it| it.0 > leader_epoch);
-            later.is_some_and(|it| (it.1, it.2) == (offset, checksum))
-        })
-    }
-
-    /// Whether a reader with this trail must drop what it has read, and go back to `ordered`.
-    pub fn departs_from(&self, ordered: &Trail) -> bool {
-        self.contradicts(ordered) || self.repeats(ordered)
-    }
-
     pub(crate) fn is_unknown(&self) -> bool {
         self.count == 0
     }

@@ -21,6 +21,10 @@ pub(super) struct Queue {
     /// How many batches in a row have had no room left for it.
     pub times_left_out: u64,
     reader: ReaderState,
+    /// Whether the reader must be told to go back to `tail`.
+    must_rewind: bool,
+    /// Whether it ever had to. What it had sent by then may begin beyond `tail`.
+    has_rewound: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,6 +53,8 @@ impl Queue {
             unserved_since: None,
             times_left_out: 0,
             reader: ReaderState::Paused,
+            must_rewind: false,
+            has_rewound: false,
         }
     }
 
@@ -57,10 +63,8 @@ impl Queue {
     }
 
     pub fn push(&mut self, mut chunk: Chunk, now: Duration) -> Result<(), Stop> {
-        // Only a reader that began at the tail knows to leave out a batch that it meets again.
-        let may_repeat = chunk.from != self.tail && chunk.to.trail.repeats(&self.tail.trail);
-        if may_repeat || chunk.to.trail.contradicts(&self.tail.trail) {
-            self.recall_reader();
+        if departs(&chunk, self.tail) || (self.has_rewound && chunk.from > self.tail) {
+            self.rewind_reader();
             return Ok(());
         }
         if chunk.from > self.tail {
@@ -107,7 +111,7 @@ impl Queue {
     pub fn handle_ordered(&mut self, ordered: Position, is_ours: bool, now: Duration) {
         // What was read from another log says nothing of what follows `ordered`. After a batch of
         // our own the tail must not step back, as the batches under way hold records before it.
-        let is_other_log = !is_ours && self.tail.trail.departs_from(&ordered.trail);
+        let is_other_log = !is_ours && self.chunks.iter().any(|it| departs(it, ordered));
         while let Some(mut chunk) = self.pop() {
             if chunk.to > ordered && !is_other_log {
                 drop_before(&mut chunk, ordered);
@@ -116,10 +120,18 @@ impl Queue {
             }
         }
         self.unserved_since = (!self.is_empty()).then_some(now);
-        if ordered > self.tail || is_other_log {
+        if is_other_log {
+            self.tail = ordered;
+            self.rewind_reader();
+        } else if ordered > self.tail {
             self.tail = ordered;
             self.recall_reader();
         }
+    }
+
+    fn rewind_reader(&mut self) {
+        (self.must_rewind, self.has_rewound) = (true, true);
+        self.recall_reader();
     }
 
     /// Has the reader told once more where to follow from.
@@ -141,7 +153,11 @@ impl Queue {
             }
         } else if head.at_end && self.reader != ReaderState::Following {
             self.reader = ReaderState::Following;
-            context.log(LogCommand::Follow { partition: self.partition, from: self.tail });
+            let (partition, from) = (self.partition, self.tail);
+            context.log(match std::mem::take(&mut self.must_rewind) {
+                true => LogCommand::Rewind { partition, from },
+                false => LogCommand::Follow { partition, from },
+            });
         }
     }
 
@@ -156,6 +172,21 @@ impl Queue {
         self.bytes -= chunk.bytes();
         Some(chunk)
     }
+}
+
+/// Whether a chunk was read from another log than the one in which `position` was reached.
+///
+/// Within one log, leader epochs and offsets put records in the same order. Where they do not, a tail
+/// was lost or a leader epoch is damaged, and only a reader that starts at `position` can tell which.
+fn departs(chunk: &Chunk, position: Position) -> bool {
+    let Chunk { from, to, .. } = chunk;
+    let may_repeat = || {
+        to.leader_epoch > position.leader_epoch
+            && chunk.records().next().map_or(to.offset - 1, |(first, _)| first) < position.offset
+    };
+    let may_skip = || from.leader_epoch < position.leader_epoch && from.offset > position.offset;
+    to.trail.contradicts(&position.trail)
+        || (*from != position && *to > position && (may_repeat() || may_skip()))
 }
 
 /// Drops the records before `position`, which is before the chunk's end.

@@ -198,8 +198,12 @@ impl<'a> Cutter<'a> {
     }
 
     /// Messages of the old formats have no leader epoch, and must not sort before what they follow.
+    /// Nor must a batch that follows the newest landmark: the reader has checked that it is in the
+    /// same log, so one of the two epochs is damaged, and the records are good whichever it is.
     fn epoch_of(&self, leader_epoch: i32) -> i32 {
-        if leader_epoch < 0 { self.cut.to.leader_epoch } else { leader_epoch }
+        let Position { leader_epoch: own, trail, .. } = &self.cut.to;
+        let follows_landmark = trail.last().is_some_and(|newest| newest.0 == *own);
+        if leader_epoch < 0 || follows_landmark { leader_epoch.max(*own) } else { leader_epoch }
     }
 
     #[inline]

@@ -135,6 +135,16 @@ impl Holds {
         self.raise(name, "source_damaged", message);
     }
 
+    pub fn hold_doubtful_loss(&self, name: &TopicPartition, offset: i64) {
+        let message = format!(
+            "{name} is held, because its leader says that it has lost records that were read, up to \
+             offset {offset}, but may still have them under a damaged leader epoch. Move the \
+             leadership to another replica. If all say so, save the records that have no result, \
+             delete the topic, run `topics replace`, and send them again"
+        );
+        self.raise(name, "source_damaged", message);
+    }
+
     pub fn hold_restored(&self, name: &TopicPartition, lost: Landmark) {
         let Landmark { leader_epoch, offset, .. } = lost;
         let message = format!(

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
-use ledgerline_engine::Trail;
+use ledgerline_engine::{Position, Trail};
 use ledgerline_kafka::{
     self as kafka, Batches, BrokerId, Client, Connection, Fetched, Landmark, TopicPartition,
 };
@@ -129,9 +129,23 @@ impl Landmarks {
         self.check(name, trail, &self.recall(name, FIRST_STORE_PATIENCE).await).await
     }
 
-    /// Whether the partition's leader has that very batch, under the same leader epoch.
-    pub async fn is_kept(&self, name: &TopicPartition, batch: Landmark) -> kafka::Result<bool> {
-        self.leader_of(name).await?.still_has((name, self.topics.id(&name.topic)), batch).await
+    /// Whether a leader that says that it has lost the records from `end` up to `position` may be wrong.
+    ///
+    /// If only the newest landmark has a damaged leader epoch, the cutter knows it by its checksum.
+    pub async fn doubts_loss(
+        &self,
+        name: &TopicPartition,
+        Position { leader_epoch, offset, trail }: Position,
+        end: i64,
+    ) -> kafka::Result<bool> {
+        if end >= offset {
+            return Ok(false);
+        }
+        // The newest landmark may lie beyond the position.
+        let newest = trail.last().map_or(-1, |newest| newest.1);
+        let (partition, last) = ((name, self.topics.id(&name.topic)), newest.max(offset - 1));
+        let leader = self.leader_of(name).await?;
+        leader.may_have_kept(partition, (leader_epoch, last), newest >= end).await
     }
 
     async fn check(

@@ -25,8 +25,8 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Chunk, Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Scratch,
-    TopicPartition,
+    self as kafka, Batches, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched,
+    Scratch, TopicPartition,
 };
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
@@ -107,6 +107,8 @@ struct Source {
     mistrusts: u32,
     /// Whether the side job is that check. It is needed wherever the position moves meanwhile.
     is_checking: bool,
+    /// The position before which the leader was last found to have lost records.
+    lost_before: Option<Position>,
     marked: Marked,
 }
 
@@ -177,7 +179,7 @@ impl Sources {
         }
     }
 
-    fn grant(&mut self, partition: Partition, Wish { from, paused }: Wish) {
+    fn grant(&mut self, partition: Partition, Wish { from, rewinds, paused }: Wish) {
         let name = self.topics.names.source_partition(partition);
         let far = match (self.followed.get_mut(&name), from) {
             (None, None) => return,
@@ -194,12 +196,15 @@ impl Sources {
                     trusted: None,
                     mistrusts: 0,
                     is_checking: false,
+                    lost_before: None,
                     marked: Marked::default(),
                 };
                 self.followed.insert(name.clone(), source);
                 true
             }
-            (Some(source), Some(from)) if source.position.trail.departs_from(&from.trail) => {
+            (Some(source), Some(from))
+                if rewinds || source.position.trail.contradicts(&from.trail) =>
+            {
                 (source.position, source.trusted, source.is_checking) = (from, None, false);
                 true
             }
@@ -280,16 +285,7 @@ impl Sources {
                 }
             }
             Content::Records(fetched) => self.take_records(&name, fetched),
-            Content::Diverged { from, to } => {
-                (source.fetched_to, source.refusals) = (to.offset, None);
-                source.marked = Marked::default();
-                // A log that has an earlier leader's records there has lost at least the last one.
-                let is_older = to.leader_epoch.is_some_and(|it| it < source.position.leader_epoch);
-                if to.offset < from.offset || is_older {
-                    let first = to.offset.min(from.offset - 1);
-                    self.holds.report_lost_tail(&name, first..from.offset);
-                }
-            }
+            Content::Diverged { .. } => self.check_landmarks(&name, connection, content),
             // Missing and recreated topics are for the watch on topics to judge.
             Content::Failed { error, .. } if error.is_retriable() => {}
             Content::Failed { .. } if source.overtaken => self.seek(&name),
@@ -310,6 +306,15 @@ impl Sources {
     }
 
     fn take_records(&mut self, name: &TopicPartition, fetched: Fetched) {
+        // A later leader's records before the position are new only if a tail was lost there.
+        let Source { position, lost_before, .. } = self.followed[name];
+        if fetched.from.offset < position.offset
+            && lost_before != Some(position)
+            && (Batches::new(&fetched.bytes).flatten())
+                .any(|batch| batch.leader_epoch() > position.leader_epoch)
+        {
+            return self.seek(name);
+        }
         let doubted = match self.first_doubted(name, &fetched) {
             Ok(doubted) => doubted,
             Err(scan) => return self.look_for_markers(name, scan, fetched),

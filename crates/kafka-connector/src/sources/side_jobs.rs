@@ -32,9 +32,9 @@ pub(super) enum Finding {
     /// What the landmarks say of the log behind this connection of the consumer's, which brought this.
     /// The position was in this leader epoch.
     Overwritten((u64, i32), Content, kafka::Result<Option<kafka::Landmark>>),
-    /// The leader says that the log differs before the batch at this offset, and yet has that batch as
-    /// it was read. So it believes a damaged leader epoch, and going back would repeat records.
-    FalseDivergence(i64),
+    /// The leader says that it has lost the records up to this offset, but may only believe a damaged
+    /// leader epoch. Going back would then repeat them.
+    DoubtfulLoss(i64),
 }
 
 impl Sources {
@@ -58,20 +58,16 @@ impl Sources {
         content: Content,
     ) {
         let (landmarks, partition) = (self.landmarks.clone(), name.clone());
-        let Position { leader_epoch, trail, .. } = self.followed[name].position;
-        let said_lost = trail.last().copied().map(kafka::Landmark::from).filter(|newest| {
-            newest.leader_epoch == leader_epoch
-                && matches!(&content, Content::Diverged { to, .. } if to.offset < newest.offset)
-        });
+        let position = self.followed[name].position;
         self.start_side_job(name, async move {
-            let mut lost = landmarks.overwritten(&partition, trail).await;
-            if let (Ok(None), Some(newest)) = (&lost, said_lost) {
-                match landmarks.is_kept(&partition, newest).await {
-                    Ok(true) => return Finding::FalseDivergence(newest.offset),
+            let mut lost = landmarks.overwritten(&partition, position.trail).await;
+            if let (Ok(None), Content::Diverged { to, .. }) = (&lost, &content) {
+                match landmarks.doubts_loss(&partition, position, to.offset).await {
+                    Ok(true) => return Finding::DoubtfulLoss(position.offset - 1),
                     other => lost = other.map(|_| None),
                 }
             }
-            Finding::Overwritten((connection, leader_epoch), content, lost)
+            Finding::Overwritten((connection, position.leader_epoch), content, lost)
         });
         let source = self.source(name);
         (source.is_checking, source.marked) = (true, Marked::default());
@@ -145,6 +141,9 @@ impl Sources {
                     Content::Records(fetched) if !source.overtaken && !fetched.is_blocked() => {
                         self.take_records(name, fetched);
                     }
+                    Content::Diverged { from, to } if !source.overtaken => {
+                        self.go_back(name, from, to);
+                    }
                     _ => self.seek(name),
                 }
             }
@@ -155,8 +154,8 @@ impl Sources {
                 }
                 self.rest(name, HELD_PACE);
             }
-            Finding::FalseDivergence(offset) => {
-                self.holds.hold_falling_epoch(name, offset);
+            Finding::DoubtfulLoss(offset) => {
+                self.holds.hold_doubtful_loss(name, offset);
                 self.rest(name, HELD_PACE);
             }
             // The leader has changed or failed, which the consumer finds out too.
@@ -180,6 +179,18 @@ impl Sources {
                 self.fetch_from(name, at);
             }
         }
+    }
+
+    /// Reads on from where the leader's log differs from the one that was read.
+    fn go_back(&mut self, name: &TopicPartition, from: kafka::Position, to: kafka::Position) {
+        let position = self.followed[name].position;
+        self.source(name).lost_before = Some(position);
+        // A log that has an earlier leader's records there has lost at least the last one.
+        let is_older = to.leader_epoch.is_some_and(|it| it < position.leader_epoch);
+        if to.offset < from.offset || is_older {
+            self.holds.report_lost_tail(name, to.offset.min(from.offset - 1)..from.offset);
+        }
+        self.fetch_from(name, to);
     }
 
     /// Gives up only offsets that cannot be read even now, and that an operator has named or that

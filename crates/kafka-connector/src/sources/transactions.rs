@@ -29,7 +29,8 @@ impl Sources {
         let Source { position, mut marked, .. } = self.followed[name];
         let first = Batches::new(&fetched.bytes).flatten().find(|batch| {
             let end = Position::new(batch.leader_epoch(), batch.end_offset());
-            batch.is_transactional() && !batch.is_control() && end > position
+            let is_new = end > position || end.offset > position.offset;
+            batch.is_transactional() && !batch.is_control() && is_new
         });
         let Some(first) = first.map(|it| it.base_offset()) else { return Ok(None) };
         if self.coordinators.check(name, first).is_err() {

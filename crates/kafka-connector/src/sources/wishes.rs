@@ -25,6 +25,8 @@ pub struct Wishes {
 #[derive(Default)]
 pub(super) struct Wish {
     pub from: Option<Position>,
+    /// Whether a reader that is past `from` must go back.
+    pub rewinds: bool,
     pub paused: bool,
 }
 
@@ -35,7 +37,17 @@ impl Wishes {
     }
 
     pub fn follow(&self, partition: Partition, from: Position) {
-        self.pending.lock().insert(partition, Wish { from: Some(from), paused: false });
+        self.wish_from(partition, from, false);
+    }
+
+    pub fn rewind(&self, partition: Partition, from: Position) {
+        self.wish_from(partition, from, true);
+    }
+
+    fn wish_from(&self, partition: Partition, from: Position, rewinds: bool) {
+        let mut pending = self.pending.lock();
+        let wish = pending.entry(partition).or_default();
+        *wish = Wish { from: Some(from), rewinds: rewinds || wish.rewinds, paused: false };
         self.changed.notify_one();
     }
 

@@ -1,5 +1,6 @@
 //! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
 
+mod believed_epochs;
 mod odd_sources;
 mod restores;
 mod retention;

@@ -8,22 +8,22 @@ use ledgerline_kafka::{BatchWriter, Compression, TopicPartition};
 use super::*;
 
 const START: Position = Position::START;
-const HEADER_BYTES: usize = 61;
+pub const HEADER_BYTES: usize = 61;
 const ZSTD: u8 = 4;
 const OFFSET_AT: usize = 7;
-const FORMAT_AT: usize = 16;
-const CODEC_AT: usize = 22;
+pub const FORMAT_AT: usize = 16;
+pub const CODEC_AT: usize = 22;
 const LAST_OFFSET_DELTA_AT: usize = 26;
 const COUNT_AT: usize = 60;
 
-fn plain(values: &[impl AsRef<[u8]>]) -> Vec<u8> {
+pub fn plain(values: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let mut writer = BatchWriter::default();
     values.iter().for_each(|value| writer.push(None, Some(value.as_ref()), &[]));
     writer.finish(None, Compression::None).into()
 }
 
 /// Makes the length and the checksum match.
-fn sealed(mut batch: Vec<u8>) -> Vec<u8> {
+pub fn sealed(mut batch: Vec<u8>) -> Vec<u8> {
     let length = batch.len() as u32 - 12;
     batch[8..12].copy_from_slice(&length.to_be_bytes());
     let checksum = crc_fast::crc32_iscsi(&batch[21..]);
@@ -64,7 +64,7 @@ impl Ledger {
         move |change| file.write_all_at(&change(stored.clone()), at).unwrap()
     }
 
-    async fn following(&self) -> Node {
+    pub async fn following(&self) -> Node {
         let node = self.start().await;
         node.catch_up();
         node.follow(0, START);
@@ -72,7 +72,7 @@ impl Ledger {
     }
 }
 
-fn set(at: usize, byte: u8) -> impl Fn(Vec<u8>) -> Vec<u8> {
+pub fn set(at: usize, byte: u8) -> impl Fn(Vec<u8>) -> Vec<u8> {
     move |mut batch| {
         batch[at] = byte;
         batch
@@ -264,7 +264,7 @@ async fn a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_r
     // This reader has not heard that its sibling ordered the batch, and goes back when it does.
     let (node, mut at) = (ledger.following().await, START);
     node.values_until(&mut at, "c");
-    node.follow(0, ordered);
+    node.log.handle(LogCommand::Rewind { partition: partition(0), from: ordered });
     assert_eq!(node.values_until(&mut ordered, "c"), ["c"]);
 }
 
@@ -387,7 +387,7 @@ async fn a_batch_too_large_to_fetch_holds_only_its_partition_until_it_is_skipped
 }
 
 /// Rewrites a batch of three records as compaction would if it kept only the one at `delta`.
-fn keep_only(delta: u8) -> impl Fn(Vec<u8>) -> Vec<u8> {
+pub fn keep_only(delta: u8) -> impl Fn(Vec<u8>) -> Vec<u8> {
     move |stored| {
         // One record takes the room of the three.
         let mut record = plain(&["c".repeat(17)]).split_off(HEADER_BYTES);

@@ -346,6 +346,7 @@ impl World<'_> {
     fn carry_out_for_log(&mut self, id: ProcessId, command: LogCommand) -> Verdict {
         match command {
             LogCommand::Follow { partition, from } => self.follow(id, partition, from),
+            LogCommand::Rewind { partition, from } => self.rewind(id, partition, from),
             LogCommand::Pause(partition) => self.stop_following(id, partition),
             LogCommand::ReadLog { lane, offset } => self.read_log(id, lane, offset),
             LogCommand::Append { lane, batch } => self.append(id, lane, &batch),

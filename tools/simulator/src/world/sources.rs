@@ -124,6 +124,15 @@ impl World<'_> {
         }
     }
 
+    pub(super) fn rewind(&mut self, id: ProcessId, partition: Partition, from: Position) {
+        self.coverage.note("sources rewound");
+        let waiting = &mut self.sources.get_mut(&partition).expect("it was followed").waiting;
+        let was_waiting = waiting.extract_if(.., |it| *it == id).count() > 0;
+        let reader = self.process(id).readers.entry(partition).or_default();
+        (reader.position, reader.is_busy) = (from, reader.is_busy && !was_waiting);
+        self.follow(id, partition, from);
+    }
+
     pub(super) fn stop_following(&mut self, id: ProcessId, partition: Partition) {
         self.coverage.note("sources paused");
         self.process(id).readers.entry(partition).or_default().follows = false;

@@ -41,6 +41,7 @@ impl Log for EmbeddedLog {
             LogCommand::ReadLog { offset, .. } => self.order_log.read(offset as u64),
             LogCommand::Append { batch, .. } => self.order_log.append(batch),
             LogCommand::Follow { .. }
+            | LogCommand::Rewind { .. }
             | LogCommand::Pause(_)
             | LogCommand::Publish { .. }
             | LogCommand::PublishedElsewhere(_)

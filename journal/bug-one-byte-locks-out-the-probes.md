@@ -7,8 +7,8 @@ And any request counted as use, so a stranger could also keep a place by asking 
 
 **The fix.** Only a request that passes the check of its token counts as use. The sweep covers handshakes too. A connection that has never been used gets a quarter of a second to finish, and is then dropped.
 
-**What it costs.** While every place is taken, a new client must begin a request within a second or two, and a probe's connection is not kept alive. A stranger who keeps the listen backlog full
-still delays a probe, by about 2 s for each 1,024 connections ahead of it on the smallest node. That was reasoned and not measured.
+**What it costs.** While every place is taken, a new client must begin a request within a second or two, and a probe's connection is not kept alive. A stranger who kept the listen backlog full
+could still delay a probe for too long, which is [a bug of its own](bug-a-flood-of-strangers-silences-the-probes.md).
 
 **The test.** `strangers_give_up_their_places_whether_they_dawdle_or_keep_asking`.
 

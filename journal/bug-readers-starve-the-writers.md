@@ -7,8 +7,8 @@
 **The fix.** Reads have a pool of their own, and too large a read is refused before it reserves anything.
 
 **What it costs.** Reads in progress get five eighths of the room that they could take before, and a node may use that much more memory: 20 MiB on the smallest.
-Readers can still crowd out each other. They also still share the pool for unusually large answers, without which no ordinary result fails.
+Readers can still crowd out each other.
 
 **The test.** `readers_that_take_all_their_room_leave_the_writers_theirs`.
 
-**The attack.** Posts were served beside 1,100 connections with the `read` token that each left a request unfinished. Two things are still shared, which was read and not tried: the places for connections, which busy readers can hold, and the room for unusually large answers.
+**The attack.** Posts were served beside 1,100 connections with the `read` token that each left a request unfinished. The places for connections and the room for unusually large answers were still shared, which is [a bug of its own](bug-busy-readers-hold-every-place.md).

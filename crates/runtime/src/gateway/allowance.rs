@@ -24,13 +24,20 @@ impl Allowance {
     /// Makes room for an answer of this size in all, if there is any.
     #[inline]
     pub fn covers(&self, bytes: usize) -> bool {
-        bytes <= self.typical_bytes || self.grow_to(bytes - self.typical_bytes)
+        self.covers_leaving(bytes, 0)
     }
 
-    fn grow_to(&self, extra_bytes: usize) -> bool {
+    /// The same, but it never takes the last `left_bytes` of the pool.
+    #[inline]
+    pub fn covers_leaving(&self, bytes: usize, left_bytes: usize) -> bool {
+        bytes <= self.typical_bytes || self.grow_to(bytes - self.typical_bytes, left_bytes)
+    }
+
+    fn grow_to(&self, extra_bytes: usize, left_bytes: usize) -> bool {
         let mut extra = self.extra.lock();
         let missing = u32::try_from(extra_bytes.saturating_sub(extra.num_permits()));
         let more = extra.semaphore().clone().try_acquire_many_owned(missing.unwrap_or(u32::MAX));
-        more.map(|more| extra.merge(more)).is_ok()
+        let leaves_enough = missing == Ok(0) || extra.semaphore().available_permits() >= left_bytes;
+        more.ok().filter(|_| leaves_enough).map(|more| extra.merge(more)).is_some()
     }
 }

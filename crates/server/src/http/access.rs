@@ -54,6 +54,10 @@ pub(super) async fn check(
             needed.name(),
             shown.name()
         )),
+        (Some(_), Some(Role::Read)) => {
+            Use::note_reader(&request);
+            return next.run(request).await;
+        }
         (Some(_), Some(_)) => {
             Use::note(&request);
             return next.run(request).await;

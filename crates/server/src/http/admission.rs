@@ -28,6 +28,8 @@ pub(super) struct Admission {
     requests: Arc<Semaphore>,
     /// For what answers take beyond their typical size.
     large_answers: Arc<Semaphore>,
+    /// What the answers to reads must leave of that.
+    posts_share_bytes: usize,
     pool_bytes: usize,
 }
 
@@ -47,8 +49,10 @@ pub(super) struct Unread {
 
 impl Admission {
     pub fn new(pool_bytes: usize) -> Admission {
-        let [requests, large_answers] = [(); 2].map(|()| Arc::new(Semaphore::new(pool_bytes)));
-        Admission { requests, large_answers, pool_bytes }
+        let posts_share_bytes = pool_bytes / 4;
+        let [requests, large_answers] =
+            [pool_bytes, pool_bytes + posts_share_bytes].map(|it| Arc::new(Semaphore::new(it)));
+        Admission { requests, large_answers, posts_share_bytes, pool_bytes }
     }
 
     /// A smaller pool for reads, so that readers cannot keep writers out. Even on the smallest node
@@ -71,7 +75,7 @@ impl Admission {
             let advice = format!("an answer may have {most_bytes} bytes; ask for fewer rows");
             return Err(Kind::TooLarge.because(advice));
         }
-        if allowance.covers(bytes) { Ok(()) } else { Err(overloaded()) }
+        allowance.covers_leaving(bytes, self.posts_share_bytes).then_some(()).ok_or_else(overloaded)
     }
 
     /// Makes room for a request that has no body.
@@ -187,4 +191,21 @@ fn reserve(free: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit, 
 
 fn overloaded() -> Error {
     Kind::Overloaded.because("too many requests are in progress; send less at once")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_with_large_answers_leave_room_for_large_results() {
+        const POOL_BYTES: usize = 32 << 20;
+        let posts = Admission::new(POOL_BYTES);
+        let reads = posts.for_reads();
+        let allowance = |of: &Admission| of.allow(&mut of.enter().ok().unwrap(), 0);
+        let read = |bytes| Some(allowance(&reads)).filter(|it| reads.check(it, bytes).is_ok());
+        let largest = read(POOL_BYTES).expect("the largest answer fits");
+        let _held = (largest, Vec::from_iter((0..100).map(|_| read(1 << 20))));
+        assert!(allowance(&posts).covers(POOL_BYTES / 4));
+    }
 }

@@ -22,6 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::arrivals::Watched;
+use super::floods::Floods;
 use super::pauses::{Connection, HEARTBEAT, Pauses};
 use crate::server::BACKLOG;
 
@@ -43,6 +44,10 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(120);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A stranger's connection that is being closed gets this long to finish what it has begun.
 const STRANGER_PATIENCE: Duration = Duration::from_millis(250);
+/// In a [flood](Floods) a stranger keeps its place this long for each that the port has. A full
+/// backlog is then got through in two seconds.
+const TENURE_PER_PLACE: Duration = Duration::from_micros(500);
+const LEAST_TENURE: Duration = Duration::from_millis(100);
 /// A client that stops reading its answer for this long gives up the answer's room.
 #[cfg(target_os = "linux")]
 const UNREAD_PATIENCE_MS: u32 = 30_000;
@@ -66,6 +71,18 @@ impl Use {
         }
     }
 
+    /// Notes that it comes from a client that may only read. It gets its answer, but the next
+    /// sweeps close its connection however busy that is, so that readers cannot keep writers out.
+    pub fn note_reader(request: &Request) {
+        if let Some(it) = request.extensions().get::<Arc<Use>>() {
+            it.is_clients.store(true, Relaxed);
+        }
+    }
+
+    fn is_strangers(&self) -> bool {
+        !self.is_clients.load(Relaxed)
+    }
+
     /// Returns once two sweeps have come with no use between them.
     async fn until_idle(&self, sweeps: &Notify) {
         sweeps.notified().await;
@@ -81,6 +98,8 @@ pub(super) struct Places {
     most: usize,
     /// The backlog is emptied after a pause. Connections beyond this many are then closed unread.
     most_after_a_pause: usize,
+    /// How long a stranger keeps one in a flood.
+    tenure: Duration,
 }
 
 impl Places {
@@ -98,7 +117,8 @@ impl Places {
 
     fn within(most: u64, files: usize) -> Places {
         let most = files.min(most as usize);
-        Places { most, most_after_a_pause: most + most / 4 }
+        let tenure = LEAST_TENURE.max(TENURE_PER_PLACE * most as u32);
+        Places { most, most_after_a_pause: most + most / 4, tenure }
     }
 }
 
@@ -107,21 +127,24 @@ pub(super) async fn serve(
     listener: TcpListener,
     acceptor: Acceptor,
     router: Router,
-    Places { most, most_after_a_pause }: Places,
+    Places { most, most_after_a_pause, tenure }: Places,
     closing: CancellationToken,
 ) {
     let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (sweeps, mut swept_at) = (Arc::new(Notify::new()), Instant::now());
+    let mut floods = Floods::new(most, tenure);
     // One connection is accepted beyond the bound, and waits here. That shows when clients began to
     // wait, and none in the backlog has come before then.
     let (mut next, mut waiting_since) = (None, None::<Moment>);
-    let start = |socket, made_after, waiting_since: Option<Moment>| {
+    let start = |socket, made_after, waiting_since: Option<Moment>, floods: &Floods| {
         let unread_for = waiting_since.map_or(Duration::ZERO, |it| Moment::now().since(it));
         let connection = Connection { pauses: pauses.clone(), made_after, unread_for };
         let endings = (closing.child_token(), sweeps.clone());
-        converse((socket, connection), acceptor.clone(), router.clone(), endings)
+        let (usage, acceptor, router) = (Arc::<Use>::default(), acceptor.clone(), router.clone());
+        let conversation = converse((socket, connection, usage.clone()), acceptor, router, endings);
+        within_tenure(conversation, floods.tenure(), usage)
     };
     loop {
         let count = pauses.count();
@@ -132,7 +155,7 @@ pub(super) async fn serve(
             let failure = (0..2 * BACKLOG).find_map(|_| {
                 match next.take().map_or_else(|| accept_waiting(&listener), Ok) {
                     Ok(socket) if connections.len() < most_after_a_pause => {
-                        connections.spawn(start(socket, made_after, waiting_since));
+                        connections.spawn(start(socket, made_after, waiting_since, &floods));
                     }
                     Ok(_closed_unread) => {}
                     Err(error) => return Some(error),
@@ -145,7 +168,7 @@ pub(super) async fn serve(
             }
         }
         if let Some(socket) = next.take_if(|_| connections.len() < most) {
-            connections.spawn(start(socket, made_after, waiting_since));
+            connections.spawn(start(socket, made_after, waiting_since, &floods));
         }
         if next.is_some() {
             waiting_since.get_or_insert_with(Moment::now);
@@ -160,6 +183,7 @@ pub(super) async fn serve(
             }
         }
         let is_crowded = connections.len() >= most || waiting_since.is_some();
+        floods.update(is_crowded);
         if is_crowded && swept_at.elapsed() >= SWEEP_INTERVAL {
             swept_at = Instant::now();
             sweeps.notify_waiters();
@@ -167,7 +191,11 @@ pub(super) async fn serve(
         tokio::select! {
             () = closing.cancelled() => break,
             _ = heartbeat.tick() => {}
-            Some(_) = connections.join_next() => {}
+            Some(ending) = connections.join_next() => {
+                if matches!(ending, Ok(Ending::StrangerEvicted)) {
+                    floods.note_eviction();
+                }
+            }
             accepted = listener.accept(), if next.is_none() => match accepted {
                 Ok((socket, _)) => next = Some(socket),
                 Err(error) => {
@@ -189,24 +217,43 @@ fn accept_waiting(listener: &TcpListener) -> io::Result<TcpStream> {
     socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket))
 }
 
+enum Ending {
+    StrangerEvicted,
+    Other,
+}
+
+/// Drops the conversation if it is still a stranger's when its tenure ends.
+async fn within_tenure(
+    conversation: impl Future<Output = Ending>,
+    tenure: impl Future<Output = ()>,
+    usage: Arc<Use>,
+) -> Ending {
+    let mut conversation = pin!(conversation);
+    tokio::select! {
+        biased;
+        ending = &mut conversation => return ending,
+        () = tenure => {}
+    }
+    if usage.is_strangers() { Ending::StrangerEvicted } else { conversation.await }
+}
+
 /// A connection's errors are its client's business, so they are not reported.
 async fn converse(
-    (socket, about): (TcpStream, Connection),
+    (socket, about, usage): (TcpStream, Connection, Arc<Use>),
     acceptor: Acceptor,
     router: Router,
     (closing, sweeps): (CancellationToken, Arc<Notify>),
-) {
+) -> Ending {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
-    let usage = Arc::new(Use::default());
     let mut ending = pin!(closing.run_until_cancelled(usage.until_idle(&sweeps)));
     let socket = tokio::select! {
         biased;
-        _ = &mut ending => return,
+        _ = &mut ending => return Ending::StrangerEvicted,
         secured = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket)) => secured,
     };
-    let Ok(Ok(socket)) = socket else { return };
+    let Ok(Ok(socket)) = socket else { return Ending::Other };
     let (socket, arrival) = Watched::new(socket, about.unread_for);
     let service = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
@@ -222,20 +269,46 @@ async fn converse(
     let mut connection = pin!(connection);
     tokio::select! {
         biased;
-        _ = connection.as_mut() => return,
+        _ = connection.as_mut() => return Ending::Other,
         _ = ending => {}
     }
     // A client's request that is under way still gets its answer.
     connection.as_mut().graceful_shutdown();
     let has_ended = timeout(STRANGER_PATIENCE, connection.as_mut()).await.is_ok();
-    if !has_ended && usage.is_clients.load(Relaxed) {
+    if usage.is_strangers() {
+        return Ending::StrangerEvicted;
+    }
+    if !has_ended {
         let _ = connection.await;
     }
+    Ending::Other
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
+
+    /// Sweeps alone would take over six minutes to reach the probe.
+    #[tokio::test]
+    async fn a_probe_gets_through_a_backlog_that_is_full_of_strangers() {
+        let listener = crate::listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let _strangers =
+            Vec::from_iter((0..400).map(|_| std::net::TcpStream::connect(address).unwrap()));
+        let places = Places { most: 2, most_after_a_pause: 2, tenure: Duration::from_millis(5) };
+        let router = Router::new().fallback(async || "alive");
+        tokio::spawn(serve(listener, Acceptor::default(), router, places, Default::default()));
+        let probe = async || {
+            let mut socket = TcpStream::connect(address).await?;
+            socket.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").await?;
+            socket.read_u8().await
+        };
+        // On a slow machine the probe may itself outstay so short a tenure.
+        let is_answered = async { while probe().await.is_err() {} };
+        timeout(Duration::from_secs(120), is_answered).await.expect("the probe gets in");
+    }
 
     #[test]
     fn strangers_hold_at_most_a_quarter_of_a_nodes_memory_even_after_a_pause() {

@@ -10,6 +10,7 @@ mod connections;
 mod console;
 mod error;
 mod events;
+mod floods;
 mod idempotency;
 mod operations;
 mod pauses;

@@ -1,6 +1,6 @@
 //! What strangers may send to the HTTP port.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
@@ -289,6 +289,42 @@ fn silent_strangers_leave_the_ledger_its_files() {
         match status_of(waiting) {
             Some(200) => break,
             other => assert!(began.elapsed() < patience, "the answer is {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn busy_readers_in_every_place_let_a_writer_in() {
+    const MOST_FILES: u32 = 512;
+    let site = Site::with_vectors();
+    drop(site.serve());
+    let mut config = std::fs::read_to_string(site.config()).unwrap() + "\n[security.tokens]\n";
+    for role in ["read", "write"] {
+        std::fs::write(site.dir().join(role), role.repeat(8)).unwrap();
+        config += &format!("{role} = {{ file = \"{role}\" }}\n");
+    }
+    std::fs::write(site.config(), config).unwrap();
+    let server = Site::serve_by(with_few_files(MOST_FILES, &site.serve_command()));
+    let address = &server.client.address;
+    let token = |role: &str| format!("Authorization: Bearer {}\r\n", role.repeat(8));
+    let read = format!("GET /v1/tables/wallets/rows/1 HTTP/1.1\r\n{}\r\n", token("read"));
+    let mut readers = Vec::from_iter((0..MOST_FILES / 4).map(|_| send(address, read.as_bytes())));
+    readers.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let began = Instant::now();
+    // A ledger that finds that it was paused refuses or closes what is in its backlog.
+    loop {
+        let writer = send(address, &request("POST", TRANSFER.as_bytes(), &token("write"), b"{}"));
+        writer.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        while writer.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            assert!(began.elapsed() < PATIENCE, "the writer is still kept out");
+            for socket in &mut readers {
+                let _ = (socket.write(read.as_bytes()), socket.read(&mut [0; 4096]));
+            }
+        }
+        writer.set_read_timeout(Some(PATIENCE)).unwrap();
+        match status_of(writer) {
+            Some(200) => break,
+            other => assert!(began.elapsed() < PATIENCE, "the answer is {other:?}"),
         }
     }
 }

@@ -11,5 +11,5 @@ With only a recording there is no ledger to ask, and the verdict says that the t
 
 **The test.** `verify_fails_while_kafka_lacks_results_that_a_checkpoint_counts` and `verify_fails_if_there_is_nothing_to_check_or_the_ledger_has_lost_what_it_answered`.
 
-**The attack.** It passed a right ledger just after an outage of Kafka, and failed once the nodes were gone. With a `--snapshot` that is older than some results, it checks the tables only as of that snapshot, unless `--stream-snapshot` is given too.
+**The attack.** It passed a right ledger just after an outage of Kafka, and failed once the nodes were gone. A `--snapshot` that was older than some results still [left the final tables unchecked](bug-verify-trusts-an-old-snapshot.md).
 The stricter check then failed a right ledger on a crowded machine, because it gave a broker only as long to answer as a late result gets. A broker now has at least 30 s.

@@ -35,7 +35,7 @@ pub struct Verify {
     #[arg(long, value_name = "DIR", requires = "config")]
     final_snapshot: Option<PathBuf>,
     /// Afterwards, checks a snapshot as it is read from the checkpoint store, which needs no disk.
-    /// With --config and no other snapshot, this is the default
+    /// With --config, this is the default unless another snapshot includes the last result
     #[arg(long, requires = "config")]
     stream_snapshot: bool,
     /// Streams only about one in N of the entries; one that is missing then goes unnoticed
@@ -68,13 +68,13 @@ impl Verify {
             "there is no event to check. If any were sent, they are lost, or this is not their \
              ledger or their recording"
         );
-        // Results alone say nothing of what the ledger still holds.
-        let has_snapshot = !self.snapshots.is_empty() || self.final_snapshot.is_some();
+        // Neither results nor an older snapshot say what the ledger still holds.
+        let has_snapshot = run.has_compared_the_end() || self.final_snapshot.is_some();
         if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot || !has_snapshot) {
             eprintln!("Streaming and checking a final snapshot");
             let stream = snapshot::stream(&application, config).await.context(
                 "the results are right, but the tables cannot be checked. Start the ledger, or \
-                 give a --snapshot",
+                 give a --snapshot that includes the last result",
             )?;
             let (epoch, one_entry_in) = (stream.epoch().0, self.sample_entries.get());
             let tables = Streamed { application: &application, stream, one_entry_in };
@@ -87,9 +87,9 @@ impl Verify {
         }
         let (checked, seconds) = (run.checked(), started.elapsed().as_secs());
         match self.sample_entries.get() {
-            _ if checked.snapshots == 0 => println!(
-                "verify passed: {checked}, in {seconds} s. The ledger's tables were NOT checked; \
-                 give --config or --snapshot for that"
+            _ if !run.has_compared_the_end() => println!(
+                "verify passed: {checked}, in {seconds} s. The ledger's final tables were NOT \
+                 checked; give --config, or a --snapshot that includes the last result"
             ),
             1 => println!("verify passed: {checked}, in {seconds} s"),
             n => println!("verify passed: {checked} (1 in {n} of the entries), in {seconds} s"),

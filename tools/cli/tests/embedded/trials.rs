@@ -80,11 +80,14 @@ fn verify_fails_if_there_is_nothing_to_check_or_the_ledger_has_lost_what_it_answ
     let error = fails(&mut verify(&site));
     assert!(error.contains("no event to check"), "{error}");
 
+    let (older, _) = site.export();
     succeeds(bench(&server, "1000").arg("--record").arg(recording.path()));
     succeeds(&mut verify(&site));
     let emptied = generated_site();
     let _server = emptied.serve();
     let error = fails(&mut verify(&emptied));
+    assert!(error.contains("the contract is broken (Snapshots)"), "{error}");
+    let error = fails(verify(&emptied).arg("--snapshot").arg(older.path()));
     assert!(error.contains("the contract is broken (Snapshots)"), "{error}");
 }
 

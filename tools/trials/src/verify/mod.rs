@@ -125,6 +125,8 @@ pub struct SerialRun {
     model: Model,
     starting_totals: Totals,
     last_place: Option<Place>,
+    /// Whether a snapshot has been compared since the last event.
+    has_compared_the_end: bool,
     checked: Checked,
     verdicts: Vec<Place>,
 }
@@ -133,8 +135,8 @@ impl SerialRun {
     /// Starts from the ledger's starting tables.
     pub fn new(model: Model) -> SerialRun {
         let starting_totals = model.totals();
-        let (last_place, checked, verdicts) = Default::default();
-        SerialRun { model, starting_totals, last_place, checked, verdicts }
+        let (last_place, has_compared_the_end, checked, verdicts) = Default::default();
+        SerialRun { model, starting_totals, last_place, has_compared_the_end, checked, verdicts }
     }
 
     /// Lets the events at these places, and no others, be rejected as poison.
@@ -195,6 +197,11 @@ impl SerialRun {
         self.checked
     }
 
+    /// Whether some snapshot has shown the tables as they are after the last replayed event.
+    pub fn has_compared_the_end(&self) -> bool {
+        self.has_compared_the_end
+    }
+
     /// The tables after the last replayed event.
     pub fn model(&self) -> &Model {
         &self.model
@@ -221,6 +228,7 @@ impl SerialRun {
                 answer.outcome
             ));
         }
+        self.has_compared_the_end = false;
         self.checked.events += 1;
         self.checked.rejected += u64::from(matches!(serial, Outcome::Rejected(_)));
         Ok(())
@@ -247,6 +255,7 @@ impl SerialRun {
         if !differences.is_empty() {
             return Promise::Snapshots.broken(format!("in {name}, {differences}"));
         }
+        self.has_compared_the_end = true;
         self.checked.snapshots += 1;
         self.checked.snapshot_rows += found.rows;
         Ok(())

@@ -321,6 +321,29 @@ fn a_request_with_a_key_must_be_in_the_topic_of_posted_events_once() {
 }
 
 #[test]
+fn a_request_that_runs_after_a_read_that_followed_its_expiry_is_caught() {
+    fn expired() -> Story {
+        let mut story = Story::correct();
+        let copy = |span, reply| KeyedCopy { body: 0, span, reply };
+        let first = copy(story.now(0)..story.now(500), Reply::Unknown);
+        story.epoch += 130;
+        let copies = vec![first, copy(story.now(0)..story.now(500), Reply::Expired)];
+        let bodies = vec![vec![transfer("g")]];
+        story.record.keyed.push(Keyed { key: "key".into(), bodies, copies });
+        story
+    }
+    let mut story = expired();
+    story.publish(&["g"]);
+    story.read();
+    story.check().unwrap();
+    let late: Plant = ("it runs after the read", |story| {
+        story.read();
+        story.publish(&["g"]);
+    });
+    assert_caught(expired, Promise::RealTimeOrder, &[late]);
+}
+
+#[test]
 fn a_source_that_is_synced_may_lose_nothing() {
     let whole: Plant = ("a result outlives its input", |story| story.sources = Sources::Whole);
     assert_caught(Story::with_lost_tail, Promise::OneResultEach, &[whole]);

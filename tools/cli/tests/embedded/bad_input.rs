@@ -109,7 +109,8 @@ fn a_ledger_in_an_older_format_is_refused_and_left_as_it_is() {
 
 #[test]
 fn a_ledger_that_lost_its_log_or_checkpoints_is_not_started_afresh() {
-    for parts in [&["order-log"][..], &["checkpoints"], &["checkpoints", "store"]] {
+    let all = ["checkpoints", "store", "order-log"];
+    for parts in [&all[2..], &all[..1], &all[..2], &all] {
         let site = used_site();
         parts.iter().for_each(|part| fs::remove_dir_all(site.dir().join(part)).unwrap());
         let error = fails(&mut site.serve_command());

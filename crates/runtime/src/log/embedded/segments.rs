@@ -72,13 +72,14 @@ impl Segments {
         create().with_context(|| format!("could not create the order log in {}", folder.display()))
     }
 
-    /// Whether `folder` holds a log that has ever been opened, and so may hold events.
+    /// Whether `folder` holds a log that has ever been opened, and so may hold events, or has held one.
     pub fn was_opened(folder: &Path) -> bool {
         let is_new = |first_offset| {
             let metadata = fs::metadata(segment_path(folder, first_offset));
             first_offset == 0 && metadata.is_ok_and(|file| file.len() <= LABEL_BYTES as u64)
         };
         match list(folder) {
+            _ if synced_end::path(folder).exists() => true,
             Ok(first_offsets) => !first_offsets.into_iter().all(is_new),
             Err(error) => error.kind() != ErrorKind::NotFound,
         }

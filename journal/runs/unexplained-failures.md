@@ -11,15 +11,16 @@ Each of these happened once while the bugs of 61cd04c were being fixed, on a 32-
 | `no_committed_record_is_lost_or_changed_and_progress_resumes` | A log server had ended by itself, and logged nothing. | A signal from outside would fit. It passed when run again, and the rig now prints the exit status. |
 
 The log servers' chaos test once gave no result for 300 s on starved cores, at 61cd04c with seed 760456913027546. That is not explained either, though [copies that choked the order log](../bug-copies-choke-the-order-log.md) would fit.
+That seed was run once more on 61cd04c and on 9a852df, each on two cores of a machine at a load average of 170 to 250. Both passed, and the longest wait for a result was 19 and 18 s. A seed fixes the faults and not their timing, so that proves nothing further.
 
 ## Tests that fail on a starved machine
 
-These failed at load averages of 300 to 490, and passed in the full checks. Starvation fits each of them, but only the first was run often enough to show a pattern. None of them was changed.
+These failed at load averages of 300 to 490, and passed in the full checks. Starvation fits each of them, but only the first was run often enough to show a pattern. Only the second has been changed since.
 
 | test | what happened |
 | --- | --- |
 | `more_servers_share_the_lanes_…` | In 5 of 10 runs, elections went on, so the leaders were never spread evenly. |
-| `reads_and_events_over_many_large_rows` | Four small reads were refused after forty huge ones, while fetches from the state store took 9 to 12 s. |
+| `reads_and_events_over_many_large_rows` | Four small reads were refused after forty huge ones, while fetches from the state store took 9 to 12 s. The test asserted a speed: a gateway gives a read 15 s, and the small ones waited behind huge ones that their clients had given up. With a tenth of a core, those epochs took up to 26 s, though that run passed. The test now waits for them to end. |
 | `…30000_foreign_batches` and `a_writer_that_never_pauses_…` | The tests' own flood of batches timed out. |
 | `javas_client_sends_each_event_once_while_brokers_fail` | The first result came so late that the load ended before the faults. |
 

@@ -71,6 +71,7 @@ fn many_large_reads_of_one_row(site: &mut Site) {
     site.send([write_large_row(1)]);
     site.check();
     read_at_once(site, vec![vec![1; 1000]; 48]);
+    site.wait_until_idle();
     assert_eq!(read_at_once(site, vec![vec![1; 100]; 4]), 4);
 }
 
@@ -87,6 +88,7 @@ fn reads_and_events_over_many_large_rows(site: &mut Site) {
     site.check();
     let read = |count, reader: u64| (reader * 200..).take(count).collect();
     read_at_once(site, (0..40).map(|reader| read(1000, reader)).collect());
+    site.wait_until_idle();
     assert_eq!(read_at_once(site, (0..4).map(|reader| read(100, reader)).collect()), 4);
 }
 

@@ -114,6 +114,17 @@ impl Site {
         assert_eq!(status, 200, "{answer}");
     }
 
+    /// Reads that were refused may still be in the ledger. A new one waits behind them, which on a
+    /// slow machine takes longer than a gateway does.
+    pub fn wait_until_idle(&self) {
+        let url = format!("http://127.0.0.1:{}/v1/status", self.port());
+        self.eventually("every epoch is done", || {
+            let status = self.client.get(&url).send().ok()?.text().ok()?;
+            let engine = &serde_json::from_str::<Value>(&status).ok()?["engine"];
+            (engine["backpressure"] == false && engine["begun"] == engine["done"]).then_some(())
+        });
+    }
+
     fn port(&self) -> u16 {
         match &self.servers {
             Servers::Cluster(ledger, _) => ledger.nodes[0].ports()[0],

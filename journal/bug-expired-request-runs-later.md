@@ -27,3 +27,16 @@ For 90 s, with a window of 5 s and one restart, 80,000 requests with times from 
 that lies in a paused log server's socket, and whose author has died since. That batch counts once the server wakes, so the answer can be true only if every later read, on any node, is ordered after it or rules it out.
 Promises in the nodes' memory or on their disks go with a restart or a wipe. A seal in the checkpoint store would have to be looked up by every read. Reads that end all requests older than the window would rely on the reader's clock,
 and let one that is wrong refuse other clients. A plain 504 is the true answer.
+
+A second search came to the same end. The best scheme puts the seal into the checkpoint store, and has every node promise to hold its reads until the seal is ordered. But a gateway cannot tell a paused majority from one that
+is only out of its reach, and two processes may run under one name. The one that made no promise can then answer a read, and order the old copy after it. Only the order log can rule that out.
+
+**Other stagings.** Each had 40 clients whose first copy was let in just before its window ended, and who read as soon as they were told `expired`. The table counts the requests that ran after a read had found no trace of them.
+
+| fault | 61cd04c | 9a852df |
+| --- | --- | --- |
+| two of three log servers are paused for 15 s | 25 of 40 | 0 of 40 |
+| the same for 55 s | | 0 of 40 |
+| the same for 15 s, and a node is killed and restarted at the end | | 0 of 40 |
+| a shard is paused for 15 s | | 0 of 40 |
+| for 90 s, log servers, shards and nodes are paused or killed at random | 122 of 688 | 0 of 659 |

@@ -17,6 +17,7 @@ So no clock decides whether a request runs twice. A node that breaks a tie now a
 
 **What is left.** If more requests than that got in, the earliest of their times are still refused when they come. Adding lanes meanwhile lowers that number, as each inherits its predecessors' traces and keeps its share. No bounded memory can cure this. To a ledger with one clock, a clock that is ahead looks like one that is right,
 and a copy can be told from a new request of the same time only by its key. It would have to keep every key for ever. `many_wrong_times_refuse_right_ones` shows it.
+Noticing that the clock has stepped back does not help either. A right clock that is set back by mistake looks the same, and letting those times in again would then run a late copy twice. The refusal is safe, and a key without a time is served throughout.
 
 **What it costs.** Up to 350 kB in each checkpoint's manifest, and as much over its parts, once clients have sent that many times. A batch with timed requests copies its lane's traces, which is at most 140 kB. Neither was timed.
 A batch with posted events ends in one more number, which says how many traces to keep. Older batches lack it and leave none, so their replay reaches the same state as before. All nodes must be upgraded together.

@@ -21,8 +21,13 @@ and a replica that would put one elsewhere stops before it takes part in that ep
 
 With a `placed_by` and several shards, every node now receives and places each such key that the ledger writes, on its engine's thread, so that work no longer shrinks with more shards. Nodes that first run a build at the same moment each read the whole of those tables. Neither was measured.
 
-**What is left.** All copies of the list may take 12 MiB, to keep the planner within its memory, and an epoch that is too large to plan declares its later events on one executor. Such keys are checked only at the next start of a node.
-`checks/known-bugs/scripts/edited_placement_passes_in_a_huge_epoch.py` shows that. Keeping two builds from running together would close it, but would end rolling restarts for every application with a `placed_by`.
+**Huge epochs.** The list was cut off once all its copies had 12 MiB, and an epoch that is too large to plan declares its later events on one executor. Such keys went unchecked, and reads of an acknowledged row got 404.
+Now no key is left out. A plan's list may have 6 MiB, and its copies are spilled if they take over 12. An epoch with more is not planned. The executor of an unplanned epoch sends each slice's placed keys to every owner, which checks them before it lends.
+Keys that are only read are listed too. By our reading, a shard could otherwise get a later plan first, and send out an event that looks in the wrong slot, whose effects another shard would answer with.
+`a_shard_stops_at_a_key_that_it_places_elsewhere_however_many_come_before_it`, in the engine's suite `placements`, fails without either part.
+
+That costs a ledger with a `placed_by` and several shards more traffic, and one executor for an epoch of some 400,000 placed keys. Neither was measured. Requests for slices have another field, so the mesh's version is 9, and all nodes must be upgraded together.
+Keeping two builds from running together was rejected, as it would end rolling restarts for every application with a `placed_by`.
 Inferring the rule from the made-up keys, and using it in place of the function, was rejected too: it mistakes a placement by a string's prefix, and would refuse healthy ledgers.
 
 **The second attack.** A rare key that was stored between the rolling restart and `version activate` was found only after the approval. The nodes then stopped, the command waited for them, and the error advised an export with the old build, which could no longer run.

@@ -152,7 +152,7 @@ pub enum Stop {
          other results\" in docs/applications.md has the steps, and says what to do if it cannot"
     )]
     Unchecked(Epoch),
-    /// Another shard's build is about to store a key of this table where this build would miss it.
+    /// Another shard's build is about to use a key of this table where this build would miss it.
     #[error(
         "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \
          build's does. Undo that edit, and run one build on every node"

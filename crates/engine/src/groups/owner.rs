@@ -16,6 +16,7 @@ use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
 use crate::jobs::forwarding::{self, Away};
 use crate::jobs::lending::Request;
+use crate::jobs::placed_keys;
 use crate::jobs::plan::Plan;
 use crate::shard::Shard;
 use crate::{Epoch, Name, Payload, RangeId, Step, Stop, spilled};
@@ -221,7 +222,7 @@ impl Lending {
     }
 
     /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
-    fn take_back(&mut self, bodies: &[Bytes], shard: &mut Shard) -> Result<(), Malformed> {
+    fn take_back(&mut self, bodies: &[Bytes], shard: &mut Shard) -> Result<(), Stop> {
         let (mut requests, mut returns) = (Vec::new(), Vec::new());
         for (loan, body) in self.loans.iter().zip(bodies) {
             let mut reader = Reader(body);
@@ -231,6 +232,7 @@ impl Lending {
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
             if let Some(request) = request {
+                placed_keys::check(&shard.context.setup, &request.placed_keys)?;
                 loan.renew(request, self.is_planned, shard)?;
                 self.loans.push(loan);
             }

@@ -1,34 +1,55 @@
 //! Keeping two builds from placing one key in two slots.
 //!
 //! During a rolling restart each shard declares its own events with its own build, and an edited
-//! `placed_by` may differ on a key that neither has met yet. So every shard's plan lists the placed
-//! keys that the epoch may write. A replica that would put one elsewhere stops before it takes part
-//! in that epoch, and so never looks for the row in the wrong slot.
+//! `placed_by` may differ on a key that neither has met yet. So every shard is told all of an epoch's
+//! placed keys: in its plan, or slice by slice if there is none. A replica that would put one
+//! elsewhere stops before it takes part, and so never answers from a row in the wrong slot.
+//!
+//! Keys that are only read are listed too. Plans overtake each other, so such a key may be on its way
+//! to an executor before its sequencer has seen the earlier write.
 
 use bytes::Bytes;
 
 use super::conflicts::Row;
 use crate::codec::{Put, Reader};
-use crate::{Setup, Stop};
+use crate::{Payload, Setup, Stop};
 
-/// All copies of the list may take this share of what an epoch's declared keys may.
-const SHARE_OF_DECLARED_BYTES: usize = 4;
+/// A plan's list may take this share of what an epoch's declared keys may.
+const SHARE_OF_DECLARED_BYTES: usize = 8;
+/// The copies of a list are spilled if they take more than this many of the longest.
+const LISTS_IN_MEMORY: usize = 2;
 
-/// The keys as byte strings. A ledger of one shard needs none, as each replica declares every event.
-pub(super) fn list(Setup { application, layout, .. }: &Setup, rows: &[Row]) -> Bytes {
-    if layout.shards == 1 || !application.tables().iter().any(|table| table.is_placed()) {
-        return Bytes::new();
-    }
-    let most = layout.limits.declared_bytes / SHARE_OF_DECLARED_BYTES / usize::from(layout.shards);
+fn most_bytes(setup: &Setup) -> usize {
+    setup.layout.limits.declared_bytes / SHARE_OF_DECLARED_BYTES
+}
+
+/// A ledger of one shard lists no key, as each replica declares every event.
+#[inline]
+pub(super) fn is_listed(Setup { application, layout, .. }: &Setup, key: &[u8]) -> bool {
+    layout.shards > 1 && application.placed_table_of(key).is_some()
+}
+
+/// The keys as byte strings. `None` if they are too many for a plan.
+pub(super) fn list(setup: &Setup, rows: &[Row]) -> Option<Bytes> {
     let mut keys = Vec::new();
-    for row in rows.iter().filter(|it| it.written && application.placed_table_of(it.key).is_some())
-    {
-        if keys.len() >= most {
-            break;
+    if setup.application.tables().iter().any(|table| table.is_placed()) {
+        for row in rows.iter().filter(|row| is_listed(setup, row.key)) {
+            keys.put_bytes(row.key);
+            if keys.len() > most_bytes(setup) {
+                return None;
+            }
         }
-        keys.put_bytes(row.key);
     }
-    keys.into()
+    Some(keys.into())
+}
+
+/// Spills one of several payloads that each hold a list, if those have too many `copied_bytes` in all.
+pub(super) fn spill_if_many(setup: &Setup, payload: Payload, copied_bytes: usize) -> Payload {
+    let is_sent = payload.name.receiver(&setup.layout) != setup.node.shard;
+    match is_sent && copied_bytes > LISTS_IN_MEMORY * most_bytes(setup) {
+        true => Payload { body: setup.spill.keep(payload.body), ..payload },
+        false => payload,
+    }
 }
 
 pub(crate) fn check(setup: &Setup, keys: &[u8]) -> Result<(), Stop> {

@@ -12,8 +12,8 @@ use crate::{ExecutorId, LaneId, RangeId, Setup};
 pub(crate) struct Plan {
     pub boundary: Boundary,
     pub time: LedgerTime,
-    /// False, on every shard, if the epoch declares too much to be planned. One executor then runs
-    /// all of it, and every shard lends to it.
+    /// False, on every shard, if the epoch declares too much to be planned, or too many placed keys.
+    /// One executor then runs all of it, and every shard lends to it.
     pub is_planned: bool,
     /// Whether the next epoch gets rows [forwarded](super::forwarding) from this one.
     pub forwards_rows: bool,

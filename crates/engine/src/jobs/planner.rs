@@ -23,13 +23,14 @@ pub(crate) fn plan(
 ) -> Result<Planned, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
-    let is_planned = !conflicts.is_incomplete;
+    let placed_keys =
+        placed_keys::list(setup, &conflicts.rows).filter(|_| !conflicts.is_incomplete);
+    let (is_planned, placed_keys) = (placed_keys.is_some(), placed_keys.unwrap_or_default());
     let executors = if is_planned { layout.executors().into() } else { 1 };
     let packing = conflicts.groups().pack(executors, layout);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.transactions());
-    let placed_keys = placed_keys::list(setup, &conflicts.rows);
     let blank = |_| Plan {
         is_planned,
         forwards_rows,
@@ -42,6 +43,7 @@ pub(crate) fn plan(
     };
     let mut planner = Planner {
         layout,
+        is_planned,
         executors: choose_executors(layout, epoch, packing.bins),
         plans: layout.all_shards().map(blank).collect(),
         numbers: vec![(u16::MAX, 0); conflicts.rows.len()],
@@ -51,9 +53,10 @@ pub(crate) fn plan(
     layout.all_lanes().for_each(|lane| planner.route(lane));
     (0..packing.bins).for_each(|executor| planner.assign(executor as u16));
 
-    let from = setup.node.shard.0;
+    let (from, copied_bytes) = (setup.node.shard.0, placed_keys.len() * planner.plans.len());
     let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };
     let parts = (0..).zip(&planner.plans).map(|(to, plan)| Payload::new(name(to), plan.encode()));
+    let parts = parts.map(|it| placed_keys::spill_if_many(setup, it, copied_bytes));
     Ok(Planned { parts: parts.collect(), sample: conflicts.sample(epoch) })
 }
 
@@ -66,6 +69,7 @@ fn choose_executors(layout: &Layout, epoch: Epoch, bins: usize) -> Vec<ExecutorI
 
 struct Planner<'a> {
     layout: &'a Layout,
+    is_planned: bool,
     conflicts: &'a Conflicts<'a>,
     packing: &'a Packing,
     /// Each bin's executor.
@@ -94,7 +98,7 @@ impl Planner<'_> {
     /// Tells an executor what to run, and the owners what to lend to it.
     fn assign(&mut self, executor: u16) {
         let mut assignment = Assignment::new(executor, self.layout);
-        let (mut lanes, is_planned) = (Vec::new(), !self.conflicts.is_incomplete);
+        let (mut lanes, is_planned) = (Vec::new(), self.is_planned);
         for (lane, transactions) in self.layout.all_lanes().zip(&self.conflicts.lanes) {
             let mut count = 0;
             for transaction in transactions.clone() {

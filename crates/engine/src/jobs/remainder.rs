@@ -12,6 +12,7 @@ use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, StreamId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::executor::Stretch;
+use super::placed_keys;
 use super::plan::Use;
 use crate::codec::{Malformed, Put, Reader, is_stored_key};
 use crate::guard::Origin;
@@ -29,6 +30,8 @@ pub(super) struct Slice {
     pub stretches: Vec<Stretch>,
     /// As in a plan's [`Work`](super::plan::Work).
     pub uses: Bytes,
+    /// Empty if the epoch's plan has listed them.
+    pub placed_keys: Bytes,
 }
 
 /// How many rows a slice needs of one lender, and their keys.
@@ -37,6 +40,7 @@ pub(super) type Wanted = (usize, Vec<u8>);
 pub(super) struct Remainder {
     /// What is left of each lane.
     pub lanes: VecDeque<Stretch>,
+    pub is_planned: bool,
 }
 
 impl Remainder {
@@ -82,7 +86,8 @@ impl Remainder {
         mut most: usize,
         defers_reads: bool,
     ) -> Result<(Slice, Vec<Wanted>), Malformed> {
-        let (mut cutting, mut stretches) = (Cutting::new(setup, lenders), Vec::new());
+        let (mut cutting, mut stretches) =
+            (Cutting::new(setup, lenders, self.is_planned), Vec::new());
         let (mut declaration, mut parcel) = (Declaration::default(), Vec::new());
         for lane in &self.lanes {
             let (mut reader, mut count) = (Reader(&lane.transactions), 0);
@@ -108,7 +113,9 @@ impl Remainder {
             let transactions = transactions.into();
             stretches.extend((count > 0).then_some(Stretch { count, transactions, ..*lane }));
         }
-        Ok((Slice { stretches, uses: cutting.uses.into() }, cutting.wanted))
+        let (uses, placed_keys) =
+            (cutting.uses.into(), cutting.placed_keys.unwrap_or_default().into());
+        Ok((Slice { stretches, uses, placed_keys }, cutting.wanted))
     }
 }
 
@@ -157,17 +164,19 @@ struct Cutting<'a> {
     rows: HashTable<(usize, usize, Range<usize>)>,
     wanted: Vec<Wanted>,
     uses: Vec<u8>,
+    placed_keys: Option<Vec<u8>>,
     keys: usize,
     /// The bytes of the keys, and what events have grown by in being packed.
     bytes: usize,
 }
 
 impl<'a> Cutting<'a> {
-    fn new(setup: &'a Setup, ranges: &[RangeId]) -> Cutting<'a> {
+    fn new(setup: &'a Setup, ranges: &[RangeId], is_planned: bool) -> Cutting<'a> {
         let mut lenders = vec![None; setup.layout.ranges().into()];
         (0..).zip(ranges).for_each(|(index, range)| lenders[usize::from(range.0)] = Some(index));
         let (wanted, (rows, uses)) = (vec![(0, Vec::new()); ranges.len()], Default::default());
-        Cutting { setup, lenders, rows, wanted, uses, keys: 0, bytes: 0 }
+        let placed_keys = (!is_planned).then(Vec::new);
+        Cutting { setup, lenders, rows, wanted, uses, placed_keys, keys: 0, bytes: 0 }
     }
 
     /// A later slice runs serially, so it does no harm to say that every key may be written.
@@ -186,6 +195,11 @@ impl<'a> Cutting<'a> {
         *count += 1;
         keys.put_bytes(key);
         self.bytes += key.len();
+        if let Some(list) = self.placed_keys.as_mut().filter(|_| placed_keys::is_listed(setup, key))
+        {
+            list.put_bytes(key);
+            self.bytes += key.len();
+        }
         let row = (rows.len(), lender, keys.len() - key.len()..keys.len());
         rows.insert_unique(hash(key), row, |it| hash(&wanted[it.1].1[it.2.clone()]));
         Use::NextFrom(lender).write(true, uses);

@@ -16,6 +16,7 @@ use bytes::Bytes;
 
 use super::executor::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran, Stretch};
 use super::lending::{Ask, Request};
+use super::placed_keys;
 use super::plan::Work;
 use super::remainder::{Remainder, Slice};
 use super::worked::Worked;
@@ -92,11 +93,12 @@ impl Slices {
             transactions: body.clone(),
         };
         let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
-        let planned = work.uses.map(|uses| Slice { stretches: stretches.clone(), uses });
+        let planned =
+            work.uses.map(|uses| Slice { stretches: stretches.clone(), uses, ..Slice::default() });
         Ok(Slices {
             epoch,
             executor: work.executor,
-            remainder: Remainder { lanes: stretches.into() },
+            remainder: Remainder { lanes: stretches.into(), is_planned: planned.is_some() },
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
             number: 0,
             next: planned.unwrap_or_default(),
@@ -152,11 +154,13 @@ impl Slices {
 
         // Rows go first, since later epochs wait for them.
         let mut payloads = Vec::new();
+        let copied_bytes = self.next.placed_keys.len() * self.lenders.len();
         for (index, owner) in self.lenders.iter().enumerate() {
             let mut body = Vec::new();
             Request::write(requests.get(index), &mut body);
             worked.put_changes(index, &mut body);
-            payloads.push(setup.payload(self.name(Step::Return, owner.0, self.number), body));
+            let payload = setup.payload(self.name(Step::Return, owner.0, self.number), body);
+            payloads.push(placed_keys::spill_if_many(setup, payload, copied_bytes));
         }
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
@@ -213,7 +217,7 @@ impl Slices {
                 Stage::Sizes => Ask::Size,
                 Stage::Whole => Ask::Rows(usize::MAX),
             };
-            Request { ask, keys: keys.into() }
+            Request { ask, keys: keys.into(), placed_keys: self.next.placed_keys.clone() }
         };
         Ok(wanted.into_iter().map(request).collect())
     }

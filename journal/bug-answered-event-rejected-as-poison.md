@@ -10,5 +10,14 @@
 
 **The test.** `an_event_that_was_answered_is_not_rejected_though_it_now_ends_the_process`, in `tests/poison`.
 
-**The attack.** By reading, one gap is left. A node looks only at the batches that its replay has room to declare. Suppose that an event's own batch was never answered, a later one that depends on it was,
-and the event fails only after a restart with less memory. Then that answer can be missed. The guide now says to give the nodes no less memory.
+**The attack.** Reading found four ways in which an answer that only a digest tells of was still missed. Each needs an event whose own batch has left no digest, or an earlier verdict.
+
+- A node looked only at the batches that its replay had room to declare, and a restart with less memory leaves room for fewer. It now looks at all that it has read.
+- A node that had yet to read a lane said nothing of it. It now says that the lane's next batch may have been answered, if it has any digest that late.
+- A node that was waiting for room for its payloads left the digests out of its report altogether. That was only read, and has no test.
+- A verdict renames the digests of all later batches, so those from before it were overlooked. They now count too.
+
+Nodes testify lane by lane, and it is enough that one replica of the shard gets that far, so a sibling with less memory blocks no verdict.
+If all have too little, the command refuses until they get the old amount back.
+`a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_read`, in `engine/tests/held_calls.rs`, shows the first two on the engine alone.
+`a_verdict_does_not_hide_that_a_later_event_was_answered`, in `tests/poison`, shows the last on real processes.

@@ -137,8 +137,10 @@ impl InFlight {
         self.released.iter().map(|(&lane, &epoch)| (lane, epoch))
     }
 
-    pub fn unreleased(&self) -> impl Iterator<Item = (Epoch, u64)> {
-        let batches = self.batches.iter().filter(|(_, it)| !matches!(it.stage, Stage::Released(_)));
+    /// The epoch and digest of each of a lane's batches whose answers have not left, oldest first.
+    pub fn unreleased(&self, lane: LaneId) -> impl Iterator<Item = (Epoch, u64)> {
+        let batches = self.batches.range((self.released[&lane].next(), lane)..);
+        let batches = batches.filter(move |((_, of), _)| *of == lane);
         batches.map(|(&(epoch, _), stay)| (epoch, stay.state_after.digest))
     }
 

@@ -16,10 +16,10 @@ pub struct Report {
     pub done: Epoch,
     /// For each of its lanes, the last epoch whose answers it has let out.
     pub released: Vec<(LaneId, Epoch)>,
-    /// The first epoch with a batch that it has yet to answer, though this build has answered that
-    /// before. Only the shell knows that, and fills it in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub answered_before: Option<Epoch>,
+    /// For some of those lanes, a later epoch that this build has answered in an earlier run, or may
+    /// have if the replica has yet to read it. Only the shell knows that, and fills it in.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub answered_earlier: Vec<(LaneId, Epoch)>,
     /// The newest epoch known to have begun anywhere.
     pub begun: Epoch,
     /// The newest checkpoint known to be complete.

@@ -83,6 +83,8 @@ struct Bench {
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
+    /// The epoch and digest of each batch that it has answered.
+    answered: BTreeSet<(Epoch, u64)>,
 }
 
 impl Bench {
@@ -109,6 +111,7 @@ impl Bench {
             heads: vec![(Epoch(0), 0, 0); lanes.into()],
             delays_plans: false,
             plans: Vec::new(),
+            answered: BTreeSet::new(),
         }
     }
 
@@ -155,6 +158,7 @@ impl Bench {
                         fetch.keys().for_each(|_| fetched.push(None));
                         inputs.push_back(Input::Fetched(fetched));
                     }
+                    Output::Answering(it) => _ = self.answered.insert((it.epoch, it.batch)),
                     Output::Stop(stop) => panic!("{stop}"),
                     _ => {}
                 }
@@ -184,6 +188,35 @@ fn a_backlog_behind_a_held_event_gets_as_far_in_whatever_order_its_lanes_are_rea
         let by_lane = lanes.into_iter().flat_map(|lane| [lane; EPOCHS]).collect();
         assert_eq!(released_after(by_lane), by_epoch, "{lanes:?}");
     }
+}
+
+#[test]
+fn a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_read() {
+    // Lane 1's only event is in epoch 2, and reads what the held one writes.
+    let run = |held: &[(u64, u64)], ahead_bytes, epochs| {
+        let mut bench = Bench::new(2, held, |setup| setup.settings.ahead_bytes = ahead_bytes);
+        let batches = [[vec![json!({"writes": 1})], vec![]], [vec![], vec![json!({"reads": 1})]]];
+        for (lane, events) in batches.iter().take(epochs).flat_map(|it| (0..).zip(it)) {
+            bench.order(lane, Boundary::None, events);
+        }
+        bench
+    };
+    // Only lane 1's digests are left, as if the other shard's had been lost or never made.
+    let first = run(&[], usize::MAX, 2);
+    let last = (Epoch(2), first.heads[1].1);
+    assert!(first.answered.contains(&last));
+    let is_answered =
+        |epoch, batch: Option<u64>| epoch == last.0 && batch.is_none_or(|it| it == last.1);
+    for (ahead_bytes, epochs) in [(usize::MAX, 2), (1, 2), (usize::MAX, 1)] {
+        let replay = run(&[(1, 0)], ahead_bytes, epochs);
+        let told = replay.replica.answered_earlier(is_answered);
+        assert_eq!(told, [(LaneId(1), Epoch(2))], "{ahead_bytes} bytes, {epochs} epochs");
+    }
+
+    // A lane that ends sooner, as after a loss of the log's tail, has no such batch.
+    let mut replay = run(&[(1, 0)], usize::MAX, 1);
+    replay.give(Input::Log { lane: LaneId(1), records: Vec::new(), at_end: true });
+    assert_eq!(replay.replica.answered_earlier(is_answered), []);
 }
 
 #[test]

@@ -205,6 +205,11 @@ impl Lane {
         self.waiting.push_back(Ordered { batch, first_results, state_after });
     }
 
+    /// The epoch and digest of each batch that is read and not yet in flight, oldest first.
+    pub fn waiting(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.waiting.iter().map(|Ordered { batch, .. }| (batch.header.epoch, batch.digest))
+    }
+
     /// The next batch, if there is room for its epoch.
     pub fn next_ordered(&mut self, has_room: impl Fn(Epoch) -> bool) -> Option<Ordered> {
         self.waiting.pop_front_if(|ordered| has_room(ordered.batch.header.epoch))

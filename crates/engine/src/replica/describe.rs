@@ -2,8 +2,9 @@
 
 use super::Replica;
 use crate::jobs::forwarding;
+use crate::lane::Lane;
 use crate::shard::Shard;
-use crate::{Epoch, Report, Wait};
+use crate::{Epoch, LaneId, Report, Wait};
 
 impl Replica {
     /// Describes the replica's state.
@@ -14,7 +15,7 @@ impl Replica {
         Report {
             done: context.done,
             released: in_flight.released().collect(),
-            answered_before: None,
+            answered_earlier: Vec::new(),
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
@@ -35,9 +36,23 @@ impl Replica {
         }
     }
 
-    /// The epoch and digest of each batch in flight whose answers have not left, oldest first.
-    pub fn unanswered_batches(&self) -> impl Iterator<Item = (Epoch, u64)> {
-        self.shard.in_flight.unreleased()
+    /// See [`Report::answered_earlier`]. `is_answered` is given a batch's epoch and digest. Without a
+    /// digest, it is asked about any batch of that epoch or a later one.
+    pub fn answered_earlier(
+        &self,
+        is_answered: impl Fn(Epoch, Option<u64>) -> bool,
+    ) -> Vec<(LaneId, Epoch)> {
+        let newest = |lane: &Lane| {
+            let known = self.shard.in_flight.unreleased(lane.id()).chain(lane.waiting());
+            let mut batches = Vec::from_iter(known.map(|(epoch, digest)| (epoch, Some(digest))));
+            // A lane's answers leave in order, so the first batch that is left stands for all.
+            if batches.is_empty() && !lane.reached_end {
+                batches.push((lane.logged().next(), None));
+            }
+            let answered = batches.into_iter().rfind(|&(epoch, batch)| is_answered(epoch, batch));
+            answered.map(|(epoch, _)| (lane.id(), epoch))
+        };
+        self.lanes.iter().filter_map(newest).collect()
     }
 
     /// [`Report::caught_up`], without the cost of a report.

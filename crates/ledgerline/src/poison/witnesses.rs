@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
@@ -138,6 +138,8 @@ impl Heard<'_> {
         let Witnesses { application, config, checkpoint_store, .. } = self.witnesses;
         let replays = self.testimonies.iter().filter_map(|(id, it)| Some((*id, it.now.as_ref()?)));
         let replays: Vec<(NodeId, &Reach)> = replays.collect();
+        let is_reached =
+            |lane, epoch| replays.iter().any(|(_, now)| now.released.get(&lane) >= Some(&epoch));
 
         let mut answered: Vec<_> = self.all().flat_map(|it| it.before.released.clone()).collect();
         if let Some(kafka) = &config.kafka {
@@ -149,7 +151,7 @@ impl Heard<'_> {
         }
         for (lane, epoch) in answered.into_iter().filter(|(_, epoch)| *epoch > checkpoint) {
             ensure!(
-                replays.iter().any(|(_, now)| now.released.get(&lane) >= Some(&epoch)),
+                is_reached(lane, epoch),
                 "lane {lane} has given results of epoch {epoch}, which the nodes do not reach \
                  without the event, {DEPENDS}"
             );
@@ -172,8 +174,9 @@ impl Heard<'_> {
         }
 
         // The digests of answers outlast the process that gave them.
-        if let Some(epoch) = replays.iter().find_map(|(_, now)| now.answered_before) {
-            bail!(
+        for &(lane, epoch) in replays.iter().flat_map(|(_, now)| &now.answered_earlier) {
+            ensure!(
+                is_reached(lane, epoch),
                 "this build has answered a batch of epoch {epoch}, which the nodes do not reach \
                  without the event, {DEPENDS}"
             );

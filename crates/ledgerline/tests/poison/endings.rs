@@ -8,7 +8,7 @@ use std::thread;
 use serde_json::json;
 
 use crate::site::Site;
-use crate::{assert_holds, eventually, failing, waiting_for};
+use crate::{another_build, assert_holds, eventually, failing, waiting_for};
 
 /// Plays a supervisor until `look` finds something.
 fn supervise<T>(site: &mut Site, what: &str, look: impl Fn(&Site) -> Option<T>) -> T {
@@ -150,4 +150,30 @@ pub fn an_event_that_was_answered_is_not_rejected_though_it_now_ends_the_process
         let refusal = site.run(&["poison", "reject", &site.alert()?.0, "--wait", "5"]).unwrap_err();
         refusal.contains("has answered a batch of epoch").then_some(())
     });
+}
+
+pub fn a_verdict_does_not_hide_that_a_later_event_was_answered() {
+    let mut site = Site::new();
+    let gates = ["first", "second"].map(|name| site.path(name));
+    for (key, gate) in (1..).zip(&gates) {
+        File::create(gate).unwrap();
+        let event = json!({"key": key, "at": "apply", "how": "abort", "gate": gate});
+        site.post(&event.to_string()).join().unwrap().unwrap();
+    }
+    // Only an event of another build can be rejected after a later one has been answered.
+    let builds = [another_build(site.folder.path()), site.binary.clone()];
+    let endings = ["is rejected, with", "has answered a batch of epoch"];
+    for ((gate, build), ending) in gates.iter().zip(builds).zip(endings) {
+        site.kill();
+        fs::remove_file(gate).unwrap();
+        site.binary = build;
+        site.restart();
+        supervise(&mut site, ending, |site| {
+            let flags = ["--risk-earlier-build", "--wait", "5"];
+            let said = site.run(&[&["poison", "reject", &site.alert()?.0][..], &flags].concat());
+            let said = said.unwrap_or_else(|refusal| refusal);
+            assert!(gate == &gates[0] || !said.contains(endings[0]), "{said}");
+            said.contains(ending).then_some(())
+        });
+    }
 }

@@ -54,6 +54,7 @@ fn main() -> ExitCode {
         endings::an_event_in_which_the_node_is_killed_again_and_again_runs_by_itself,
         endings::a_trial_that_is_killed_from_outside_proves_nothing,
         endings::an_event_that_was_answered_is_not_rejected_though_it_now_ends_the_process,
+        endings::a_verdict_does_not_hide_that_a_later_event_was_answered,
         cluster::poison_events_get_one_result_each_which_outlasts_wiped_disks_and_a_resize,
         cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
         cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,

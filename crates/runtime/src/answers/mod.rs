@@ -187,17 +187,24 @@ impl Answers {
         Ok(())
     }
 
-    /// The epoch of the first of these batches, given with their digests, that this build has answered.
-    pub fn first_answered(&self, mut batches: impl Iterator<Item = (Epoch, u64)>) -> Option<Epoch> {
+    /// Whether this build has answered the batch with this digest, also before a verdict on an earlier
+    /// event. Without a digest, whether anything from that epoch on has been answered.
+    pub fn has_answered(&self, epoch: Epoch, batch: Option<u64>) -> bool {
         let records = self.records.lock();
-        let is_answered = |&(epoch, batch): &(Epoch, u64)| {
-            records.of_batch(epoch, self.key(epoch, batch)).any(|it| it.build == self.build)
-        };
-        batches.find(is_answered).map(|(epoch, _)| epoch)
+        let Some(batch) = batch else { return records.newest() >= epoch };
+        let keys = (0..=self.verdicts_through(epoch)).map(|count| self.key_after(count, batch));
+        keys.flat_map(|key| records.of_batch(epoch, key)).any(|it| it.build == self.build)
     }
 
     fn key(&self, epoch: Epoch, batch: u64) -> u64 {
-        let verdicts = self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64;
+        self.key_after(self.verdicts_through(epoch), batch)
+    }
+
+    fn verdicts_through(&self, epoch: Epoch) -> u64 {
+        self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64
+    }
+
+    fn key_after(&self, verdicts: u64, batch: u64) -> u64 {
         let [ledger, losses, changes] = self.scope;
         xxh3_64([ledger, losses, changes, verdicts, batch].map(u64::to_le_bytes).as_flattened())
     }

@@ -147,8 +147,11 @@ impl Driver {
     }
 
     fn report(&self) -> Report {
-        let answered_before = self.shell.answers.first_answered(self.replica.unanswered_batches());
-        Report { answered_before, ..self.replica.report() }
+        let is_answered = |epoch, batch| self.shell.answers.has_answered(epoch, batch);
+        Report {
+            answered_earlier: self.replica.answered_earlier(is_answered),
+            ..self.replica.report()
+        }
     }
 
     /// Tells the replica which tables should be resident, and how much room they have.
@@ -189,7 +192,7 @@ impl Driver {
         while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
             loop {
                 match self.questions.try_recv() {
-                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Ok(asker) => drop(asker.send(self.report())),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => {
                         return ControlFlow::Break(Ending::Dismissed);

@@ -101,8 +101,9 @@ pub struct Reach {
     pub done: Epoch,
     /// For each lane, the last epoch whose results and HTTP answers have left.
     pub released: BTreeMap<LaneId, Epoch>,
-    /// See [`Report::answered_before`].
-    pub answered_before: Option<Epoch>,
+    /// See [`Report::answered_earlier`].
+    #[serde(default)]
+    pub answered_earlier: Vec<(LaneId, Epoch)>,
 }
 
 impl Reach {
@@ -115,8 +116,8 @@ impl Reach {
     }
 
     pub(crate) fn of(report: &Report) -> Reach {
-        let Report { done, answered_before, .. } = *report;
-        Reach { done, released: report.released.iter().copied().collect(), answered_before }
+        let (done, answered_earlier) = (report.done, report.answered_earlier.clone());
+        Reach { done, released: report.released.iter().copied().collect(), answered_earlier }
     }
 }
 

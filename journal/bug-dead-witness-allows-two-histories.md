@@ -33,11 +33,10 @@ Now every lane that has resumed waits for all shards, each judged by its own lan
 No further node is waited for, since every epoch needed the witness's own lane anyway. But every waiting replica now polls every node's deposition, and waits until every lane has a leader.
 The test is `the_lanes_of_every_shard_wait_for_the_only_witness_of_a_restored_log`.
 
-A node's notes still name only its own shard's lanes. So it proves nothing if only the lanes of other shards come back old, and their nodes' disks are lost. No wait cures that. The notes would have to name the last epoch that the node ran,
-which has not been tried. It is the expected failure `old_lane_without_a_witness_of_its_shard`.
+A node's notes then still named only its own shard's lanes, which was [a bug of its own](bug-old-lane-without-a-witness.md).
 
 The wait itself breaks the earlier promise that results flow while each shard has a replica, and so fails the independent check's step `retire-lanes+sleepers+kill-logs`, which the usual check does not run. We found no sound way to narrow it: a sibling sees
 the same after a plain restart as after a restore that lost what only the absent node had read. Two histories are worse than a wait, so the fix stays, and the wait is the expected failure `resumed_lane_waits_for_a_dead_node`.
 
-**The second attack** was on the wait for every shard, and only by reading. It found no deadlock. `layout apply` creates new lanes before it proposes them, a node stands down before it takes its part in a new layout,
-and nobody waits for a shard without lanes. An export waits for no node that one of its shards did not wait for before.
+**The second attack** was on the wait for every shard, and only by reading. It found no deadlock. `layout apply` creates new lanes before it proposes them, and a node stands down before it takes its part in a new layout.
+An export waits for no node that one of its shards did not wait for before.

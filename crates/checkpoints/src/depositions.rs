@@ -4,7 +4,7 @@
 //! depositions/NODE/NUMBER.json   only the highest number counts, so a request that comes late spoils nothing
 //! ```
 
-use ledgerline_engine::LogPosition;
+use ledgerline_engine::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::objects::{Listed, is_number};
@@ -17,7 +17,8 @@ const DEPOSITIONS: &str = "depositions";
 pub enum Deposition {
     /// It reads nothing, and remembers these records. It makes another before it reads any more.
     Idle(Vec<LogPosition>),
-    /// These timelines hold all that it had read before. It may have read any part of them since.
+    /// Its own lanes' timelines among these hold all that it had read before, and it had seen the
+    /// others begin. It may have read or run any part of them since.
     Reading(Vec<u64>),
 }
 
@@ -26,6 +27,9 @@ struct Document {
     /// How many losses of the order log had been accepted. The next makes the deposition void.
     accepted_losses: u64,
     deposition: Deposition,
+    /// The last epoch that the node had run, of which every lane must have a batch.
+    #[serde(default)]
+    ran: Epoch,
 }
 
 fn path(node: &str, number: u64) -> String {
@@ -33,26 +37,41 @@ fn path(node: &str, number: u64) -> String {
 }
 
 impl CheckpointStore {
-    /// A node's latest deposition. One that has never read, or not since `accepted_losses` became what
-    /// it is, has nothing to say. One whose deposition is corrupt may have read anything.
-    pub async fn deposition(&self, node: &str, accepted_losses: u64) -> Result<Deposition> {
+    /// A node's latest deposition, with the last epoch that it had run by then. One that has never
+    /// read, or not since `accepted_losses` became what it is, has nothing to say. One whose deposition
+    /// is corrupt may have read anything.
+    pub async fn deposition(
+        &self,
+        node: &str,
+        accepted_losses: u64,
+    ) -> Result<(Deposition, Epoch)> {
         loop {
             let Some(number) = self.deposition_numbers(node).await?.pop() else {
-                return Ok(Deposition::Idle(Vec::new()));
+                return Ok((Deposition::Idle(Vec::new()), Epoch(0)));
             };
             return match self.objects.find::<Document>(&path(node, number)).await {
                 Ok(None) => continue,
-                Ok(Some(it)) if it.accepted_losses >= accepted_losses => Ok(it.deposition),
-                Ok(Some(_)) => Ok(Deposition::Idle(Vec::new())),
-                Err(CheckpointStoreError::Corrupt { .. }) => Ok(Deposition::Reading(Vec::new())),
+                Ok(Some(it)) if it.accepted_losses >= accepted_losses => {
+                    Ok((it.deposition, it.ran))
+                }
+                Ok(Some(_)) => Ok((Deposition::Idle(Vec::new()), Epoch(0))),
+                Err(CheckpointStoreError::Corrupt { .. }) => {
+                    Ok((Deposition::Reading(Vec::new()), Epoch(0)))
+                }
                 Err(error) => Err(error),
             };
         }
     }
 
     /// Replaces a node's deposition.
-    pub async fn depose(&self, node: &str, accepted_losses: u64, said: &Deposition) -> Result<()> {
-        let wanted = document::encode(&Document { accepted_losses, deposition: said.clone() });
+    pub async fn depose(
+        &self,
+        node: &str,
+        accepted_losses: u64,
+        (said, ran): &(Deposition, Epoch),
+    ) -> Result<()> {
+        let wanted =
+            document::encode(&Document { accepted_losses, deposition: said.clone(), ran: *ran });
         let mut numbers = self.deposition_numbers(node).await?;
         loop {
             let number = numbers.last().map_or(0, |last| last.saturating_add(1));

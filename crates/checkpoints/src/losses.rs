@@ -1,6 +1,6 @@
 //! Halting a ledger whose order log has lost batches, and lifting that halt.
 
-use ledgerline_engine::LogPosition;
+use ledgerline_engine::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointStore, HALTED, Result, document};
@@ -16,6 +16,18 @@ pub struct LogLosses {
     pub accepted: u64,
     /// The records that halted the ledger. They are kept here, as their witnesses may be lost too.
     pub unresolved: Vec<LogPosition>,
+    /// Likewise the last epoch that has run, if the ledger was halted because a lane lacks it.
+    #[serde(default)]
+    pub unresolved_epoch: Epoch,
+}
+
+/// What a witness shows to have been in the order log.
+#[derive(Clone, Copy, Debug)]
+pub enum Lost {
+    /// This record of one lane.
+    Record(LogPosition),
+    /// Every lane's batch of this epoch.
+    Epoch(Epoch),
 }
 
 impl CheckpointStore {
@@ -24,19 +36,22 @@ impl CheckpointStore {
         Ok(self.objects.find(LOSSES).await?.unwrap_or_default())
     }
 
-    /// Halts the ledger because of its order log, and notes the record that is lost, if one is known.
-    pub async fn halt_for_order_log(&self, why: &str, lost: Option<LogPosition>) -> Result<()> {
+    /// Halts the ledger because of its order log, and notes what is lost, if that is known.
+    pub async fn halt_for_order_log(&self, why: &str, lost: Option<Lost>) -> Result<()> {
         self.halt(&format!("{ORDER_LOG_IN_DOUBT}: {why}")).await?;
         let Some(lost) = lost else { return Ok(()) };
         let mut losses = self.log_losses().await?;
-        losses.unresolved.push(lost);
+        match lost {
+            Lost::Record(position) => losses.unresolved.push(position),
+            Lost::Epoch(epoch) => losses.unresolved_epoch = epoch.max(losses.unresolved_epoch),
+        }
         self.objects.put(LOSSES, document::encode(&losses)).await
     }
 
     /// Lets nodes start again, unless the ledger is halted for another reason.
     pub async fn lift_order_log_halt(&self, accepts_loss: bool) -> Result<()> {
         let accepted = self.log_losses().await?.accepted + u64::from(accepts_loss);
-        let losses = LogLosses { accepted, unresolved: Vec::new() };
+        let losses = LogLosses { accepted, ..LogLosses::default() };
         self.objects.put(LOSSES, document::encode(&losses)).await?;
         // Checkpoints that are in doubt do not count, as the next node to start deals with those.
         match self.objects.get(HALTED).await? {

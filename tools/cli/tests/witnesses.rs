@@ -97,7 +97,8 @@ impl Cluster {
 
     fn deposition(&self, node: &str) -> Deposition {
         let config = Config::load(&self.path("ledgerline.toml")).unwrap();
-        block_on(CheckpointStore::open(&config.checkpoints).unwrap().deposition(node, 0)).unwrap()
+        let store = CheckpointStore::open(&config.checkpoints).unwrap();
+        block_on(store.deposition(node, 0)).unwrap().0
     }
 
     fn listed(&self, name: &str) -> Value {
@@ -121,7 +122,16 @@ impl Cluster {
     }
 
     fn transfer(&self, node: &str, id: &str) {
-        eventually(&format!("{node} answers {id}"), || self.try_transfer(node, id).is_some());
+        self.answer(node, id);
+    }
+
+    fn answer(&self, node: &str, id: &str) -> String {
+        let mut answer = None;
+        eventually(&format!("{node} answers {id}"), || {
+            answer = self.try_transfer(node, id);
+            answer.is_some()
+        });
+        answer.unwrap()
     }
 
     fn signal_broker(&self, signal: &str) {
@@ -142,6 +152,14 @@ impl Cluster {
     fn restore(&self, backup: &str) {
         self.kill(&NODES);
         self.restore_logs(backup);
+    }
+
+    /// Replaces one lane's folders by that backup's, on log servers that are down.
+    fn restore_lane(&self, backup: &str, lane: i64) {
+        for folder in LOGS.map(|name| format!("{name}/lanes/lane-{lane}")) {
+            self.wipe(&[&folder]);
+            copy(&self.path(backup).join(&folder), &self.path(&folder));
+        }
     }
 
     fn restore_logs(&self, backup: &str) {
@@ -172,10 +190,7 @@ impl Cluster {
         eventually("it is published", || self.posted(0) + self.posted(1) == 1);
         let other = self.posted(0);
         self.kill(&[&NODES[..], &LOGS].concat());
-        for folder in LOGS.map(|name| format!("{name}/lanes/lane-{other}")) {
-            self.wipe(&[&folder]);
-            copy(&self.path("old").join(&folder), &self.path(&folder));
-        }
+        self.restore_lane("old", other);
         self.wipe(&NODES);
         other
     }
@@ -373,6 +388,57 @@ fn the_lanes_of_every_shard_wait_for_the_only_witness_of_a_restored_log() {
     cluster.launch(&nodes);
     cluster.transfer(wiped, "last");
     assert_eq!(cluster.balance(wiped), 22);
+}
+
+/// Only the lane of `wiped` comes back old, and the node of another shard alone has run its lost epochs.
+fn lose_a_lane_and_its_shards_disk(lanes: i64, [witness, wiped]: [&str; 2], witness_dies: bool) {
+    let cluster =
+        Cluster::of_shape(&format!("--shards 2 --replicas 1 --lanes {lanes} --brokers 0"));
+    cluster.transfer(witness, "first");
+    cluster.back_up("old");
+    (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
+    let answer = cluster.answer(witness, "lost-last");
+    let epoch = serde_json::from_str::<Value>(&answer).unwrap()["epoch"].as_u64().unwrap();
+    // The notes trail. Their second word is the last epoch that the node has run.
+    let notes = || fs::read(cluster.path(witness).join("last-read")).unwrap();
+    eventually("it is noted", || {
+        notes().as_chunks().0.get(1).is_some_and(|&word| u64::from_le_bytes(word) >= epoch)
+    });
+    cluster.kill(&[&[wiped], &LOGS[..]].concat());
+    cluster.kill(&[witness][..witness_dies.into()]);
+    cluster.back_up("new");
+    cluster.restore_lane("old", lanes - 1);
+    cluster.wipe(&[wiped]);
+    cluster.launch(&[&[wiped], &LOGS[..]].concat());
+    if witness_dies {
+        cluster.assert_waits(wiped, &format!("--without {witness}"));
+        cluster.launch(&[witness]);
+    }
+    eventually("both have stopped", || {
+        assert_eq!(cluster.try_transfer(wiped, "later"), None, "it went on from a short lane");
+        [witness, wiped].iter().all(|node| cluster.process(node).is_none())
+    });
+    assert_says(&cluster.await_halt(), &format!("which node {witness} shows"));
+
+    let recover = format!("order-log recover {CONFIG}");
+    assert_says(&cluster.run(&recover).unwrap_err(), "stays halted");
+    match witness_dies {
+        true => drop(cluster.succeeds(&format!("{recover} --accept-data-loss"))),
+        false => drop((cluster.restore_logs("new"), cluster.succeeds(&recover))),
+    }
+    cluster.launch(&[witness, wiped]);
+    cluster.transfer(wiped, "last");
+    assert!(witness_dies || cluster.balance(wiped) == 23);
+}
+
+#[test]
+fn a_running_node_is_a_witness_of_another_shards_lane() {
+    lose_a_lane_and_its_shards_disk(2, ["node-0-0", "node-1-0"], false);
+}
+
+#[test]
+fn the_disk_of_a_node_without_lanes_is_a_witness_too() {
+    lose_a_lane_and_its_shards_disk(1, ["node-1-0", "node-0-0"], true);
 }
 
 #[test]

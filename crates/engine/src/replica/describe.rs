@@ -40,6 +40,12 @@ impl Replica {
         self.shard.in_flight.unreleased()
     }
 
+    /// The last epoch that it has done or answered any of. Every lane has a batch for that.
+    pub fn last_run(&self) -> Epoch {
+        let Shard { context, in_flight, .. } = &self.shard;
+        in_flight.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
+    }
+
     /// [`Report::caught_up`], without the cost of a report.
     pub fn is_caught_up(&self) -> bool {
         let Shard { context, exchange, .. } = &self.shard;

@@ -204,6 +204,7 @@ impl Driver {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
+        let mut ran = self.stored;
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
@@ -251,6 +252,10 @@ impl Driver {
             if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
                 has_replayed = true;
                 self.shell.answers.note_replayed();
+            }
+            if ran < self.replica.last_run() {
+                ran = self.replica.last_run();
+                self.shell.log.ran(ran);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

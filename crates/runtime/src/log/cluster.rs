@@ -217,6 +217,10 @@ impl Log for ClusterLog {
         self.order.leader_of(lane)
     }
 
+    fn ran(&self, epoch: Epoch) {
+        self.order.ran(epoch);
+    }
+
     fn completed(&self, checkpoint: Epoch) {
         self.kafka.iter().for_each(|kafka| kafka.completed(checkpoint));
     }

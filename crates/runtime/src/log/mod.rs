@@ -31,6 +31,9 @@ pub trait Log: Send + Sync {
         None
     }
 
+    /// Says that the replica has run some of this epoch, which took a batch of every lane.
+    fn ran(&self, _epoch: Epoch) {}
+
     /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
     fn completed(&self, _checkpoint: Epoch) {}
 

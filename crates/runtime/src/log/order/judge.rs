@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use ledgerline_checkpoints::{CheckpointStore, Finding, patiently};
+use ledgerline_checkpoints::{CheckpointStore, Finding, LogLosses, Lost, patiently};
 use ledgerline_engine::{CallKind, Chain, Checkpoint, Epoch, LaneId, LaneState, LogPosition};
 use ledgerline_kafka_connector::LastResult;
 use ledgerline_order_log::{Client, History, Origin, ReadError};
@@ -16,6 +16,7 @@ use ledgerline_order_log::{Client, History, Origin, ReadError};
 use super::Unpacker;
 
 const STORE: &str = "the checkpoint store";
+const HALTER: &str = "a node that halted the ledger";
 
 /// The proof that the order log has lost batches.
 #[derive(Debug, thiserror::Error)]
@@ -24,8 +25,7 @@ pub(super) struct Loss {
     lane: LaneId,
     what: String,
     witness: String,
-    /// The lost record, if the witness names one.
-    pub position: Option<LogPosition>,
+    pub lost: Lost,
 }
 
 /// What the checkpoint store says about the order log.
@@ -33,8 +33,8 @@ pub(super) struct Saved {
     pub checkpoint: Checkpoint,
     /// The newest epoch of an uploaded part, or of a verdict on a poison event.
     pub ran: Epoch,
-    /// What nodes that halted the ledger had read.
-    pub read: Vec<LogPosition>,
+    /// What nodes that halted the ledger had read and run.
+    pub losses: LogLosses,
 }
 
 impl Saved {
@@ -47,8 +47,8 @@ impl Saved {
         let verdicts = cases
             .filter(|it| it.finding == Some(Finding::Poison) && it.call.kind == CallKind::Apply);
         let epochs = parts.into_iter().map(|it| it.1).chain(verdicts.map(|it| it.call.epoch));
-        let read = patiently(|| checkpoint_store.log_losses()).await?.unresolved;
-        Ok(Saved { checkpoint, ran: epochs.max().unwrap_or_default(), read })
+        let losses = patiently(|| checkpoint_store.log_losses()).await?;
+        Ok(Saved { checkpoint, ran: epochs.max().unwrap_or_default(), losses })
     }
 }
 
@@ -109,7 +109,7 @@ impl Judge {
             return Ok(());
         }
         let (what, witness) = (format!("the record at offset {offset}"), witness.to_owned());
-        Err(Loss { lane, what, witness, position: Some(position) }.into())
+        Err(Loss { lane, what, witness, lost: Lost::Record(position) }.into())
     }
 
     /// Judges the last result of a partition. It depends on every lane's batch of its epoch.
@@ -120,20 +120,22 @@ impl Judge {
     }
 
     /// Judges all that the checkpoint store says.
-    pub async fn saved(&mut self, Saved { checkpoint, ran, read }: Saved) -> Result<()> {
+    pub async fn saved(&mut self, Saved { checkpoint, ran, losses }: Saved) -> Result<()> {
         if checkpoint.epoch > self.checkpoint {
             let (mut lanes, ran) = (Vec::from_iter(self.lanes.keys().copied()), self.ran.clone());
             lanes.retain(|lane| usize::from(lane.0) < checkpoint.lanes.len());
             *self =
                 Judge { ran, ..Judge::new(&self.client, self.ledger, &lanes, &checkpoint).await? };
         }
-        for position in read {
-            self.read(position, "a node that halted the ledger").await?;
+        for position in losses.unresolved {
+            self.read(position, HALTER).await?;
         }
-        self.ran(ran, STORE).await
+        self.ran(ran, STORE).await?;
+        self.ran(losses.unresolved_epoch, HALTER).await
     }
 
-    async fn ran(&mut self, epoch: Epoch, witness: &str) -> Result<()> {
+    /// Judges the claim that an epoch has run, which took a batch of every lane.
+    pub async fn ran(&mut self, epoch: Epoch, witness: &str) -> Result<()> {
         if epoch > self.ran.0 {
             self.ran = (epoch, witness.to_owned());
         }
@@ -178,7 +180,7 @@ impl Lane {
 
 fn lacks(lane: LaneId, epoch: Epoch, witness: &str) -> anyhow::Error {
     let (what, witness) = (format!("the batch of epoch {epoch}"), witness.to_owned());
-    Loss { lane, what, witness, position: None }.into()
+    Loss { lane, what, witness, lost: Lost::Epoch(epoch) }.into()
 }
 
 /// Whether the lane has a checkpoint's last batch where the checkpoint says. Only a later checkpoint

@@ -13,6 +13,7 @@ mod replicas;
 mod servers;
 mod store_copies;
 mod store_moves;
+mod testimony;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -25,14 +26,14 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServers};
-use ledgerline_engine::{Checkpoint, Input, LaneId};
+use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId};
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, Plan};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 
 pub use self::last_read::LAST_READ_FILE;
-use self::last_read::LastRead;
+use self::last_read::{LastRead, Notes};
 pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub(crate) use self::recover::check_log_holds_newest;
@@ -93,7 +94,7 @@ impl OrderLog {
             ),
         };
         last_read.create().await?;
-        let on_disk = last_read.load().await?;
+        let Notes { read: on_disk, ran } = last_read.load().await?;
         let read = on_disk.iter().map(|&position| (position.lane, position)).collect();
         let (noted, provenance) =
             watch::channel(Provenance { read, is_listing: true, ..Provenance::default() });
@@ -102,14 +103,17 @@ impl OrderLog {
             client: client.clone(),
             setup: setup.clone(),
             provenance: noted,
+            ran: watch::Sender::new(ran),
+            deposed: Mutex::default(),
             checked: watch::Sender::default(),
             wanted,
             accepted_losses: last_read.accepted_losses.clone(),
             judged: watch::Sender::default(),
             awaited: watch::Sender::default(),
         });
-        tasks.spawn(last_read.keep(provenance.clone()));
+        tasks.spawn(last_read.keep((provenance.clone(), witnesses.ran.subscribe())));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
+        tasks.spawn(witnesses.clone().testify_on_other_lanes());
         tasks.spawn(watch_for_halt(checkpoint_store.clone()));
 
         let caught_up = CaughtUp::new(identity.layout.lanes);
@@ -166,6 +170,10 @@ impl OrderLog {
 
     pub(super) fn read(&self, lane: LaneId, offset: i64) {
         let _ = self.lanes[&lane].reads.send(offset);
+    }
+
+    pub(super) fn ran(&self, epoch: Epoch) {
+        self.witnesses.ran.send_modify(|last| *last = epoch.max(*last));
     }
 
     pub(super) fn retire(&self, oldest_kept: &Checkpoint) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use ledgerline_checkpoints::Lost;
 use ledgerline_engine::{Input, LaneId, LogPosition};
 use ledgerline_order_log::{Origin, ReadError, Records};
 use ledgerline_support::CaughtUp;
@@ -37,7 +38,7 @@ impl Reader {
                 Ok(records) => records,
                 Err(lost) => {
                     let read = self.witnesses.provenance.borrow().read.get(&lane).copied();
-                    return self.witnesses.halt(&lost.to_string(), read).await;
+                    return self.witnesses.halt(&lost.to_string(), read.map(Lost::Record)).await;
                 }
             };
             self.caught_up.set(lane, false);

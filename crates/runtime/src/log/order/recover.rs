@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{CheckpointStore, patiently};
+use ledgerline_checkpoints::{CheckpointStore, LogLosses, patiently};
 use ledgerline_config::Config;
 use ledgerline_engine::Epoch;
 use ledgerline_kafka_connector::Published;
@@ -46,7 +46,7 @@ pub async fn recover(
         ensure!(running.is_empty(), "stop every node first; some run at {}", running.join(", "));
         checkpoint_store.halt_for_order_log("`order-log recover` has not succeeded", None).await?;
         lanes = client.recover_accepting_data_loss(PATIENCE).await?;
-        saved = Saved { read: Vec::new(), ..Saved::ask(checkpoint_store).await? };
+        saved = Saved { losses: LogLosses::default(), ..Saved::ask(checkpoint_store).await? };
     } else {
         ensure!(
             checkpoint_store.check_not_halted().await.is_err(),

@@ -6,9 +6,10 @@
 //! one that has stopped cleanly, is restoring its tables or has never run: what those remember is in
 //! their depositions. An operator can give up the others by name.
 //!
-//! A lane waits for the replicas of other shards too. They have not read it, but every epoch has a
-//! batch of each lane. One that wakes would send its payloads of the lost epochs, and if this lane had
-//! new batches for those by then, the two histories would mix before that replica could halt the ledger.
+//! Every lane that has resumed waits for the replicas of every shard, until each has
+//! [spoken](super::testimony) on all those lanes. An epoch has a batch of each lane, so any replica that
+//! has run it is a witness. One that wakes would also send its payloads of the lost epochs, and if a
+//! lane had new batches for those by then, the two histories would mix.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,63 +19,59 @@ use futures::future::{join_all, try_join_all};
 use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::{LogPosition, ShardId};
+use ledgerline_engine::{Epoch, LaneId, LogPosition, ShardId};
 use ledgerline_order_log::{Client, History};
 use tokio::time::timeout;
 
 use super::connect;
-use super::last_read::{LAST_READ_FILE, LastRead};
+use super::last_read::{LAST_READ_FILE, LastRead, Notes};
 use crate::status::listening;
 
 const LEADER_PATIENCE: Duration = Duration::from_secs(60);
 
-/// What some replicas have said about the timelines of their own shards' lanes.
+/// What the replicas have said about the lanes that have resumed.
 #[derive(Default)]
 pub(super) struct Hearing {
     /// The records that idle ones remember, each with its witness.
     pub read: Vec<(LogPosition, String)>,
+    /// The last epoch that any of them has run, with its witness.
+    pub ran: (Epoch, String),
     /// Those that may remember more than the timelines hold.
     pub awaited: Vec<String>,
 }
 
 impl Hearing {
-    /// Hears every shard about its lanes as they are now. It waits until each lane has a leader, as
+    /// Hears every replica about the lanes as they are now. It waits until each lane has a leader, as
     /// one that has none may be about to resume.
     pub async fn of_all(
         client: &Client,
         identity: &Identity,
         store: &CheckpointStore,
     ) -> Result<Hearing> {
-        let hear = |shard| async move {
-            let lanes = identity.layout.lanes_of(shard);
-            let histories = join_all(lanes.map(|lane| client.history(lane.0))).await;
-            let unused = histories.iter().filter(|it| is_unused(it));
-            let timelines = Vec::from_iter(unused.map(History::timeline));
-            Hearing::of((identity, shard), &timelines, store).await
-        };
-        let mut all = Hearing::default();
-        for hearing in try_join_all(identity.layout.all_shards().map(hear)).await? {
-            all.read.extend(hearing.read);
-            all.awaited.extend(hearing.awaited);
-        }
-        Ok(all)
+        let histories = join_all(identity.layout.all_lanes().map(|it| client.history(it.0))).await;
+        let shards = Vec::from_iter(identity.layout.all_shards());
+        Hearing::of((identity, &shards), &histories, store).await
     }
 
     async fn of(
-        (identity, shard): (&Identity, ShardId),
-        timelines: &[u64],
+        (identity, shards): (&Identity, &[ShardId]),
+        histories: &[History],
         store: &CheckpointStore,
     ) -> Result<Hearing> {
         let accepted = patiently(|| store.log_losses()).await?.accepted;
+        let unused = histories.iter().filter(|it| is_unused(it)).map(History::timeline);
+        let members = identity.configuration.members.iter();
+        let names = members.filter(|it| shards.contains(&it.id.shard)).map(|it| &it.name);
+        let ask = |name| patiently(move || store.deposition(name, accepted));
+        let said = try_join_all(names.clone().map(String::as_str).map(ask)).await?;
         let mut hearing = Hearing::default();
-        for member in identity.configuration.members.iter().filter(|it| it.id.shard == shard) {
-            let name = &member.name;
-            match patiently(|| store.deposition(name, accepted)).await? {
+        for (name, (deposition, ran)) in names.zip(said) {
+            hearing.ran = hearing.ran.max((ran, name.clone()));
+            match deposition {
                 Deposition::Idle(read) => {
                     hearing.read.extend(read.into_iter().map(|it| (it, name.clone())));
                 }
-                Deposition::Reading(checked) if timelines.iter().all(|it| checked.contains(it)) => {
-                }
+                Deposition::Reading(named) if unused.clone().all(|it| named.contains(&it)) => {}
                 Deposition::Reading(_) => hearing.awaited.push(name.clone()),
             }
         }
@@ -105,13 +102,12 @@ pub async fn awaited_replicas(
     (identity, shard): (&Identity, ShardId),
     store: &CheckpointStore,
 ) -> Result<Vec<String>> {
-    let mut timelines = Vec::new();
-    for lane in identity.layout.lanes_of(shard) {
+    let ask = async |lane: LaneId| {
         let history = timeout(LEADER_PATIENCE, client.history(lane.0)).await;
-        let history = history.with_context(|| format!("lane {lane} has no leader"))?;
-        timelines.extend(is_unused(&history).then(|| history.timeline()));
-    }
-    Ok(Hearing::of((identity, shard), &timelines, store).await?.awaited)
+        history.with_context(|| format!("lane {lane} has no leader"))
+    };
+    let histories = try_join_all(identity.layout.all_lanes().map(ask)).await?;
+    Ok(Hearing::of((identity, &[shard]), &histories, store).await?.awaited)
 }
 
 /// Tells the store what the disk of a node remembers, while that node has no replica.
@@ -123,7 +119,8 @@ pub(crate) async fn stand_down(
     let accepted_losses = store.log_losses().await?.accepted;
     let path = own.dir.join(LAST_READ_FILE);
     let last_read = LastRead { path, ledger, accepted_losses: Arc::new(accepted_losses.into()) };
-    let idle = Deposition::Idle(last_read.load().await?);
+    let Notes { read, ran } = last_read.load().await?;
+    let idle = (Deposition::Idle(read), ran);
     if store.deposition(&own.name, accepted_losses).await? != idle {
         store.depose(&own.name, accepted_losses, &idle).await?;
     }
@@ -139,9 +136,9 @@ pub async fn go_on_without_node(
     let identity = store.current_identity().await?;
     let (id, node) = identity.configure(config).member(name).map(|(id, it)| (id, it.clone()))?;
     let accepted = store.log_losses().await?.accepted;
-    if let Deposition::Idle(_) = store.deposition(name, accepted).await? {
+    let (Deposition::Reading(_), ran) = store.deposition(name, accepted).await? else {
         return Ok(());
-    }
+    };
     // A node that has checked the lanes would read on, with nobody waiting for it the next time.
     if !listening([&node.http].into_iter()).await.is_empty() {
         let client = connect(config, identity.ledger, store).await?;
@@ -151,5 +148,5 @@ pub async fn go_on_without_node(
             node.http
         );
     }
-    Ok(store.depose(name, accepted, &Deposition::Idle(Vec::new())).await?)
+    Ok(store.depose(name, accepted, &(Deposition::Idle(Vec::new()), ran)).await?)
 }

@@ -8,17 +8,17 @@
 //! The wait matters, as some witnesses only name an epoch, and a lane that goes on soon has a batch
 //! for that epoch again. It also means that a timeline with a record in it has been checked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
-use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
-use ledgerline_engine::{LaneId, LogPosition};
+use ledgerline_checkpoints::{CheckpointStore, Lost, patiently};
+use ledgerline_engine::{Epoch, LaneId, LogPosition};
 use ledgerline_kafka_connector::{Provenance, Published};
 use ledgerline_order_log::{Client, History, Origin};
 use tokio::sync::{Mutex, mpsc, watch};
@@ -48,6 +48,10 @@ pub(super) struct Witnesses {
     pub setup: Arc<Setup>,
     /// It begins with what this node's disk says that it has read.
     pub provenance: watch::Sender<Provenance>,
+    /// The last epoch that this node has run. It begins with what the disk says too.
+    pub ran: watch::Sender<Epoch>,
+    /// The timelines that this replica's deposition names.
+    pub deposed: Mutex<BTreeMap<LaneId, u64>>,
     /// The timelines whose records the replica may have. Until the first check, it is empty.
     pub checked: watch::Sender<BTreeSet<u64>>,
     /// Records that were read from other timelines than those.
@@ -121,10 +125,10 @@ impl Witnesses {
                     let loss: Loss = error.downcast()?;
                     // Another deal's epochs prove nothing about these lanes. The replica that follows
                     // this one makes its own checks.
-                    if loss.position.is_none() && self.are_lanes_dealt_anew().await? {
+                    if matches!(loss.lost, Lost::Epoch(_)) && self.are_lanes_dealt_anew().await? {
                         return std::future::pending().await;
                     }
-                    return self.halt(&loss.to_string(), loss.position).await;
+                    return self.halt(&loss.to_string(), Some(loss.lost)).await;
                 }
                 position = resumption => vec![position],
                 () = self.until_resumed() => Vec::new(),
@@ -190,14 +194,7 @@ impl Witnesses {
         };
         let go_on = async {
             self.awaited.send_modify(|it| it.kafka_or_store = !unused.is_empty());
-            // A replay borrows a node's name, and answers no client.
-            if !self.setup.only_replays {
-                let reading = Deposition::Reading(current.iter().map(|it| it.1).collect());
-                // A node that was cut off while a loss was accepted must go on counting as a witness.
-                let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
-                self.accepted_losses.store(accepted, Relaxed);
-                patiently(|| checkpoint_store.depose(&own.name, accepted, &reading)).await?;
-            }
+            self.depose(&current).await?;
             if has_resumed {
                 tracing::info!("the order log has resumed; checking it against its witnesses");
                 sleep(HEARING).await;
@@ -218,7 +215,7 @@ impl Witnesses {
         tokio::try_join!(hear, go_on).map(drop)
     }
 
-    /// Returns once Kafka and the store are `heard`, and every replica has spoken on its own lanes.
+    /// Returns once Kafka and the store are `heard`, and every replica has spoken on every lane.
     async fn until_all_heard(&self, heard: &CancellationToken, judge: &Mutex<Judge>) -> Result<()> {
         let Setup { identity, own, checkpoint_store, replay, .. } = &*self.setup;
         let others = async {
@@ -229,10 +226,14 @@ impl Witnesses {
         };
         let replicas = async {
             loop {
-                let Hearing { read, mut awaited } =
+                let Hearing { read, ran, mut awaited } =
                     Hearing::of_all(&self.client, identity, checkpoint_store).await?;
                 for (position, node) in read {
                     judge.lock().await.read(position, &format!("node {node}")).await?;
+                }
+                let own_run = (*self.ran.borrow(), own.name.clone());
+                for (epoch, node) in [ran, own_run] {
+                    judge.lock().await.ran(epoch, &format!("node {node}")).await?;
                 }
                 awaited.retain(|node| match self.setup.only_replays {
                     true => !replay.at_hand.contains(node),
@@ -283,7 +284,7 @@ impl Witnesses {
     }
 
     /// Gives the replica nothing more, halts the ledger, and returns the error that stops this node.
-    pub async fn halt(&self, why: &str, lost: Option<LogPosition>) -> Result<()> {
+    pub async fn halt(&self, why: &str, lost: Option<Lost>) -> Result<()> {
         self.checked.send_replace(BTreeSet::new());
         self.provenance.send_modify(|provenance| provenance.is_listing = true);
         tracing::error!("halting the ledger, as its order log has lost records: {why}");

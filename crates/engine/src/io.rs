@@ -152,7 +152,7 @@ pub enum Stop {
          other results\" in docs/applications.md has the steps, and says what to do if it cannot"
     )]
     Unchecked(Epoch),
-    /// Another shard's build is about to store a key of this table where this build would miss it.
+    /// Another shard's build is about to use a key of this table where this build would miss it.
     #[error(
         "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \
          build's does. Undo that edit, and run one build on every node"
@@ -167,9 +167,16 @@ pub enum Stop {
 #[derive(Clone, Debug)]
 pub enum LogCommand {
     /// Send [`Input::Source`] for this partition from this position on, until paused. A reader that
-    /// is already past `from` goes on from where it is, unless its trail departs from that one.
+    /// is already past `from` goes on from where it is, unless its trail contradicts that one.
     /// It is first said once the lane is at its end.
     Follow {
+        /// The partition to read.
+        partition: Partition,
+        /// Everything before this is ordered or already handed over.
+        from: Position,
+    },
+    /// Like `Follow`, but a reader that is past `from` goes back, as it may have read another log.
+    Rewind {
         /// The partition to read.
         partition: Partition,
         /// Everything before this is ordered or already handed over.

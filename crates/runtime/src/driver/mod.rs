@@ -154,8 +154,11 @@ impl Driver {
     }
 
     fn report(&self) -> Report {
-        let answered_before = self.shell.answers.first_answered(self.replica.unanswered_batches());
-        Report { answered_before, ..self.replica.report() }
+        let is_answered = |epoch, batch| self.shell.answers.has_answered(epoch, batch);
+        Report {
+            answered_earlier: self.replica.answered_earlier(is_answered),
+            ..self.replica.report()
+        }
     }
 
     /// Tells the replica which tables should be resident, and how much room they have.
@@ -220,7 +223,7 @@ impl Driver {
     fn answer_questions(&self) -> ControlFlow<Ending> {
         loop {
             match self.questions.try_recv() {
-                Ok(asker) => drop(asker.send(self.replica.report())),
+                Ok(asker) => drop(asker.send(self.report())),
                 Err(TryRecvError::Empty) => return ControlFlow::Continue(()),
                 Err(TryRecvError::Disconnected) => return ControlFlow::Break(Ending::Dismissed),
             }
@@ -231,6 +234,7 @@ impl Driver {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
+        let mut ran = self.stored;
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
@@ -278,6 +282,10 @@ impl Driver {
             if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
                 has_replayed = true;
                 self.shell.answers.note_replayed();
+            }
+            if ran < self.replica.last_run() {
+                ran = self.replica.last_run();
+                self.shell.log.ran(ran);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

@@ -15,4 +15,5 @@ A disk that refuses writes is not waited for, since what fills it may go only af
 
 **With a disk that refuses writes,** the same burst still passed the bound, and so could large rows and results. The engine's thread now also waits while the disk refuses either and the process is measured to be near `memory_mib`, and `status` names that.
 A node with memory to spare runs on as before. After 30 s it begins a state sync, since its own files may be what fills the disk. So a burst that fits neither disk nor memory stops its shard until one has room.
-`a_burst_waits_for_a_full_disk` in the suite `heavy` tests it.
+`a_burst_waits_for_a_full_disk` in the suite `heavy` tests it. Its burst took an embedded ledger with 512 MiB to 2,002 before, and to at most 473 while it waited. The script peaked at 425.
+At a load average of 300, three of five runs that had waited past a state sync then touched 640 to 701 MiB for a moment once the disk was back. Where that was sampled, half was clean pages of mapped spill files, which the system can take back.

@@ -30,7 +30,7 @@ const CASES: &[Case] = &[
     ("the_largest_events_with_the_least_memory", 512, 640, only_its_own_size_rejects_an_event),
     ("millions_of_new_rows_in_one_epoch", 512, 640, millions_of_new_rows_in_one_epoch),
     ("large_rows_that_pass_between_tracks", 2048, 2048, large_rows_that_pass_between_tracks),
-    ("a_burst_waits_for_a_full_disk", 512, 640, a_burst_waits_for_a_full_disk),
+    ("a_burst_waits_for_a_full_disk", 512, 1024, a_burst_waits_for_a_full_disk),
 ];
 
 /// Small events first, so that batches are as large as they get when the burst comes.
@@ -164,7 +164,7 @@ fn large_rows_that_pass_between_tracks(site: &mut Site) {
     site.check();
 }
 
-/// Nothing can be spilled, and the burst writes more than the memory holds.
+/// Nothing can be spilled for a while. A node that did not wait would take four times its memory.
 fn a_burst_waits_for_a_full_disk(site: &mut Site) {
     let obstacles = site.block_spills();
     let has_waited = site.watcher("its disk takes no more");

@@ -4,7 +4,7 @@
 
 **The cause.** It demanded progress only of events that it sent through Kafka. Refusals over HTTP are allowed during a fault, and nothing ever required them to end.
 
-**The fix.** At the end of its load, `chaos --config` requires answers to a new posted event, a new request with a key and a new read. On its own cluster, `chaos` requires the first and the last after every recovery.
+**The fix.** At the end of its load, `chaos --config` requires answers to a new posted event, a new request with a key and a new read. On its own cluster, `chaos` requires the first and the last after every recovery, and the second at the end.
 
 **What it costs.** Whoever breaks the cluster must mend it within the patience after the load's end, as before.
 

@@ -57,6 +57,7 @@ impl Play<'_> {
             }
         }
         self.recover()?;
+        self.clients.expect_answers("at the end of the load", || self.stage.supervise())?;
         self.clients.end_load()?;
         self.expect_results("after the load")?;
         if !steps.iter().flat_map(Step::faults).any(|it| it.opens_a_round()) {

@@ -26,7 +26,7 @@
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
-//! answers/       digests of the results since the newest checkpoint, which a replay must match
+//! answers/       how often an operator has let a replay change results
 //! placements/    which build is known to find the rows of tables that the application places
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
@@ -94,7 +94,6 @@ use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
 
-pub use self::answers::AnsweringRun;
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
 pub use self::coordinators::SeenCoordinators;

@@ -55,6 +55,7 @@ impl Bench {
             spill: Default::default(),
             threads: Default::default(),
             filter: Default::default(),
+            issuer: Default::default(),
         };
         let (now, unread, appended, reading, answered, published, saved) = Default::default();
         let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);

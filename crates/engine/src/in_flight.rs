@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use crate::context::{Context, Urgency};
 use crate::jobs::{Answers, Declared, Outcomes, Passage, Product, answer, declare};
-use crate::lane::Ordered;
-use crate::{AnswerDigest, Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Output, Results};
+use crate::lane::{Ordered, Receipts};
+use crate::{Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Results, Stop};
 
 pub(crate) struct InFlight {
     /// Released answers to posted events, for their lanes to take.
@@ -29,7 +29,7 @@ enum Stage {
     Declaring,
     Running(Arc<Declared>),
     Answering,
-    /// Waits for the lane's earlier epochs.
+    /// Waits for its receipt, and for the lane's earlier epochs.
     Answered(Answers),
     Released(Vec<Results>),
 }
@@ -116,30 +116,36 @@ impl InFlight {
             *context.trace(epoch).rejections.entry(reason).or_default() += count;
         }
         self.stay(epoch, lane).stage = Stage::Answered(answers);
+    }
+
+    /// Lets out, in order, those of a lane's answers that have their receipts.
+    pub fn release(
+        &mut self,
+        lane: LaneId,
+        receipts: &mut Receipts,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
         let released = self.released.get_mut(&lane).expect("the lane is this sequencer's");
-        while let Some(stay) = self.batches.get_mut(&(released.next(), lane))
+        let mut epoch = released.next();
+        while let Some(stay) = self.batches.get_mut(&(epoch, lane))
             && let Stage::Answered(answers) = &mut stay.stage
-            && !context.is_beyond_configuration(released.next())
+            && !context.is_beyond_configuration(epoch)
         {
-            *released = released.next();
-            context.trace(*released).answered = Some(context.now);
-            if let Some(digest) = answers.digest {
-                let (epoch, batch) = (*released, stay.state_after.digest);
-                context.output(Output::Answering(AnswerDigest { epoch, batch, digest }));
+            let covered = answers.digest.map(|digest| receipts.cover(epoch, digest, context));
+            if covered.unwrap_or(Ok(true))? && epoch == released.next() {
+                *released = epoch;
+                context.trace(epoch).answered = Some(context.now);
+                let posted = std::mem::take(&mut answers.posted);
+                self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
+                stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
             }
-            let posted = std::mem::take(&mut answers.posted);
-            self.posted_answers.extend((!posted.is_empty()).then_some((*released, lane, posted)));
-            stay.stage = Stage::Released(release(std::mem::take(answers), stay.ours, context));
+            epoch = epoch.next();
         }
+        Ok(())
     }
 
     pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {
         self.released.iter().map(|(&lane, &epoch)| (lane, epoch))
-    }
-
-    pub fn unreleased(&self) -> impl Iterator<Item = (Epoch, u64)> {
-        let batches = self.batches.iter().filter(|(_, it)| !matches!(it.stage, Stage::Released(_)));
-        batches.map(|(&(epoch, _), stay)| (epoch, stay.state_after.digest))
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {
@@ -165,7 +171,7 @@ impl InFlight {
 }
 
 /// Sends answers on their way, and returns the results for the next checkpoint.
-fn release(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
+fn send(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
     for (node, replies) in answers.replies {
         context.reply(node, replies);
     }

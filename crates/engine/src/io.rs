@@ -92,9 +92,6 @@ pub enum Output {
     /// A table is resident no longer. The state store must have its rows before the replica is
     /// polled again, so that it answers fetches from them and they miss no checkpoint.
     Evicted(EvictedTable),
-    /// Later outputs will let out a batch's results and replies. If it had others in an earlier run,
-    /// give the replica an [`Input::Stop`] before it is polled again.
-    Answering(AnswerDigest),
     /// Answers to this node's reads and proposals. One may come twice, or be meant for an earlier
     /// process.
     Replies(Vec<Reply>),
@@ -120,38 +117,20 @@ pub enum Output {
     Stop(Stop),
 }
 
-/// What one batch came to. It is the same whenever and wherever that batch is run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AnswerDigest {
-    /// The batch's epoch.
-    pub epoch: Epoch,
-    /// The batch's own digest, which covers its lane and the batches before it there.
-    pub batch: u64,
-    /// Of its events' outcomes, the rows that they changed, and what its reads found.
-    pub digest: u64,
-}
-
 /// Why a node must stop.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
     /// Two replicas made different payloads. No node may go on until a person has looked.
     #[error("replicas disagree: {0}. The application is not deterministic, or a machine is faulty")]
     Diverged(String),
-    /// A batch came to something else than when it was answered.
+    /// A batch came to something else than its receipt says.
     #[error(
         "{0}. The application's logic has changed under the same version, or it is not \
-         deterministic. Go back to the build that gave the results; \"When a replay gives other \
-         results\" in docs/applications.md has the steps, and says what to do if there is none"
+         deterministic, or a machine is faulty. Go back to the build that gave the results; \"When a \
+         replay gives other results\" in docs/applications.md has the steps, and says what to do if \
+         there is none"
     )]
     Changed(String),
-    /// Another build may have answered this epoch, and its digest of the results is lost.
-    #[error(
-        "another build may have answered epoch {0}, and its digest of those results is not at hand, \
-         as a node lost its disk or its power or is still down. This build might change them unseen. \
-         Start the shard's other nodes, or let the earlier build catch up first; \"When a replay gives \
-         other results\" in docs/applications.md has the steps, and says what to do if it cannot"
-    )]
-    Unchecked(Epoch),
     /// Another shard's build is about to store a key of this table where this build would miss it.
     #[error(
         "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \
@@ -184,13 +163,15 @@ pub enum LogCommand {
         lane: LaneId,
         /// The first offset wanted.
         offset: i64,
+        /// Whether the replica passes over the batches there, and will come back for them.
+        only_receipts: bool,
     },
     /// Append a record, after those asked for before. It may be dropped, reordered or doubled,
     /// at a cost in time only.
     Append {
         /// The lane to append to.
         lane: LaneId,
-        /// The record's value.
+        /// The record's value: a batch, or receipts.
         batch: Bytes,
     },
     /// One lane's results for one epoch. Each partition's results come in order, without gaps.

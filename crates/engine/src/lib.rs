@@ -7,7 +7,8 @@
 //! 2. `in_flight` has the application declare its keys.
 //! 3. `groups` plans the epoch, lends the `rows` to an executor, and runs it there. Its payloads
 //!    move between shards through the `exchange`.
-//! 4. `in_flight` makes its result, and the `ledgerline-publisher` crate writes that exactly once.
+//! 4. `in_flight` makes its result, which waits until the lane holds a receipt for it. The
+//!    `ledgerline-publisher` crate then writes it exactly once.
 //! 5. `saving` hands the changed rows to a checkpoint.
 //!
 //! An event that comes over HTTP takes the same path, and the `gateway` brings it to its lane.
@@ -47,7 +48,7 @@ mod transaction;
 use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
 
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
-pub use io::{AnswerDigest, Input, LogCommand, MeshCommand, Output, Stop};
+pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::schedule::MOST_TRACKS;
 pub use jobs::{Finished, Job};
 pub use ledgerline_protocol::chain::{Chain, LogPosition};
@@ -67,6 +68,7 @@ pub use ledgerline_protocol::posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,
 };
+pub use ledgerline_protocol::receipt::Receipt;
 pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
@@ -81,6 +83,6 @@ pub use rows::{
     Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
     MOST_RESIDENT_SLOT_BYTES, ResidentTable, packed,
 };
-pub use setup::Setup;
+pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use threads::Threads;

@@ -17,7 +17,7 @@ pub struct Report {
     /// For each of its lanes, the last epoch whose answers it has let out.
     pub released: Vec<(LaneId, Epoch)>,
     /// The first epoch with a batch that it has yet to answer, though this build has answered that
-    /// before. Only the shell knows that, and fills it in.
+    /// before, going by the receipts that it has read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answered_before: Option<Epoch>,
     /// The newest epoch known to have begun anywhere.
@@ -54,6 +54,8 @@ pub struct Report {
 pub enum Wait {
     /// This lane's batch, from the order log.
     Batch(LaneId),
+    /// The receipt for this lane's results, from the order log.
+    Receipt(LaneId),
     /// This step's payload, from this shard.
     Payload(Step, ShardId),
     /// The state store, which must take in a checkpoint first.
@@ -66,6 +68,9 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Wait::Batch(lane) => write!(f, "the batch of lane {lane} in the order log"),
+            Wait::Receipt(lane) => {
+                write!(f, "the receipt for the results of lane {lane} in the order log")
+            }
             Wait::Payload(step, shard) => write!(f, "the {step:?} payload from shard {shard}"),
             Wait::Ingestion => f.write_str("the state store to take in a checkpoint"),
             Wait::Rows => f.write_str("rows from the state store"),
@@ -80,6 +85,8 @@ pub enum Awaited {
     Takeover(LaneId, NodeId),
     /// A lane's batch, which this node appended.
     Batch(LaneId, NodeId),
+    /// The receipt for a lane's results.
+    Receipt(LaneId),
     /// A payload, of which this node's copy came first.
     Payload(Step, NodeId),
     /// A job on this node's own threads.
@@ -144,6 +151,6 @@ pub struct Trace {
     pub borrowed: Option<Duration>,
     /// When they had all come back.
     pub returned: Option<Duration>,
-    /// When its lanes' results were ready.
+    /// When its lanes' results had their receipts, and left.
     pub answered: Option<Duration>,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 
-use crate::{KeyFilter, Layout, Name, NodeId, Payload, Settings, Spill, Threads};
+use crate::{Epoch, KeyFilter, Layout, Name, NodeId, Payload, Settings, Spill, Threads};
 
 /// What a replica is told once, at its start.
 #[derive(Clone)]
@@ -29,6 +29,26 @@ pub struct Setup {
     pub threads: Threads,
     /// Tells which keys the state store has no row under.
     pub filter: KeyFilter,
+    /// What its [receipts](crate::Receipt) say of it.
+    pub issuer: Issuer,
+}
+
+/// The build that runs, and the operators' decisions that void earlier [receipts](crate::Receipt).
+#[derive(Clone, Debug, Default)]
+pub struct Issuer {
+    /// Names the executable.
+    pub build: u64,
+    /// How many times they have accepted changed results, or a loss from the order log.
+    pub waivers: u64,
+    /// The epochs of the events that they have rejected as poison. A verdict changes all that follows.
+    pub verdicts: Vec<Epoch>,
+}
+
+impl Issuer {
+    /// Only receipts of this round count for `epoch`.
+    pub(crate) fn round(&self, epoch: Epoch) -> u64 {
+        self.waivers + self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64
+    }
 }
 
 impl Setup {

@@ -6,12 +6,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Call, CallKind, Checkpoint, ChunkBuilder, Epoch, Finished, Guard, Input, LaneId, Layout,
-    NodeId, Output, Partition, Position, Replica, RestoredKeys, Ruling, Settings, Setup, ShardId,
-    Threads,
+    LogCommand, NodeId, Output, Partition, Position, Receipt, Replica, RestoredKeys, Ruling,
+    Settings, Setup, ShardId, Threads,
 };
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::boundary::Boundary;
@@ -80,6 +81,8 @@ struct Bench {
     guard: Holding,
     /// For each lane, the epoch and digest of its last batch, and its partition's next offset.
     heads: Vec<(Epoch, u64, i64)>,
+    /// How many records the lanes have together.
+    logged: i64,
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
@@ -99,6 +102,7 @@ impl Bench {
             spill: Default::default(),
             threads: Default::default(),
             filter: Default::default(),
+            issuer: Default::default(),
         };
         adjust(&mut setup);
         let genesis = Checkpoint::genesis(&setup.layout, []);
@@ -107,6 +111,7 @@ impl Bench {
             replica: Replica::resume(setup, &genesis, keys, Duration::ZERO),
             guard: Holding { held: held.to_vec(), ..Holding::default() },
             heads: vec![(Epoch(0), 0, 0); lanes.into()],
+            logged: 0,
             delays_plans: false,
             plans: Vec::new(),
         }
@@ -133,8 +138,13 @@ impl Bench {
         let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
         let (batch, digest) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
-        let records = vec![(epoch.0.cast_signed(), batch)];
-        self.give(Input::Log { lane: LaneId(lane), records, at_end: false });
+        let input = self.log(LaneId(lane), batch);
+        self.give(input);
+    }
+
+    fn log(&mut self, lane: LaneId, record: Bytes) -> Input {
+        self.logged += 1;
+        Input::Log { lane, records: vec![(self.logged, record)], at_end: true }
     }
 
     /// Runs all that follows from an input, one job after another.
@@ -154,6 +164,9 @@ impl Bench {
                         let mut fetched = fetch.answer();
                         fetch.keys().for_each(|_| fetched.push(None));
                         inputs.push_back(Input::Fetched(fetched));
+                    }
+                    Output::Log(LogCommand::Append { lane, batch }) if Receipt::are_in(&batch) => {
+                        inputs.push_back(self.log(lane, batch));
                     }
                     Output::Stop(stop) => panic!("{stop}"),
                     _ => {}

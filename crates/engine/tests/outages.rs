@@ -1,5 +1,6 @@
 //! What a lane does while a shard, the order log or Kafka is away, in simulated time.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,23 +9,35 @@ use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, MeshCommand, NodeId, Output, Post,
-    PostOutcome, Replica, Request, RequestKey, RestoredKeys, Settings, Setup, ShardId, Ticket,
+    Checkpoint, Epoch, Input, Issuer, LaneId, Layout, LogCommand, MeshCommand, NodeId, Output,
+    Post, PostOutcome, Receipt, Replica, Request, RequestKey, RestoredKeys, Settings, Setup,
+    ShardId, Stop, Ticket,
 };
 
 const SHARDS: u16 = 4;
+const RECORDS_PER_READ: usize = 10;
 const TICK: Duration = Duration::from_millis(50);
 
 #[derive(serde::Deserialize)]
 struct Note;
 
+thread_local! {
+    /// What every event gives. It stands for the application's logic.
+    static FEE: Cell<u32> = const { Cell::new(0) };
+}
+
+#[derive(serde::Serialize)]
+struct Charge {
+    fee: u32,
+}
+
 impl Event for Note {
-    type Output = ();
+    type Output = Charge;
 
     fn declare(&self, _: &mut Keys) {}
 
-    fn apply(&self, _: &mut Transaction) -> Result<(), Rejection> {
-        Ok(())
+    fn apply(&self, _: &mut Transaction) -> Result<Charge, Rejection> {
+        Ok(Charge { fee: FEE.get() })
     }
 }
 
@@ -42,6 +55,8 @@ struct Ledger {
     away: Option<Away>,
     log: Vec<Bytes>,
     wanted_offset: Option<i64>,
+    loses_receipts: bool,
+    stop: Option<Stop>,
     /// The ledger's time in the last epoch that the sequencer has done.
     time_s: u64,
     /// The last word on each request.
@@ -54,6 +69,10 @@ fn node(shard: u16) -> NodeId {
 
 impl Ledger {
     fn new(settings: Settings) -> Ledger {
+        Ledger::replaying(Vec::new(), settings, Issuer::default())
+    }
+
+    fn replaying(log: Vec<Bytes>, settings: Settings, issuer: Issuer) -> Ledger {
         let application = Application::builder("desk", 1).stream::<Note>("notes", 1);
         let application = Arc::new(application.build().unwrap());
         let layout = Layout::new(&application, SHARDS, 1, 1);
@@ -69,14 +88,15 @@ impl Ledger {
                 spill: Default::default(),
                 threads: Default::default(),
                 filter: Default::default(),
+                issuer: issuer.clone(),
             };
             let keys = RestoredKeys::new(&checkpoint, &layout, ShardId(shard));
             (Replica::resume(setup, &checkpoint, keys, Duration::ZERO), VecDeque::new())
         };
         let mut ledger = Ledger { replicas: (0..SHARDS).map(start).collect(), ..Ledger::default() };
-        let end = Input::Log { lane: LaneId(0), records: Vec::new(), at_end: true };
+        let end = Input::Log { lane: LaneId(0), records: Vec::new(), at_end: log.is_empty() };
         ledger.run_for(TICK);
-        ledger.wanted_offset = None;
+        (ledger.wanted_offset, ledger.log) = (None, log);
         ledger.give(0, end);
         ledger
     }
@@ -113,8 +133,9 @@ impl Ledger {
     fn read_log(&mut self) -> bool {
         let is_there = |at: &mut i64| self.away != Some(Away::Log) && *at < self.log.len() as i64;
         let Some(offset) = self.wanted_offset.take_if(is_there) else { return false };
-        let records = (0..).zip(self.log.clone()).skip(offset as usize).collect();
-        self.give(0, Input::Log { lane: LaneId(0), records, at_end: true });
+        let records = (0..).zip(self.log.clone()).skip(offset as usize).take(RECORDS_PER_READ);
+        let at_end = offset as usize + RECORDS_PER_READ >= self.log.len();
+        self.give(0, Input::Log { lane: LaneId(0), records: records.collect(), at_end });
         true
     }
 
@@ -127,6 +148,8 @@ impl Ledger {
         let Some(output) = replica.poll(self.now) else { return false };
         match output {
             Output::Job(job) => inputs.push_back(Input::Finished(job.run())),
+            Output::Log(LogCommand::Append { batch, .. })
+                if self.loses_receipts && Receipt::are_in(&batch) => {}
             Output::Log(LogCommand::Append { batch, .. }) => self.log.push(batch),
             Output::Log(LogCommand::ReadLog { offset, .. }) => self.wanted_offset = Some(offset),
             Output::Mesh(MeshCommand::Send(to, message)) => {
@@ -136,6 +159,8 @@ impl Ledger {
             Output::Posted(replies) => {
                 self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
             }
+            Output::Stop(stop @ Stop::Changed(_)) => self.stop = Some(stop),
+            Output::Stop(_) if self.stop.is_some() => {}
             Output::Stop(stop) => panic!("{stop}"),
             _ => {}
         }
@@ -213,4 +238,32 @@ fn requests_that_were_sent_before_the_backlog_was_full_run_and_the_next_are_refu
     }
     let (ran, refused) = ledger.ran_and_refused();
     assert!(ran + refused == 12 && refused >= 4, "{ran} ran, and {refused} were refused");
+}
+
+#[test]
+fn an_answer_waits_until_the_order_log_has_its_receipt() {
+    let mut ledger = Ledger { loses_receipts: true, ..Ledger::new(settings_that_never_refuse()) };
+    ledger.post(1, 1);
+    ledger.run_for(Duration::from_secs(5));
+    assert_eq!(ledger.ran_and_refused(), (0, 0));
+    ledger.loses_receipts = false;
+    ledger.run_for(Duration::from_secs(1));
+    assert_eq!(ledger.ran_and_refused(), (1, 0));
+}
+
+#[test]
+fn a_replay_is_held_to_the_first_receipts_of_its_round_however_far_ahead_they_are() {
+    let mut ledger = Ledger::new(settings_that_never_refuse());
+    let epochs = 3 * Settings::default().window_epochs;
+    (0..epochs).for_each(|_| _ = ledger.time_after_an_event_s());
+    // The receipts of round 1 come after all the batches.
+    for (waivers, fee, agrees) in [(0, 1, false), (1, 1, true), (1, 0, false), (0, 0, true)] {
+        FEE.set(fee);
+        let issuer = Issuer { waivers, ..Issuer::default() };
+        ledger = Ledger::replaying(ledger.log, settings_that_never_refuse(), issuer);
+        ledger.run_for(Duration::from_secs(1));
+        let done = ledger.replicas[0].0.report().done;
+        let expected = if agrees { (true, false) } else { (false, true) };
+        assert_eq!((done >= Epoch(epochs), ledger.stop.is_some()), expected, "{waivers}, {fee}");
+    }
 }

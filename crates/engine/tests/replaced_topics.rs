@@ -45,6 +45,7 @@ fn replica(prepare: impl FnOnce(&Layout) -> Checkpoint) -> Replica {
         spill: Default::default(),
         threads: Default::default(),
         filter: Default::default(),
+        issuer: Default::default(),
     };
     let keys = ledgerline_engine::RestoredKeys::new(&checkpoint, &setup.layout, setup.node.shard);
     Replica::resume(setup, &checkpoint, keys, Duration::ZERO)

@@ -176,26 +176,10 @@ fn move_here(config: &mut Config, identity: &Identity, folder: &Path) -> Result<
     let (notes, mut reserved) = (notes.collect::<Vec<_>>().concat(), Vec::new());
     for node in &mut config.nodes {
         let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        copy_answers(&node.dir, &folder.join(&node.name))?;
         (node.dir, node.mesh) = (folder.join(&node.name), Some(port.local_addr()?.to_string()));
         reserved.push(port);
         fs::create_dir_all(&node.dir)?;
         fs::write(node.dir.join(LAST_READ_FILE), &notes)?;
-    }
-    Ok(())
-}
-
-/// A node's newest digests of results may be only in its own folder, and the replay must match them too.
-fn copy_answers(node_dir: &Path, to: &Path) -> Result<()> {
-    let to = to.join(ledgerline_runtime::ANSWERS_FOLDER);
-    fs::create_dir_all(&to)?;
-    for file in fs::read_dir(node_dir.join(ledgerline_runtime::ANSWERS_FOLDER))
-        .into_iter()
-        .flatten()
-        .flatten()
-    {
-        // A node that runs may have deleted it since.
-        let _ = fs::copy(file.path(), to.join(file.file_name()));
     }
     Ok(())
 }

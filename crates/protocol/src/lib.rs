@@ -1,8 +1,8 @@
 //! What nodes must agree on: identifiers, the layout, and the formats of everything that the engine
 //! logs, sends or saves.
 //!
-//! A [`batch`] is a record of the order log, a [`message`] goes from node to node, and [`results`]
-//! go to Kafka and into each [`checkpoint`]. All are built from the [`codec`]'s integers and byte
+//! A [`batch`] or a [`receipt`] is a record of the order log, a [`message`] goes from node to node, and
+//! [`results`] go to Kafka and into each [`checkpoint`]. All are built from the [`codec`]'s integers and byte
 //! strings, and are checked as they are read.
 
 pub mod batch;
@@ -18,6 +18,7 @@ pub mod limits;
 pub mod mark;
 pub mod message;
 pub mod posted;
+pub mod receipt;
 pub mod replacement;
 pub mod results;
 pub mod settings;
@@ -37,6 +38,7 @@ pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswe
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
 };
+pub use receipt::Receipt;
 pub use replacement::{Replacement, StreamTopic};
 pub use results::Results;
 pub use settings::Settings;

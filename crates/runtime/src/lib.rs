@@ -3,7 +3,6 @@
 //! A [`Node`] puts the parts together. An event that is posted to it passes through [`gateway`] and
 //! [`log`] to the replica, which `driver` runs, and its result comes back by way of [`gateway`].
 
-mod answers;
 pub mod checkpoint;
 mod driver;
 pub mod gateway;
@@ -18,7 +17,6 @@ mod state_stores;
 pub mod status;
 pub mod stored_rows;
 
-pub use answers::ANSWERS_FOLDER;
 pub use driver::SlowEpochs;
 pub use memory::MemoryGauge;
 pub use node::{Node, ORDER_LOG_FOLDER};

@@ -106,7 +106,7 @@ fn a_log_that_has_lost_its_end_or_its_newest_segment_is_refused() {
     for (number, bytes) in [(0, 33 << 20), (1, 300)] {
         log.handle(LogCommand::Append { lane, batch: batch(number, bytes) });
         loop {
-            log.handle(LogCommand::ReadLog { lane, offset: number.into() });
+            log.handle(LogCommand::ReadLog { lane, offset: number.into(), only_receipts: false });
             if matches!(received.recv(), Ok(Ok(Input::Log { records, .. })) if !records.is_empty())
             {
                 break;

@@ -43,6 +43,7 @@ impl Bench<'_> {
             spill: Default::default(),
             threads: Default::default(),
             filter: Default::default(),
+            issuer: Default::default(),
         };
         let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
         let replica = Replica::resume(setup, &genesis, keys, Duration::ZERO);
@@ -114,7 +115,9 @@ fn a_request_that_an_earlier_replica_ordered_is_not_refused_by_a_busy_lane() {
     // The next has room for one request, and is given them all before it has read the log.
     let mut next = Bench::new(&posts, Settings { post_buffer_bytes: 1, ..Settings::default() });
     posts.hand_over(NODE, &inputs);
-    next.give(queued().chain([log_of(first.appended)]));
+    next.give(queued().chain([log_of(first.appended.clone())]));
+    // The answers wait for the receipts that it has appended.
+    next.give([log_of([first.appended, next.appended.clone()].concat())]);
     next.wait();
 
     for (number, claim) in claims.into_iter().enumerate() {

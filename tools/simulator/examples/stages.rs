@@ -121,6 +121,7 @@ impl Rig {
             spill: Default::default(),
             threads: Threads::default().with_tracks(arguments.tracks, arguments.hand_over_delay),
             filter: Default::default(),
+            issuer: Default::default(),
         };
         let keys =
             ledgerline_engine::RestoredKeys::new(&checkpoint, &setup.layout, setup.node.shard);

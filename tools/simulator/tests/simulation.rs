@@ -69,6 +69,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "rows flushed",
         "rows forwarded",
         "rows spilled",
+        "searches for receipts",
         "source records lost",
         "sources paused",
         "a group on tracks",

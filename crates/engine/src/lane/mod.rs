@@ -12,14 +12,17 @@ mod post_queue;
 mod posts;
 mod queue;
 mod reads;
+mod receipts;
 mod seals;
 mod sequencer;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use self::head::Head;
+pub(crate) use self::receipts::Receipts;
 pub(crate) use self::sequencer::{Pace, Sequencer};
 use crate::batch::Batch;
 use crate::boundary::Boundary;
@@ -33,6 +36,7 @@ use crate::{
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,
+    pub receipts: Receipts,
     head: Head,
     /// Batches that count, and are beyond the window.
     waiting: VecDeque<Ordered>,
@@ -41,12 +45,12 @@ pub(crate) struct Lane {
     proposed: VecDeque<(Epoch, Ticket)>,
     next_offset: i64,
     reading: bool,
+    /// Whether that read passes over the batches, for want of room.
+    only_receipts: bool,
     /// Whether the last answer was at the lane's end. If so, the next comes only with a new record.
     read_to_end: bool,
     /// Whether it has been read to its end at least once.
     pub reached_end: bool,
-    /// Its last epoch when it first was.
-    pub first_end: Option<Epoch>,
 }
 
 /// A batch that counts.
@@ -61,14 +65,15 @@ impl Lane {
     pub fn new(state: LaneState, keys: KeyTable, context: &Context) -> Lane {
         Lane {
             sequencer: Sequencer::new(&state, keys, context),
+            receipts: Receipts::new(state.lane, state.log_offset),
             next_offset: state.log_offset,
             head: Head { epoch: context.done, state, at_end: false },
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
             reading: false,
+            only_receipts: false,
             read_to_end: false,
             reached_end: false,
-            first_end: None,
         }
     }
 
@@ -114,33 +119,38 @@ impl Lane {
         context: &mut Context,
     ) -> Result<(), Stop> {
         self.reading = false;
-        self.read_to_end = at_end;
-        self.reached_end |= at_end;
+        self.receipts.reached_end |= at_end;
+        let lane = self.id();
         for (offset, record) in records {
             if offset < self.next_offset {
                 continue;
             }
-            self.next_offset = offset + 1;
-            let batch = Batch::decode(context.setup.ledger, &record).map_err(|error| {
-                let lane = self.id();
+            let corrupt = |error| {
                 Stop::Corrupt(format!(
-                    "the batch at offset {offset} of lane {lane} is bad: {error}"
+                    "the record at offset {offset} of lane {lane} is bad: {error}"
                 ))
-            })?;
+            };
+            self.receipts.search((offset, &record), context).map_err(corrupt)?;
+            if self.only_receipts {
+                continue;
+            }
+            self.next_offset = offset + 1;
+            let batch = Batch::decode(context.setup.ledger, &record).map_err(corrupt)?;
             // Such a batch may hold events of a stream that this configuration does not have.
             context.configuration_is_over |= batch
                 .as_ref()
                 .is_some_and(|it| it.header.configuration > context.setup.configuration);
             if context.configuration_is_over {
                 self.read_to_end = false;
-                break;
+                return Ok(());
             }
             if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
                 self.check_runs(&batch, context.layout())?;
                 self.accept(batch, context);
             }
         }
-        self.first_end = self.first_end.or(at_end.then_some(self.head.epoch));
+        self.read_to_end = at_end && self.next_offset == self.receipts.next_offset;
+        self.reached_end |= self.read_to_end;
         Ok(())
     }
 
@@ -210,6 +220,11 @@ impl Lane {
         self.waiting.pop_front_if(|ordered| has_room(ordered.batch.header.epoch))
     }
 
+    /// When to [`advance`](Lane::advance) again at the latest.
+    pub fn deadline(&self) -> Duration {
+        self.sequencer.deadline().min(self.receipts.deadline())
+    }
+
     /// Reads on if there is room, and appends if it is time.
     pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
         while let Some((_, ticket)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
@@ -221,10 +236,14 @@ impl Lane {
         let has_room = self.head.epoch < context.window_end()
             && waiting_bytes < context.settings().lane_buffer_bytes;
         self.head.at_end = self.read_to_end && has_room;
-        if has_room && !self.reading {
-            self.reading = true;
-            context.log(LogCommand::ReadLog { lane: self.id(), offset: self.next_offset });
+        // Only receipts make room, and they may lie any distance ahead, as in a replay that appends
+        // them anew.
+        if !self.reading && (has_room || self.receipts.oldest_missing().is_some()) {
+            (self.reading, self.only_receipts) = (true, !has_room);
+            let offset = if has_room { self.next_offset } else { self.receipts.next_offset };
+            context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });
         }
+        self.receipts.advance(context);
         self.sequencer.advance(&self.head, pace, context);
     }
 }

@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::jobs::forwarding;
 use crate::shard::Shard;
-use crate::{Epoch, Report, Wait};
+use crate::{Report, Wait};
 
 impl Replica {
     /// Describes the replica's state.
@@ -11,10 +11,12 @@ impl Replica {
         let Shard { context, in_flight, .. } = &self.shard;
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
+        let answered_before = (self.lanes.iter().zip(in_flight.released()))
+            .filter_map(|(lane, (_, released))| lane.receipts.first_after(released, context));
         Report {
             done: context.done,
             released: in_flight.released().collect(),
-            answered_before: None,
+            answered_before: answered_before.min(),
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
@@ -35,11 +37,6 @@ impl Replica {
         }
     }
 
-    /// The epoch and digest of each batch in flight whose answers have not left, oldest first.
-    pub fn unanswered_batches(&self) -> impl Iterator<Item = (Epoch, u64)> {
-        self.shard.in_flight.unreleased()
-    }
-
     /// [`Report::caught_up`], without the cost of a report.
     pub fn is_caught_up(&self) -> bool {
         let Shard { context, exchange, .. } = &self.shard;
@@ -49,21 +46,17 @@ impl Replica {
             && others.all(|shard| exchange.peers.has_heard_from(shard))
     }
 
-    /// No later epoch had been answered when this replica started, as an epoch needs a batch of every
-    /// lane. It is known once one of the shard's lanes has been read to its end.
-    pub fn end_of_replay(&self) -> Option<Epoch> {
-        self.lanes.iter().filter_map(|lane| lane.first_end).min()
-    }
-
     fn waiting_for(&self) -> Vec<Wait> {
         let Shard { context, exchange, rows, .. } = &self.shard;
         let Some(&epoch) = context.open.keys().next() else { return Vec::new() };
         let unlogged = self.lanes.iter().filter(|lane| lane.logged() < epoch);
         let batches = unlogged.map(|lane| Wait::Batch(lane.id()));
+        let uncovered = self.lanes.iter().filter(|it| it.receipts.oldest_missing() == Some(epoch));
+        let receipts = uncovered.map(|lane| Wait::Receipt(lane.id()));
         let payloads = exchange.wanted(epoch);
         let payloads = payloads.map(|name| Wait::Payload(name.step, name.sender(context.layout())));
         let store = rows.must_await_store(context).then_some(Wait::Ingestion);
         let fetch = (!rows.are_fetched(epoch)).then_some(Wait::Rows);
-        batches.chain(payloads).chain(store).chain(fetch).take(8).collect()
+        batches.chain(receipts).chain(payloads).chain(store).chain(fetch).take(8).collect()
     }
 }

@@ -160,7 +160,7 @@ impl Replica {
         if self.ended {
             return Duration::MAX;
         }
-        let lanes = self.lanes.iter().map(|lane| lane.sequencer.deadline());
+        let lanes = self.lanes.iter().map(Lane::deadline);
         let others =
             [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes

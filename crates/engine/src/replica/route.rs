@@ -33,6 +33,8 @@ impl Replica {
                 let lane =
                     find(&mut self.lanes, lane).expect("only this sequencer's lanes are read");
                 lane.handle_records(records, at_end, context)?;
+                self.shard.in_flight.release(lane.id(), &mut lane.receipts, context)?;
+                self.answer_posts();
             }
             Input::Peer(from, message) if context.layout().contains(from) => {
                 self.handle_message(from, message)?;
@@ -171,10 +173,10 @@ impl Replica {
             Product::Scheduled | Product::Executed(None) => Ok(()),
             Product::Executed(Some(it)) => self.groups.handle_executed(epoch, it, shard),
             Product::Answers(lane, answers) => {
-                if let Some(lane) = find(&mut self.lanes, lane) {
-                    lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
-                }
-                shard.in_flight.handle_answers(epoch, lane, answers, &mut shard.context);
+                let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
+                lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
+                shard.in_flight.handle_answers(epoch, lane.id(), answers, &mut shard.context);
+                shard.in_flight.release(lane.id(), &mut lane.receipts, &mut shard.context)?;
                 self.answer_posts();
                 Ok(())
             }

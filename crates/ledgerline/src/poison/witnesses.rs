@@ -171,7 +171,7 @@ impl Heard<'_> {
             );
         }
 
-        // The digests of answers outlast the process that gave them.
+        // Receipts outlast the process that gave them.
         if let Some(epoch) = replays.iter().find_map(|(_, now)| now.answered_before) {
             bail!(
                 "this build has answered a batch of epoch {epoch}, which the nodes do not reach \

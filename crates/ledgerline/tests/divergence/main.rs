@@ -3,7 +3,7 @@
 //! The test starts this same executable as its nodes, so it has no test harness.
 
 mod builds;
-mod gaps;
+mod lost_disks;
 mod replay;
 mod salvage;
 mod upgrades;
@@ -85,12 +85,10 @@ fn main() -> ExitCode {
         println!("test replicas that disagree on a {place} stop {shards} shard(s) ... ok");
     }
     replay::an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row();
-    #[cfg(target_os = "linux")]
-    replay::an_embedded_ledger_syncs_a_digest_before_it_answers();
     replay::a_clean_stop_leaves_a_changed_build_nothing_to_replay();
     replay::a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_old_build();
-    gaps::a_rebuild_waits_for_the_earlier_build_to_replay_what_lost_its_digests();
-    gaps::a_rebuild_starts_on_a_new_disk_beside_a_sibling_that_has_kept_its_own();
+    lost_disks::no_build_changes_a_result_after_the_loss_of_every_disk();
+    lost_disks::a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered();
     println!("test replays change no result ... ok");
     builds::a_build_that_places_one_stored_key_elsewhere_is_refused();
     builds::a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_started();

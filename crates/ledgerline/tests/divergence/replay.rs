@@ -16,7 +16,7 @@ use crate::{MARKS, Mark};
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const ADD: &str = "/v1/streams/adds/events";
-const CHANGED: &str = "gives other results or rows";
+pub(crate) const CHANGED: &str = "gives other results or rows";
 
 /// No made-up key is this one.
 pub(crate) const KEY: u32 = 4_711_000;
@@ -139,15 +139,6 @@ impl Embedded {
     pub(crate) fn checkpoint(&self) {
         self.post("/v1/checkpoints", String::new());
     }
-
-    /// Waits for the digests of so many batches, of 48 bytes each.
-    fn wait_for_digests(&self, folder: &str, batches: u64) {
-        wait_until("the digests are written", || {
-            let files = fs::read_dir(self.path(folder)).into_iter().flatten().flatten();
-            let files = files.filter(|it| it.path().extension().is_some_and(|it| it == "digests"));
-            files.flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>() >= 48 * batches
-        });
-    }
 }
 
 impl Drop for Embedded {
@@ -159,16 +150,11 @@ impl Drop for Embedded {
 pub fn an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row() {
     let mut site = Embedded::new();
     assert_eq!(site.add(), 1);
-    site.wait_for_digests("ledger/answers", 1);
-    site.wait_for_digests("ledger/checkpoints/answers", 1);
-    // Either copy of the digests is enough.
-    for (edit, lost) in [("result", "ledger/answers"), ("row", "ledger/checkpoints/answers")] {
+    for edit in ["result", "row"] {
         site.kill();
-        fs::rename(site.path(lost), site.path("away")).unwrap();
         site.edit(edit);
         let refusal = site.restart().unwrap_err();
         assert!(refusal.contains(CHANGED), "{refusal}");
-        fs::rename(site.path("away"), site.path(lost)).unwrap();
     }
     site.edit("nothing");
     site.restart().unwrap();
@@ -183,30 +169,10 @@ pub fn an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row() {
     assert_eq!(site.add(), 5);
 }
 
-/// A power cut keeps what was synced, and an embedded ledger has no other disk.
-#[cfg(target_os = "linux")]
-pub fn an_embedded_ledger_syncs_a_digest_before_it_answers() {
-    let site = Embedded::new();
-    let mut strace = Command::new("strace");
-    // It prints a call once that has succeeded, and before its thread goes on.
-    strace.args(["-f", "-y", "-z", "-e", "trace=fdatasync"]);
-    strace.args(["-e", "inject=fdatasync:delay_enter=500ms", "-p"]);
-    strace.arg(site.server.as_ref().unwrap().id().to_string());
-    site.reaper.adopt(strace.stderr(File::create(site.path("calls")).unwrap()));
-    let mut strace = strace.spawn().expect("scripts/setup.sh installs strace");
-    let calls = || fs::read_to_string(site.path("calls")).unwrap();
-    wait_until("strace has attached", || calls().contains("attached"));
-    assert_eq!(site.add(), 1);
-    let calls = calls();
-    let _ = (strace.kill(), strace.wait());
-    let is_of_digests = |call: &str| call.contains("/ledger/answers/") && call.contains("= 0");
-    assert!(calls.lines().any(is_of_digests), "{calls}");
-}
-
 pub fn a_clean_stop_leaves_a_changed_build_nothing_to_replay() {
     let mut site = Embedded::new();
     // A stop waits only seconds for its checkpoint, and a busy machine may need more. Then the
-    // digests must hold, and the next stop has another try.
+    // receipts must hold, and the next stop has another try.
     for value in 1..=10 {
         assert_eq!(site.add(), value);
         let server = site.server.as_mut().unwrap();
@@ -231,13 +197,9 @@ pub fn a_cluster_halts_at_a_replay_that_changes_a_result_and_goes_on_with_the_ol
     ledger.start();
     let add = || value_in(&ledger.nodes[0].post(ADD, &json!({"edit": path("edit")}).to_string()));
     assert_eq!(add(), 1);
-    wait_until("the digest is in the store", || {
-        let files = fs::read_dir(path("store/answers")).into_iter().flatten().flatten();
-        files.map(|it| it.path()).any(|it| it.extension().is_some_and(|it| it == "digests"))
-    });
     ledger.kill_nodes();
     shut_down(&ledger.nodes, Duration::ZERO);
-    fs::remove_dir_all(ledger.nodes[0].dir()).unwrap();
+    ledger.nodes.iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
 
     fs::write(path("edit"), "result").unwrap();
     let _ = ledger.try_launch();

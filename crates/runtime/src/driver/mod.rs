@@ -27,7 +27,6 @@ use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
-use crate::answers::Answers;
 use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
@@ -54,7 +53,6 @@ pub(crate) struct Shell {
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
-    pub answers: Answers,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -146,11 +144,6 @@ impl Driver {
         ending
     }
 
-    fn report(&self) -> Report {
-        let answered_before = self.shell.answers.first_answered(self.replica.unanswered_batches());
-        Report { answered_before, ..self.replica.report() }
-    }
-
     /// Tells the replica which tables should be resident, and how much room they have.
     fn review_tables(&mut self) {
         let Shell { state_store, imager, .. } = &self.shell;
@@ -158,28 +151,6 @@ impl Driver {
             self.replica.handle(input, self.started.elapsed());
         }
         imager.note_stored(self.stored, state_store.newest());
-    }
-
-    /// The replica's next output. Answers come only once their digests are checked and recorded.
-    fn next_output(&mut self) -> Option<Output> {
-        let answers = &mut self.shell.answers;
-        loop {
-            let now = self.started.elapsed();
-            if let Some(released) = answers.next_released(now) {
-                return Some(released);
-            }
-            let output = match self.replica.poll(now)? {
-                Output::Answering(digest) => {
-                    let stop = answers.check(digest, self.replica.end_of_replay(), now).err();
-                    stop.into_iter().for_each(|it| self.replica.handle(Input::Stop(it), now));
-                    continue;
-                }
-                output => answers.hold(output),
-            };
-            if output.is_some() {
-                return output;
-            }
-        }
     }
 
     /// Holds the replica while its memory is being freed. A slow disk can make that long, so the
@@ -202,7 +173,6 @@ impl Driver {
 
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
-        let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
         loop {
             let woke_at = self.started.elapsed();
@@ -215,7 +185,6 @@ impl Driver {
             {
                 if let Ok(Input::CheckpointStored(epoch)) = input {
                     self.stored = epoch;
-                    self.shell.answers.note_stored(epoch);
                 }
                 self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
             }
@@ -224,12 +193,9 @@ impl Driver {
             {
                 self.review_tables();
             }
-            while let Some(output) = self.next_output() {
+            while let Some(output) = self.replica.poll(self.started.elapsed()) {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
-                if let Output::Done(trace) = &output {
-                    done = trace.epoch;
-                }
                 if let Output::Done(trace) = &output
                     && has_caught_up
                 {
@@ -248,10 +214,6 @@ impl Driver {
                     break;
                 }
             }
-            if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
-                has_replayed = true;
-                self.shell.answers.note_replayed();
-            }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;
                 self.shell.gateway.note_caught_up();
@@ -259,19 +221,14 @@ impl Driver {
             let now = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(woke_at, now, true);
             let longest_sleep = self.shell.slow_epochs.longest_sleep(now);
-            wake_by = self
-                .replica
-                .deadline()
-                .min(self.shell.answers.deadline())
-                .clamp(now, now + longest_sleep);
+            wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
                 recv(self.questions) -> question => match question {
-                    Ok(asker) => drop(asker.send(self.report())),
+                    Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
-                recv(self.shell.answers.wake) -> _ => {}
                 recv(self.inputs) -> input => first = input.ok(),
                 default(wake_by - now) => {}
             }
@@ -308,7 +265,6 @@ impl Shell {
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
-            Output::Answering(_) => unreachable!("the driver checks it"),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),

@@ -107,6 +107,10 @@ impl SlowEpochs {
                 let (node, leader) = (self.name(node), leader.unwrap_or_default());
                 format!("the batch of lane {lane}, which {node} appended{leader}")
             }
+            Awaited::Receipt(lane) => {
+                let leader = log.leader_of(lane).map(|name| format!(" from log server {name}"));
+                format!("the receipt for the results of lane {lane}{}", leader.unwrap_or_default())
+            }
             Awaited::Payload(step, node) => {
                 format!("the {step:?} payload from {}", self.name(node))
             }

@@ -14,7 +14,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, LogCommand, Results, ShardId, SourceState,
+    Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt, Results, ShardId, SourceState,
 };
 use ledgerline_kafka_connector::KafkaLog;
 use ledgerline_support::{
@@ -200,10 +200,13 @@ impl Log for ClusterLog {
     fn handle(&self, command: LogCommand) {
         match command {
             LogCommand::ReadLog { .. } | LogCommand::Append { .. } if self.has_ended => {}
-            LogCommand::ReadLog { lane, offset } => self.order.read(lane, offset),
+            LogCommand::ReadLog { lane, offset, only_receipts } => {
+                self.order.read(lane, offset, only_receipts)
+            }
             LogCommand::Append { lane, batch } => {
+                let kafka = self.started_kafka().filter(|_| !Receipt::are_in(&batch));
                 self.order.append(lane, batch);
-                self.started_kafka().into_iter().for_each(KafkaLog::note_cut);
+                kafka.into_iter().for_each(KafkaLog::note_cut);
             }
             other => self.kafka.iter().for_each(|kafka| kafka.handle(other.clone())),
         }

@@ -34,7 +34,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
-use crate::answers::Siblings;
 use crate::driver::Ending;
 use crate::gateway::Gateway;
 use crate::log::cluster::Replay;
@@ -325,18 +324,8 @@ impl Node {
             self.start_replica(&role, &ledger.checkpoint_store).await
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some((driver, inputs, sentry, uploader)) = started.flatten() else { return Ok(()) };
-        let is_last =
-            |ending: &_| stopping.is_cancelled() || matches!(ending, Ok(Ending::Stop(..)));
-        let driving = async {
-            // A replay for an export may run beside the node whose name it has.
-            if self.only_replays {
-                driver.run().await
-            } else {
-                uploader.beside(driver.run(), is_last).await
-            }
-        };
-        let (mut driving, watch) = (pin!(driving), self.watch(ledger, identity, Some(inputs)));
+        let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
+        let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
                 () = watch.until_configuration_ends() => {}
@@ -354,20 +343,13 @@ impl Node {
         // the replica to send it.
         let has_diverged = match &ending {
             Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
-            // A sibling may lack the record that this node has, and must not go on either.
+            // Other shards may have saved parts of a checkpoint with what this build has computed.
             Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
             _ => false,
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
-        let checkpoint_store = &ledger.checkpoint_store;
-        let siblings = Siblings { config: &self.config, identity, node: id, checkpoint_store };
         match ending? {
-            Ending::Stop(Stop::Unchecked(_), _)
-                if !self.only_replays && siblings.await_witness().await =>
-            {
-                tracing::info!("replaying again, beside a sibling that has the digests of results");
-            }
             Ending::Dismissed => {}
             Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
             Ending::Stop(stop, trusted) => {

@@ -7,17 +7,18 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
-use ledgerline_checkpoints::{CheckpointStore, Retention};
+use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Replica, Setup};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Issuer, LaneId, Layout, NodeId, Partition, Replica, Setup,
+};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
-use crate::answers::{Answers, Siblings, Uploader};
 use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -47,7 +48,7 @@ impl Node {
         &self,
         role: &Role<'_>,
         checkpoint_store: &CheckpointStore,
-    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>, Uploader)>> {
+    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
         let place = (&identity.layout, node.shard);
@@ -78,9 +79,7 @@ impl Node {
             }
         }
 
-        let siblings = Siblings { config: &self.config, identity, node, checkpoint_store };
-        let (answers, uploader) =
-            Answers::open(siblings, &self.own.dir, checkpoint.epoch, self.only_replays).await?;
+        let issuer = issuer(checkpoint_store).await?;
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
@@ -92,7 +91,6 @@ impl Node {
             memory: self.memory(),
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
-            answers,
             imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
@@ -123,6 +121,7 @@ impl Node {
                 self.budget(role).executors_at_once(),
             )?,
             filter: state_store.key_filter(),
+            issuer,
         };
         if self.only_replays {
             setup.settings.source_buffer_bytes = 0;
@@ -153,7 +152,6 @@ impl Node {
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,
             sentry,
-            uploader,
         )))
     }
 
@@ -207,6 +205,15 @@ impl Node {
             || Mesh::start(&config, (role.identity, cases), bulletins, &folder, inputs.clone());
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))
     }
+}
+
+async fn issuer(checkpoint_store: &CheckpointStore) -> Result<Issuer> {
+    let changes = patiently(|| checkpoint_store.accepted_changes()).await?;
+    let losses = patiently(|| checkpoint_store.log_losses()).await?.accepted;
+    let cases = patiently(|| checkpoint_store.cases(&[])).await?;
+    let rejected = cases.iter().filter(|case| case.finding == Some(Finding::Poison));
+    let verdicts = rejected.map(|case| case.call.epoch).collect();
+    Ok(Issuer { build: crate::poison::build().await?, waivers: changes + losses, verdicts })
 }
 
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.

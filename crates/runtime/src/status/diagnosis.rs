@@ -39,7 +39,7 @@ pub(crate) fn cut_off(mesh: &MeshReport, own_shard: u16, members: &[NodeConfig])
 
 fn cure(wait: Wait) -> &'static str {
     match wait {
-        Wait::Batch(_) => "check the log servers of that lane, and their disks",
+        Wait::Batch(_) | Wait::Receipt(_) => "check the log servers of that lane, and their disks",
         Wait::Payload(..) => "see that one of that shard's nodes runs, and what it waits for",
         Wait::Ingestion | Wait::Rows => "check this node's disk, and its log",
     }

@@ -5,7 +5,6 @@
 //! checkpoints/      the checkpoint store; the ledger exists once its identity is there
 //! order-log/        every event since the oldest kept checkpoint
 //! order-log.end     how far that was synced
-//! answers/          digests of the results since the newest checkpoint, which a replay must match
 //! store/            the tables, which are only a copy of the newest checkpoint
 //! ```
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Epoch, Partition, ReadAnswer, Results};
+use ledgerline_engine::{Epoch, LaneId, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -78,8 +78,8 @@ pub struct History {
     pub unanswered: usize,
     pub longest_wait: Duration,
     pub times: Times,
-    /// What each batch came to, by its epoch and its own digest.
-    pub digests: BTreeMap<(Epoch, u64), u64>,
+    /// What each batch came to, by its lane and epoch.
+    pub digests: BTreeMap<(LaneId, Epoch), u64>,
     /// Whether clients cannot tell which lane their posted events go to, as over HTTP.
     pub hides_lanes: bool,
 }

@@ -1,18 +1,22 @@
 //! The order log. What it has taken is safe, but an append may fail, come late or count twice.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Input, LaneId};
+use ledgerline_engine::{Epoch, Input, LaneId, Receipt, Results};
 
 use super::World;
-use super::process::ProcessId;
+use super::process::{LEDGER, ProcessId};
 use crate::dice::millis;
+use crate::verdict::{Verdict, check};
 
 #[derive(Default)]
 pub struct Lane {
     /// Each record's offset is its index.
     pub records: Vec<Bytes>,
+    /// The epochs that those hold receipts for.
+    receipts: BTreeSet<Epoch>,
     /// Appends wait until then, as for a paused broker.
     pub stalled_until: Duration,
     /// Readers at the end, with the offsets that they want.
@@ -43,6 +47,25 @@ impl World<'_> {
         }
     }
 
+    /// A batch comes to the same on every replica and in every replay.
+    pub(super) fn check_receipts(&mut self, lane: LaneId, record: &Bytes) -> Verdict {
+        for Receipt { epoch, digest, .. } in Receipt::decode(LEDGER, lane, record).unwrap() {
+            let first = *self.history.digests.entry((lane, epoch)).or_insert(digest);
+            let may_differ = self.scenario.flaw.is_some();
+            check!(first == digest || may_differ, Durable, "lane {lane} changed epoch {epoch}");
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_have_receipts(&self, id: ProcessId, results: &[Results]) -> Verdict {
+        for &Results { partition, epoch, .. } in results {
+            let lane = self.layout_of(id).lane_of(partition);
+            let is_logged = self.lanes[usize::from(lane.0)].receipts.contains(&epoch);
+            check!(is_logged, Durable, "lane {lane} answered epoch {epoch} before its receipt");
+        }
+        Ok(())
+    }
+
     /// Somebody else writes to a lane: text, or a copy of any record of any lane.
     pub(super) fn append_stray_record(&mut self) {
         let [from, to] = [(); 2].map(|()| self.dice.index(self.lanes.len()));
@@ -53,6 +76,8 @@ impl World<'_> {
 
     fn land(&mut self, lane: LaneId, record: Bytes) {
         let state = &mut self.lanes[usize::from(lane.0)];
+        let receipts = Receipt::decode(LEDGER, lane, &record).unwrap_or_default();
+        state.receipts.extend(receipts.iter().map(|it| it.epoch));
         state.records.push(record);
         for (reader, offset) in std::mem::take(&mut state.waiting) {
             self.read_log(reader, lane, offset);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{AnswerDigest, Partition, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
+use ledgerline_engine::{Issuer, Partition, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;
@@ -21,7 +21,7 @@ use crate::dice::{Dice, millis};
 use crate::poison::Verdicts;
 use crate::verdict::{Verdict, broken, check};
 
-const LEDGER: u64 = 0x1ed9_e711;
+pub(super) const LEDGER: u64 = 0x1ed9_e711;
 /// A process that wakes this often in a row with its deadline still due would spin.
 const MOST_SPINS: u32 = 100;
 
@@ -66,6 +66,11 @@ fn threads_of(seed: u64, id: ProcessId) -> Threads {
         (0..tasks).rev().for_each(|task| run((first + task) % tasks));
     })
     .with_tracks(dice.pick(&[1, 2, 3, 4]), dice.pick(&[0, 0, 1]))
+}
+
+/// In some runs later processes find no receipt that counts, as after `results accept-changes`.
+fn issuer_of(seed: u64, id: ProcessId) -> Issuer {
+    Issuer { waivers: if seed.is_multiple_of(4) { id as u64 / 4 } else { 0 }, ..Issuer::default() }
 }
 
 impl World<'_> {
@@ -146,6 +151,7 @@ impl World<'_> {
             spill: Spill::default(),
             threads: threads_of(scenario.seed, id),
             filter: filter.for_replica(),
+            issuer: issuer_of(scenario.seed, id),
         };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
@@ -272,12 +278,6 @@ impl World<'_> {
         match output {
             Output::Log(command) => return self.carry_out_for_log(id, command),
             Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
-            Output::Answering(AnswerDigest { epoch, batch, digest }) => {
-                let first = *self.history.digests.entry((epoch, batch)).or_insert(digest);
-                // A real node would stop here.
-                let may_differ = self.scenario.flaw.is_some();
-                check!(first == digest || may_differ, Durable, "{node} changed epoch {epoch}");
-            }
             Output::Replies(replies) => return self.replied(node, replies),
             Output::Posted(replies) => return self.posts_replied(id, replies),
             Output::Save(part) => {
@@ -334,7 +334,7 @@ impl World<'_> {
                 );
             }
             Output::StateSync => self.state_sync(id),
-            Output::Stop(Stop::Diverged(_)) if self.scenario.flaw.is_some() => {
+            Output::Stop(Stop::Diverged(_) | Stop::Changed(_)) if self.scenario.flaw.is_some() => {
                 self.machines[machine].halted = true;
                 self.end_process(machine);
             }
@@ -347,10 +347,19 @@ impl World<'_> {
         match command {
             LogCommand::Follow { partition, from } => self.follow(id, partition, from),
             LogCommand::Pause(partition) => self.stop_following(id, partition),
-            LogCommand::ReadLog { lane, offset } => self.read_log(id, lane, offset),
-            LogCommand::Append { lane, batch } => self.append(id, lane, &batch),
+            LogCommand::ReadLog { lane, offset, only_receipts } => {
+                if only_receipts {
+                    self.coverage.note("searches for receipts");
+                }
+                self.read_log(id, lane, offset);
+            }
+            LogCommand::Append { lane, batch } => {
+                self.check_receipts(lane, &batch)?;
+                self.append(id, lane, &batch);
+            }
             LogCommand::Publish { results, leading } => {
                 self.check_results_size(&results)?;
+                self.check_have_receipts(id, &results)?;
                 if self.scenario.flaw.is_none() {
                     results.iter().try_for_each(|results| self.history.publishing(results))?;
                 }

@@ -132,7 +132,6 @@ fn describe_output(output: &Output) -> String {
         Output::Evicted(evicted) => {
             format!("Evicted table {}, as of {}", evicted.table.0, evicted.epoch)
         }
-        Output::Answering(digest) => format!("{digest:?}"),
         Output::Replies(replies) => format!("{replies:?}"),
         Output::Posted(replies) => format!("{replies:?}"),
         Output::Save(part) => format!("Save {} after {}", part.epoch, part.previous),

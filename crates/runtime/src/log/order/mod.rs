@@ -69,7 +69,7 @@ pub struct OrderLog {
 
 struct Lane {
     appends: mpsc::Sender<Bytes>,
-    reads: mpsc::UnboundedSender<i64>,
+    reads: mpsc::UnboundedSender<(i64, bool)>,
 }
 
 impl OrderLog {
@@ -164,8 +164,8 @@ impl OrderLog {
         let _dropped_if_full = self.lanes[&lane].appends.try_send(batch);
     }
 
-    pub(super) fn read(&self, lane: LaneId, offset: i64) {
-        let _ = self.lanes[&lane].reads.send(offset);
+    pub(super) fn read(&self, lane: LaneId, offset: i64, only_receipts: bool) {
+        let _ = self.lanes[&lane].reads.send((offset, only_receipts));
     }
 
     pub(super) fn retire(&self, oldest_kept: &Checkpoint) {

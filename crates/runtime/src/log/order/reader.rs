@@ -24,15 +24,16 @@ pub(super) struct Reader {
 impl Reader {
     /// Gives one answer to each offset that is asked for. If the log has lost records, it halts the
     /// ledger and ends with an error.
-    pub async fn run(self, mut requests: UnboundedReceiver<i64>) -> Result<()> {
+    pub async fn run(self, mut requests: UnboundedReceiver<(i64, bool)>) -> Result<()> {
         let (lane, mut unpacker) = (self.lane, Unpacker::default());
         let inputs = &self.witnesses.setup.inputs;
         // The open stream, the offset that it goes on from, and whether that is the lane's end.
         let mut open = None;
-        while let Some(offset) = requests.recv().await {
+        let mut request = requests.recv().await;
+        while let Some((offset, only_receipts)) = request {
             let (mut stream, _, at_end) = (open.take().filter(|(_, next, _)| *next == offset))
                 .unwrap_or_else(|| (self.witnesses.client.read(lane.0, offset), offset, false));
-            self.caught_up.set(lane, at_end);
+            self.caught_up.set(lane, at_end && !only_receipts);
             let Records { records, origin, at_end } = match self.next(&mut stream, offset).await {
                 Ok(records) => records,
                 Err(lost) => {
@@ -49,9 +50,11 @@ impl Reader {
             let mut left = records.into_iter();
             loop {
                 let records = unpacker.unpack_some(&mut left);
+                let next = records.last().map(|(offset, _)| offset + 1);
                 inputs.send(Input::Log { lane, records, at_end: at_end && left.len() == 0 });
-                // A replica always asks next for the offset after the last that it was given.
-                if left.len() == 0 || requests.recv().await.is_none() {
+                request = requests.recv().await;
+                // A replica that has searched ahead for receipts goes back for the batches.
+                if left.len() == 0 || request.map(|(offset, _)| offset) != next {
                     break;
                 }
             }

@@ -1,4 +1,4 @@
-//! Another build does not replay what may have been answered, if the digests of that are lost.
+//! A replay is checked whatever has become of the nodes that answered, and of their disks.
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -10,9 +10,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::builds::build;
-use crate::replay::{ADD, KEY, checkpoint_only_on_request, value_in, wait_until};
-
-const UNCHECKED: &str = "This build might change them unseen";
+use crate::replay::{ADD, CHANGED, KEY, checkpoint_only_on_request, value_in, wait_until};
 
 /// One shard, whose nodes run this executable or a rebuild of it.
 struct Cluster {
@@ -41,29 +39,25 @@ impl Cluster {
         )
     }
 
-    fn await_no_gaps(&self) {
-        for replica in 0..self.ledger.nodes.len() {
-            let run = || fs::read_to_string(self.path(&format!("store/answers/0-{replica}.json")));
-            wait_until("no gap is left", || run().is_ok_and(|it| it.contains(r#""gaps":[]"#)));
-        }
-    }
-
     fn kill(&mut self) {
         self.rebuilt.drain(..).for_each(|mut process| _ = (process.kill(), process.wait()));
         self.ledger.kill_nodes();
         shut_down(&self.ledger.nodes, Duration::ZERO);
     }
 
-    /// Kills the nodes as if before their uploads.
-    fn kill_before_uploads(&mut self) {
+    /// Waits for the halt that a refused replay ends in, and lifts it.
+    fn lift_halt(&mut self) {
+        wait_until("the ledger is halted", || self.path("store/disputed").exists());
         self.kill();
-        for replica in 0..self.ledger.nodes.len() {
-            fs::write(self.path(&format!("store/answers/0-{replica}.digests")), "").unwrap();
-        }
+        let reason = fs::read_to_string(self.path("store/HALTED")).unwrap();
+        assert!(reason.contains(CHANGED), "{reason}");
+        fs::remove_file(self.path("store/HALTED")).unwrap();
     }
 
+    /// Nothing that the node wrote lately is left, on its disk or in the store.
     fn wipe(&self, node: usize) {
         fs::remove_dir_all(self.ledger.nodes[node].dir()).unwrap();
+        let _ = fs::remove_dir_all(self.path("store/answers"));
     }
 
     /// Starts the rebuild on a node, and returns the row that it then has, or its last words.
@@ -89,48 +83,43 @@ impl Drop for Cluster {
     }
 }
 
-pub fn a_rebuild_waits_for_the_earlier_build_to_replay_what_lost_its_digests() {
+pub fn no_build_changes_a_result_after_the_loss_of_every_disk() {
     let mut cluster = Cluster::start(1);
     assert_eq!(cluster.add(0), 1);
-    cluster.kill_before_uploads();
-    cluster.wipe(0);
-    fs::write(cluster.path("edit"), "row").unwrap();
-    // The first try must not pass for a run that has the digests.
-    for _ in 0..2 {
-        let refusal = cluster.rebuild(0).unwrap_err();
-        assert!(refusal.contains(UNCHECKED), "{refusal}");
-    }
-    fs::remove_file(cluster.path("edit")).unwrap();
-    cluster.ledger.start();
-    assert_eq!(cluster.add(0), 2);
-    cluster.await_no_gaps();
     cluster.kill();
-    assert_eq!(cluster.rebuild(0), Ok(2));
-
-    // Only an operator's word lets another build go first.
-    cluster.kill_before_uploads();
     cluster.wipe(0);
+    // The same executable, as if it read its environment.
+    fs::write(cluster.path("edit"), "row").unwrap();
     let _ = cluster.ledger.try_launch();
-    assert!(cluster.ledger.nodes[0].last_words().contains(UNCHECKED));
+    cluster.lift_halt();
+    // The first try must not pass for the run that answered.
+    cluster.rebuild(0).unwrap_err();
+    cluster.lift_halt();
+
+    // A rebuild that gives the same results need not wait for the earlier build.
+    fs::remove_file(cluster.path("edit")).unwrap();
+    assert_eq!(cluster.rebuild(0), Ok(1));
+
+    // Only an operator's word lets the results change, and only once.
+    cluster.kill();
+    fs::write(cluster.path("edit"), "row").unwrap();
     cluster.ledger.succeeds(&["results", "accept-changes"]);
-    cluster.ledger.start();
-    assert_eq!(cluster.add(0), 3);
+    assert_eq!(cluster.rebuild(0), Ok(2));
+    cluster.kill();
+    fs::remove_file(cluster.path("edit")).unwrap();
+    cluster.rebuild(0).unwrap_err();
+    cluster.lift_halt();
 }
 
-pub fn a_rebuild_starts_on_a_new_disk_beside_a_sibling_that_has_kept_its_own() {
+pub fn a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered() {
     let mut cluster = Cluster::start(2);
-    cluster.await_no_gaps();
+    shut_down(&cluster.ledger.nodes[1..], Duration::ZERO);
     assert_eq!(cluster.add(0), 1);
-    cluster.kill_before_uploads();
-    cluster.wipe(1);
-    assert_eq!(cluster.rebuild(0), Ok(1));
-    // A running sibling is enough, whatever it has uploaded.
-    fs::write(cluster.path("store/answers/0-0.digests"), "").unwrap();
-    // On a busy machine the sibling may answer too late, and a supervisor then starts the node again.
-    let mut row = None;
-    wait_until("the node on the new disk runs", || {
-        row = cluster.rebuild(1).inspect_err(|it| assert!(it.contains(UNCHECKED), "{it}")).ok();
-        row.is_some()
-    });
-    assert_eq!(row, Some(1));
+    cluster.kill();
+    cluster.wipe(0);
+    fs::write(cluster.path("edit"), "row").unwrap();
+    cluster.rebuild(1).unwrap_err();
+    cluster.lift_halt();
+    fs::remove_file(cluster.path("edit")).unwrap();
+    assert_eq!(cluster.rebuild(1), Ok(1));
 }

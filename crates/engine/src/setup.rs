@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
+use ledgerline_protocol::receipt::Round;
 
 use crate::{Epoch, KeyFilter, Layout, Name, NodeId, Payload, Settings, Spill, Threads};
 
@@ -42,12 +43,15 @@ pub struct Issuer {
     pub waivers: u64,
     /// The epochs of the events that they have rejected as poison. A verdict changes all that follows.
     pub verdicts: Vec<Epoch>,
+    /// Whether they are judging an event now, and so must know of every receipt in the log.
+    pub is_fenced: bool,
 }
 
 impl Issuer {
     /// Only receipts of this round count for `epoch`.
-    pub(crate) fn round(&self, epoch: Epoch) -> u64 {
-        self.waivers + self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64
+    pub(crate) fn round(&self, epoch: Epoch) -> Round {
+        let verdicts = self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64;
+        Round { waivers: self.waivers, verdicts }
     }
 }
 

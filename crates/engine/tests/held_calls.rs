@@ -86,6 +86,8 @@ struct Bench {
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
+    /// The records of receipts that it has appended.
+    receipts: Vec<(LaneId, Bytes)>,
 }
 
 impl Bench {
@@ -114,6 +116,7 @@ impl Bench {
             logged: 0,
             delays_plans: false,
             plans: Vec::new(),
+            receipts: Vec::new(),
         }
     }
 
@@ -166,6 +169,7 @@ impl Bench {
                         inputs.push_back(Input::Fetched(fetched));
                     }
                     Output::Log(LogCommand::Append { lane, batch }) if Receipt::are_in(&batch) => {
+                        self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
                     }
                     Output::Stop(stop) => panic!("{stop}"),
@@ -197,6 +201,32 @@ fn a_backlog_behind_a_held_event_gets_as_far_in_whatever_order_its_lanes_are_rea
         let by_lane = lanes.into_iter().flat_map(|lane| [lane; EPOCHS]).collect();
         assert_eq!(released_after(by_lane), by_epoch, "{lanes:?}");
     }
+}
+
+#[test]
+fn a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_read() {
+    // Lane 1's only event is in epoch 2, and reads what the held one writes.
+    let run = |held: &[(u64, u64)], ahead_bytes, epochs| {
+        let mut bench = Bench::new(2, held, |setup| setup.settings.ahead_bytes = ahead_bytes);
+        let batches = [[vec![json!({"writes": 1})], vec![]], [vec![], vec![json!({"reads": 1})]]];
+        for (lane, events) in batches.iter().take(epochs).flat_map(|it| (0..).zip(it)) {
+            bench.order(lane, Boundary::None, events);
+        }
+        bench
+    };
+    // Only lane 1's receipt is given, as if the other lane were another shard's.
+    let (lane, receipt) = run(&[], usize::MAX, 2).receipts.pop().unwrap();
+    let told = |bench: &Bench| bench.replica.report().answered_earlier;
+    for (ahead_bytes, epochs) in [(usize::MAX, 2), (1, 2), (usize::MAX, 1)] {
+        let mut replay = run(&[(1, 0)], ahead_bytes, epochs);
+        // A lane that ends without it, as after a loss of the log's tail, has no such answer.
+        assert_eq!(told(&replay), []);
+        let input = replay.log(lane, receipt.clone());
+        replay.give(input);
+        assert_eq!(told(&replay), [(LaneId(1), Epoch(2))], "{ahead_bytes} bytes, {epochs} epochs");
+    }
+    let unread = run(&[(1, 0)], usize::MAX, 0);
+    assert_eq!(told(&unread), [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(1))]);
 }
 
 #[test]

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, Issuer, LaneId, Layout, LogCommand, MeshCommand, NodeId, Output,
-    Post, PostOutcome, Receipt, Replica, Request, RequestKey, RestoredKeys, Settings, Setup,
-    ShardId, Stop, Ticket,
+    Checkpoint, Epoch, Input, Issuer, KeyWindow, LaneId, Layout, LogCommand, MeshCommand, NodeId,
+    Output, Post, PostOutcome, Receipt, Replica, Request, RequestKey, RestoredKeys, Seal, Settings,
+    Setup, ShardId, Stop, Ticket,
 };
+use ledgerline_protocol::posted::Retention;
 
 const SHARDS: u16 = 4;
 const RECORDS_PER_READ: usize = 10;
@@ -59,6 +60,8 @@ struct Ledger {
     stop: Option<Stop>,
     /// The ledger's time in the last epoch that the sequencer has done.
     time_s: u64,
+    newest_done: u64,
+    saved_parts: usize,
     /// The last word on each request.
     outcomes: BTreeMap<u64, Option<PostOutcome>>,
 }
@@ -69,14 +72,24 @@ fn node(shard: u16) -> NodeId {
 
 impl Ledger {
     fn new(settings: Settings) -> Ledger {
-        Ledger::replaying(Vec::new(), settings, Issuer::default())
+        Ledger::after_losing_keys(settings, KeyWindow::default())
     }
 
-    fn replaying(log: Vec<Bytes>, settings: Settings, issuer: Issuer) -> Ledger {
+    /// Its lane remembers `window`, and the checkpoint store has none of those keys.
+    fn after_losing_keys(settings: Settings, window: KeyWindow) -> Ledger {
+        Ledger::replaying((window, Vec::new()), settings, Issuer::default())
+    }
+
+    fn replaying(
+        (window, log): (KeyWindow, Vec<Bytes>),
+        settings: Settings,
+        issuer: Issuer,
+    ) -> Ledger {
         let application = Application::builder("desk", 1).stream::<Note>("notes", 1);
         let application = Arc::new(application.build().unwrap());
         let layout = Layout::new(&application, SHARDS, 1, 1);
-        let checkpoint = Checkpoint::genesis(&layout, []);
+        let mut checkpoint = Checkpoint::genesis(&layout, []);
+        checkpoint.lanes[0].keys = window;
         let start = |shard| {
             let setup = Setup {
                 application: application.clone(),
@@ -90,7 +103,8 @@ impl Ledger {
                 filter: Default::default(),
                 issuer: issuer.clone(),
             };
-            let keys = RestoredKeys::new(&checkpoint, &layout, ShardId(shard));
+            let mut keys = RestoredKeys::new(&checkpoint, &layout, ShardId(shard));
+            keys.give_up_missing();
             (Replica::resume(setup, &checkpoint, keys, Duration::ZERO), VecDeque::new())
         };
         let mut ledger = Ledger { replicas: (0..SHARDS).map(start).collect(), ..Ledger::default() };
@@ -106,17 +120,21 @@ impl Ledger {
     }
 
     fn post(&mut self, gateway: u16, lines: u16) {
+        self.post_as(gateway, lines, true);
+    }
+
+    fn post_as(&mut self, gateway: u16, lines: u16, is_keyed: bool) {
         let number = self.outcomes.len() as u64;
         self.outcomes.insert(number, None);
         let request = Request {
             ticket: Ticket { node: node(gateway), number },
             key: RequestKey([number, number]),
-            is_keyed: true,
+            is_keyed,
             fingerprint: 0,
             stream: StreamId(0),
             lines,
             sent_ms: None,
-            after: Epoch(0),
+            after: Epoch(self.newest_done),
         };
         let post = Post::new(request, std::iter::repeat_n(&b"null"[..], lines.into()));
         self.give(gateway, Input::Post { post, is_new: true });
@@ -155,7 +173,10 @@ impl Ledger {
             Output::Mesh(MeshCommand::Send(to, message)) => {
                 self.give(to.shard.0, Input::Peer(node(shard), message));
             }
-            Output::Done(trace) if shard == 0 => self.time_s = trace.time.0 / 1000,
+            Output::Done(trace) if shard == 0 => {
+                (self.time_s, self.newest_done) = (trace.time.0 / 1000, trace.epoch.0);
+            }
+            Output::Save(_) => self.saved_parts += 1,
             Output::Posted(replies) => {
                 self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
             }
@@ -241,6 +262,49 @@ fn requests_that_were_sent_before_the_backlog_was_full_run_and_the_next_are_refu
 }
 
 #[test]
+fn a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_window_has_passed() {
+    let (mut window, key) = (KeyWindow::default(), RequestKey([0, 0]));
+    let mut piece = Seal { ticket: Ticket::FIRST, key, sent_ms: None }.as_piece();
+    piece.is_keyed = true;
+    let retention = Retention { window_ms: 60_000, grace_ms: 10_000, most_traces: 0 };
+    let cohort = window.cohort_for(&piece, retention, (Epoch(0), LedgerTime(0)));
+    window.count(cohort, &piece, retention);
+    let mut ledger = Ledger::after_losing_keys(Settings::default(), window);
+    let lacks_keys = |ledger: &Ledger| ledger.replicas[0].0.report().lacks_keys;
+
+    // The first is a retry of the lost one.
+    ledger.post(1, 1);
+    ledger.post_as(1, 1, false);
+    for _ in 0..3 {
+        ledger.run_for(Duration::from_secs(20));
+        assert!(lacks_keys(&ledger) && ledger.ran_and_refused() == (1, 0));
+        ledger.post(1, 1);
+    }
+    // Nothing but the requests that wait moves the lane's time.
+    ledger.run_for(Duration::from_secs(20));
+    assert!(!lacks_keys(&ledger) && ledger.ran_and_refused() == (1, 0));
+    ledger.post(1, 1);
+    ledger.run_for(Duration::from_secs(1));
+    assert_eq!(ledger.ran_and_refused(), (2, 0));
+}
+
+/// Only a checkpoint frees that memory, and the usual one is far off.
+#[test]
+fn a_node_asks_for_a_checkpoint_well_before_what_is_unsaved_reaches_its_bound() {
+    let checkpoint_interval = Duration::from_secs(3600);
+    for (unsaved_bytes, saved_parts) in [(1 << 30, 0), (1 << 20, SHARDS.into())] {
+        let mut ledger =
+            Ledger::new(Settings { unsaved_bytes, checkpoint_interval, ..Settings::default() });
+        while ledger.replicas[0].0.report().unsaved_bytes < 1 << 19 {
+            ledger.post(0, 1000);
+            ledger.run_for(Duration::from_secs(1));
+            assert_eq!(ledger.ran_and_refused(), (ledger.outcomes.len(), 0));
+        }
+        assert_eq!(ledger.saved_parts, saved_parts);
+    }
+}
+
+#[test]
 fn an_answer_waits_until_the_order_log_has_its_receipt() {
     let mut ledger = Ledger { loses_receipts: true, ..Ledger::new(settings_that_never_refuse()) };
     ledger.post(1, 1);
@@ -260,10 +324,29 @@ fn a_replay_is_held_to_the_first_receipts_of_its_round_however_far_ahead_they_ar
     for (waivers, fee, agrees) in [(0, 1, false), (1, 1, true), (1, 0, false), (0, 0, true)] {
         FEE.set(fee);
         let issuer = Issuer { waivers, ..Issuer::default() };
-        ledger = Ledger::replaying(ledger.log, settings_that_never_refuse(), issuer);
+        ledger = Ledger::replaying(
+            (KeyWindow::default(), ledger.log),
+            settings_that_never_refuse(),
+            issuer,
+        );
         ledger.run_for(Duration::from_secs(1));
         let done = ledger.replicas[0].0.report().done;
         let expected = if agrees { (true, false) } else { (false, true) };
         assert_eq!((done >= Epoch(epochs), ledger.stop.is_some()), expected, "{waivers}, {fee}");
     }
+}
+
+#[test]
+fn a_fenced_replay_that_stands_still_finds_the_last_receipt_of_the_log() {
+    let mut ledger = Ledger::new(settings_that_never_refuse());
+    let epochs = 3 * Settings::default().window_epochs;
+    (0..epochs).for_each(|_| _ = ledger.time_after_an_event_s());
+    // A verdict voids the receipts, but their answers have left all the same.
+    let issuer = Issuer { is_fenced: true, verdicts: vec![Epoch(1)], ..Issuer::default() };
+    let log = (KeyWindow::default(), ledger.log);
+    ledger = Ledger::replaying(log, settings_that_never_refuse(), issuer);
+    ledger.away = Some(Away::Shard(1));
+    ledger.run_for(Duration::from_secs(1));
+    let told = ledger.replicas[0].0.report().answered_earlier;
+    assert!(matches!(told[..], [(_, epoch)] if epoch >= Epoch(epochs)), "{told:?}");
 }

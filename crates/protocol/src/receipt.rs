@@ -19,12 +19,21 @@ const CONTENT_AT: usize = MAGIC.len() + 1 + 8 + 8;
 pub struct Receipt {
     /// The batch's epoch.
     pub epoch: Epoch,
-    /// How many times operators had allowed that epoch's results to change.
-    pub round: u64,
+    /// The operators' decisions under which it ran.
+    pub round: Round,
     /// Of its events' outcomes, the rows that they changed, and what its reads found.
     pub digest: u64,
     /// Names the executable that ran it.
     pub build: u64,
+}
+
+/// How many times operators have allowed an epoch's results to change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Round {
+    /// By accepting changed results, or a loss from the order log.
+    pub waivers: u64,
+    /// By rejecting an event of that epoch or an earlier one as poison.
+    pub verdicts: u64,
 }
 
 impl Receipt {
@@ -34,7 +43,8 @@ impl Receipt {
         content.put_number(lane.0.into());
         content.put_list(receipts, |out, receipt| {
             out.put_number(receipt.epoch.0);
-            out.put_number(receipt.round);
+            out.put_number(receipt.round.waivers);
+            out.put_number(receipt.round.verdicts);
             out.put_fixed(receipt.digest);
             out.put_fixed(receipt.build);
         });
@@ -70,7 +80,8 @@ impl Receipt {
             return Ok(Vec::new());
         }
         reader.list(|reader| {
-            let (epoch, round) = (Epoch(reader.number()?), reader.number()?);
+            let epoch = Epoch(reader.number()?);
+            let round = Round { waivers: reader.number()?, verdicts: reader.number()? };
             Ok(Receipt { epoch, round, digest: reader.fixed()?, build: reader.fixed()? })
         })
     }

@@ -91,6 +91,11 @@ impl Lane {
         self.head.state.keys.pieces()
     }
 
+    /// Whether this replica lacks some of those keys.
+    pub fn lacks_keys(&self) -> bool {
+        self.sequencer.posts.lacks_keys(&self.head)
+    }
+
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
         self.sequencer.posts.handle_post(post, &self.head, leads, context);
@@ -238,7 +243,7 @@ impl Lane {
         self.head.at_end = self.read_to_end && has_room;
         // Only receipts make room, and they may lie any distance ahead, as in a replay that appends
         // them anew.
-        if !self.reading && (has_room || self.receipts.oldest_missing().is_some()) {
+        if !self.reading && (has_room || self.receipts.are_sought(context)) {
             (self.reading, self.only_receipts) = (true, !has_room);
             let offset = if has_room { self.next_offset } else { self.receipts.next_offset };
             context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });

@@ -21,14 +21,16 @@ pub(crate) struct Receipts {
     pub(super) reached_end: bool,
     /// Those that count, of epochs that are not done.
     logged: BTreeMap<Epoch, Receipt>,
+    /// The newest epoch with a receipt of this build, also from before a verdict on an earlier event.
+    newest_own: Epoch,
     /// Those that answers wait for, each with when to append it next.
     missing: BTreeMap<Epoch, (Receipt, Duration)>,
 }
 
 impl Receipts {
     pub(super) fn new(lane: LaneId, next_offset: i64) -> Receipts {
-        let (logged, missing) = Default::default();
-        Receipts { lane, next_offset, reached_end: false, logged, missing }
+        let (logged, newest_own, missing) = Default::default();
+        Receipts { lane, next_offset, reached_end: false, logged, newest_own, missing }
     }
 
     /// Takes the receipts in one of the lane's records.
@@ -39,7 +41,11 @@ impl Receipts {
     ) -> Result<(), Malformed> {
         self.next_offset = self.next_offset.max(offset + 1);
         for receipt in Receipt::decode(context.setup.ledger, self.lane, record)? {
-            if receipt.round == context.setup.issuer.round(receipt.epoch) {
+            let issuer = &context.setup.issuer;
+            if (receipt.build, receipt.round.waivers) == (issuer.build, issuer.waivers) {
+                self.newest_own = self.newest_own.max(receipt.epoch);
+            }
+            if receipt.round == issuer.round(receipt.epoch) {
                 self.logged.entry(receipt.epoch).or_insert(receipt);
                 if self.missing.remove(&receipt.epoch).is_some() {
                     context.note_arrival(receipt.epoch, Awaited::Receipt(self.lane));
@@ -72,10 +78,15 @@ impl Receipts {
         self.missing.keys().next().copied()
     }
 
-    /// The first epoch after `released` that this build may have answered before.
-    pub fn first_after(&self, released: Epoch, context: &Context) -> Option<Epoch> {
-        let mut later = self.logged.range(released.next()..).map(|(_, receipt)| receipt);
-        later.find(|it| it.build == context.setup.issuer.build).map(|it| it.epoch)
+    /// Whether to read on for receipts, though there is no room for batches.
+    pub(super) fn are_sought(&self, context: &Context) -> bool {
+        !self.missing.is_empty() || (context.setup.issuer.is_fenced && !self.reached_end)
+    }
+
+    /// An epoch after `released` that this build may have answered in an earlier run.
+    pub fn beyond(&self, released: Epoch) -> Option<Epoch> {
+        let unread = (!self.reached_end).then_some(released.next());
+        Some(self.newest_own).filter(|&it| it > released).or(unread)
     }
 
     /// Appends the receipts that are due, and forgets those of done epochs.

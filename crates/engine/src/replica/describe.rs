@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::jobs::forwarding;
 use crate::shard::Shard;
-use crate::{Report, Wait};
+use crate::{Epoch, Report, Wait};
 
 impl Replica {
     /// Describes the replica's state.
@@ -11,12 +11,12 @@ impl Replica {
         let Shard { context, in_flight, .. } = &self.shard;
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
-        let answered_before = (self.lanes.iter().zip(in_flight.released()))
-            .filter_map(|(lane, (_, released))| lane.receipts.first_after(released, context));
+        let answered_earlier = (self.lanes.iter().zip(in_flight.released()))
+            .filter_map(|(lane, (id, released))| Some((id, lane.receipts.beyond(released)?)));
         Report {
             done: context.done,
             released: in_flight.released().collect(),
-            answered_before: answered_before.min(),
+            answered_earlier: answered_earlier.collect(),
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
@@ -26,6 +26,7 @@ impl Replica {
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
+            lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
             unpublished_posted: self
                 .lanes
                 .iter()
@@ -35,6 +36,12 @@ impl Replica {
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }
+    }
+
+    /// The last epoch that it has done or answered any of. Every lane has a batch for that.
+    pub fn last_run(&self) -> Epoch {
+        let Shard { context, in_flight, .. } = &self.shard;
+        in_flight.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
     }
 
     /// [`Report::caught_up`], without the cost of a report.

@@ -160,7 +160,7 @@ impl Driver {
         while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
             loop {
                 match self.questions.try_recv() {
-                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Ok(asker) => drop(asker.send(self.report())),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => {
                         return ControlFlow::Break(Ending::Dismissed);
@@ -174,6 +174,7 @@ impl Driver {
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
+        let mut ran = self.stored;
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
@@ -213,6 +214,10 @@ impl Driver {
                 if may_yield && !self.inputs.is_empty() {
                     break;
                 }
+            }
+            if ran < self.replica.last_run() {
+                ran = self.replica.last_run();
+                self.shell.log.ran(ran);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

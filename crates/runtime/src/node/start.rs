@@ -213,7 +213,9 @@ async fn issuer(checkpoint_store: &CheckpointStore) -> Result<Issuer> {
     let cases = patiently(|| checkpoint_store.cases(&[])).await?;
     let rejected = cases.iter().filter(|case| case.finding == Some(Finding::Poison));
     let verdicts = rejected.map(|case| case.call.epoch).collect();
-    Ok(Issuer { build: crate::poison::build().await?, waivers: changes + losses, verdicts })
+    let is_fenced = cases.last().is_some_and(|case| case.finding.is_none());
+    let build = crate::poison::build().await?;
+    Ok(Issuer { build, waivers: changes + losses, verdicts, is_fenced })
 }
 
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.

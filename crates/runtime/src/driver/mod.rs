@@ -160,7 +160,7 @@ impl Driver {
         while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
             loop {
                 match self.questions.try_recv() {
-                    Ok(asker) => drop(asker.send(self.report())),
+                    Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => {
                         return ControlFlow::Break(Ending::Dismissed);

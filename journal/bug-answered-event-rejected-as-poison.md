@@ -4,9 +4,9 @@
 
 **The cause.** The command knew only of answers that were in Kafka, or that a running process remembered.
 
-**The fix.** Nodes keep digests of their answers. Each now testifies whether this build has answered a batch that its replay has yet to answer, and the command then refuses.
+**The fix.** The order log keeps a [receipt](bug-replay-changes-results.md) for each answered batch. Each node testifies whether this build has answered a batch that its replay has yet to answer, and the command then refuses.
 
-**What it costs.** Such an event must run again, so it needs the machine that could run it. An answer whose digest was lost is still unknown.
+**What it costs.** Such an event must run again, so it needs the machine that could run it.
 
 **The test.** `an_event_that_was_answered_is_not_rejected_though_it_now_ends_the_process`, in `tests/poison`.
 
@@ -21,3 +21,5 @@ Nodes testify lane by lane, and it is enough that one replica of the shard gets 
 If all have too little, the command refuses until they get the old amount back.
 `a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_read`, in `engine/tests/held_calls.rs`, shows the first two on the engine alone.
 `a_verdict_does_not_hide_that_a_later_event_was_answered`, in `tests/poison`, shows the last on real processes.
+
+Those digests have since become receipts. A fenced replica reads its lanes to their ends for them, whatever room it has, and reports the newest that this build has written.

@@ -3,36 +3,36 @@
 **How it showed.** A build that charged a fee replayed the events since the last checkpoint. `applied` became `insufficient_funds` under the same idempotency key, with no
 warning, embedded and on a cluster, after a kill and after a clean stop. Code that reads a clock did the same with one build.
 
-**The cause.** The order log holds events and no results, so nothing compared a replay with the first run.
+**The cause.** The order log held events and no results, so nothing compared a replay with the first run.
 
-**The fix.** The engine makes a digest of each batch's outcomes, changed rows and reads. The node holds the batch's answers until that is written to its folder, and copies the digests to the
-checkpoint store at once, or once a second if it is busy. A replay that differs stops before it answers that batch, and halts a cluster, since a sibling may lack the last digest. A clean stop takes a checkpoint. A verdict on a poison event, an accepted
-loss of the order log, and `results accept-changes` void the digests that they concern.
+**The fix.** The engine makes a digest of each batch's outcomes, changed rows and reads, and appends it to the batch's lane as a *receipt*. The lane's first receipt for an epoch counts. A replica lets the batch's
+answers out, and calls the epoch done, only once it has read that receipt and agrees with it. Otherwise it stops, and a cluster halts. So a digest is as durable as its events before anybody sees a result, and no checkpoint holds an unchecked one.
+A clean stop also takes a checkpoint.
 
-Digests in the order log would also outlast a power cut or the loss of every disk at any moment. They were not tried: each result would wait for a second quorum write.
+- Every replica appends the receipts that it misses, and repeats them until it reads one. So no answer waits for a sibling, the checkpoint store or a node's disk.
+- A receipt lies after its batch, and is written before the epoch can end a configuration. So trimming and retired lanes need nothing new. It is appended as batches are, so it may use a full log's reserve.
+- A verdict on a poison event, an accepted loss of the order log, and `results accept-changes` begin a new *round*, in which earlier receipts do not count. The replay then appends new ones at the lane's end,
+  far beyond the batches that it has room for. So a replica that misses a receipt and has no room reads on for receipts alone, and later goes back for the batches.
 
-**What it costs.** A hash of each outcome and changed row, a hop to a writing thread before each answer, and one small upload a second from each busy node. None of it was measured.
-A stalled disk delays answers once, by 250 ms, and is then left out. A stop takes up to 3 s longer. Payloads of outcomes have 8 more bytes, so the mesh's version rises, and all nodes must be upgraded together.
-Results from before this change go unchecked.
+**What it costs.** Each answer waits for a second quorum write, and each batch with events or reads brings a record of about 45 bytes from each replica.
+These runs took turns on one quiet AMD EPYC VM with 32 cores and one disk. Each measured 10 s on 200,000 wallets, with the prebuilt RocksDB, and `verify` passed on all. They are only a rough guide. Times are in ms.
 
-**The test.** The tests of `tests/divergence/replay.rs`. The simulation now checks that a batch has one digest on every replica and in every replay.
+| ledger | digests on the nodes (`9a852df`): p50 | p99 | receipts (`2697251`): p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 2 shards of two replicas, 100,000 posted events/s | 15.8, 15.0, 14.7 | 30.5, 23.4, 22.9 | 17.4, 15.1, 17.9 | 26.1, 23.7, 26.5 |
+| embedded, 50,000 events/s | 6.8, 6.8, 7.0 | 11.1, 10.9, 11.3 | 6.6, 6.3, 6.6 | 11.0, 10.6, 10.6 |
 
-**The attack.** The tests fail with the comparison, or the checkpoint at a stop, switched off. A real power cut of an embedded ledger, followed by a hotfix, still changed an answered result in 6 of 6 tries. An embedded ledger now syncs
-the digests before it answers, many at a time, and waits up to a minute for that. None of 6 tries then changed a result. It costs a second sync for each answer: one request at a time took 13 ms instead of 8 ms, on a loop device of a busy machine.
-`an_embedded_ledger_syncs_a_digest_before_it_answers` fails without it. A cluster does not sync them, which would put every node's disk in the way of each answer and still not cover lost disks.
-A rolling restart with a harmless rebuild, and a start on a ledger from before this change, raised no alarm. A bad hotfix on one running node halted the cluster in 4 of 4 tries. Going back to the old build was enough in 3. In the fourth the hotfix had answered
-first, so the old build was refused too. The message and the docs now lead to `results accept-changes` for that.
+So a cluster pays about 2 ms there, and the embedded ledger, which already synced its digests, nothing. Slower disks or networks pay more. An epoch also stays in flight for longer, which may lower the highest rate.
+That was not measured, and nor was Kafka's path. If a lane loses its majority, the batches that had just been logged get their answers only once it is back.
 
-**The last second.** If every replica of a shard lost its disk or its power, the digests that were not yet uploaded were gone, and another build changed those results in silence. A cluster's node now records its run in the store before it answers: its build, a name for its
-folder that lasts until the machine restarts, and at a clean end that all digests are uploaded. A start finds a *gap* if that run was cut short and the folder is another or an older one, or if a sibling's uploads go further than its own digests.
-Another build then stops at the first logged batch that has no digest, unless a sibling without such a gap runs. The gap is carried from run to run until one has replayed the log. `results accept-changes` voids it. After `kill -9` of every node the folders are whole, so nothing changes there.
-The tests are those of `tests/divergence/gaps.rs`, and `a_gap_is_left_only_where_digests_may_be_missing`.
+Batches from before this change have no receipts, so the first start after the upgrade replays them unchecked. Stop the old nodes cleanly. Their `answers/` folders, and all but `accepted.json` under `answers/` in the store, may be deleted.
+If a faulty machine or a bad hotfix is the first to run a batch, its receipt stands, and only `results accept-changes` gets past it.
 
-It costs a few requests to the store at each start and one at a stop, and a node with a new disk or build needs a store that it can write. After such a loss under load, even a harmless rebuild must wait for the earlier build, and a fix for a poison event needs `results accept-changes`.
+**The test.** `tests/divergence/replay.rs` and `lost_disks.rs` use real processes. The engine's `outages.rs` loses receipts, and replays with receipts far ahead. The simulation checks that no result leaves before its receipt, and that a batch has one digest everywhere.
+A quarter of its seeds begin new rounds. The planted bugs `answers-leave-before-their-receipt` and `receipts-are-not-searched-for` belong to it.
 
-**What is left.** A node that kept its disk cannot know that a sibling outlived it by less than an upload, answered more, and then lost its disk. `checks/known-bugs/scripts/replay_unchecked_by_a_sibling_just_behind.py` shows that.
-Closing it means that no new build starts after a crash until every sibling has come back, so a dead machine would block the fix of a poison event, or that each answer waits for a second copy of its digest.
-The same executable also replays a gap unchecked, or no ledger would resume by itself after a power cut. So one that is impure can still change that second's results, as `impure_replay_unchecked_after_losing_every_disk.py` shows.
+**What was tried first.** Up to `9a852df`, a node wrote its digests to its own folder, and uploaded them to the checkpoint store within a second. That avoided the quorum write, but the last second was lost with a node's disk or power.
+So nodes also recorded their runs in the store, worked out where digests might be missing, and kept another build from replaying such a gap. Two cases still changed results in silence: a sibling that had answered more, by less than an upload, and then lost its disk;
+and one impure executable after the loss of every disk. Receipts close both, and are about 600 lines less.
 
-**The attack on the gaps.** Rebuilds were rolled through a cluster by kills, with every other disk wiped, and around a resize, and none was refused. A rebuild on an empty disk that started before its sibling waited for it, and then replayed.
-If two builds ran side by side and every replica loses its disk and its last digests, both are refused. `results accept-changes` is the way out, and the docs now say so. A power cut that leaves the machine's boot id unchanged was not tried.
+Holding the answers in the runtime instead of the engine was considered, and not built. A gateway's replies for other shards would have waited for its own lanes, and the engine's simulation would not have covered it.

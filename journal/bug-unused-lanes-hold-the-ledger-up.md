@@ -12,7 +12,7 @@ And if a retired lane lost its majority, `status` said that the order log could 
 
 **The test.** `a_lane_whose_founder_died_at_once_does_not_keep_the_log_from_going_on_without_a_server` and `a_retired_lane_that_has_lost_its_majority_holds_nothing_up_and_status_says_so`.
 
-## Three neighbours that stay as they are
+## Two neighbours that stay as they are
 
 These verdicts were reasoned, and not measured.
 
@@ -20,10 +20,5 @@ These verdicts were reasoned, and not measured.
 - **With one log server of three dead, another's restart stops the ledger.** No server can safely go on. Suppose that the survivor was cut off, the other two committed a batch, and the restarted one came back on an old disk. The two that
   run then look exactly as after a plain restart, and the batch is only on the dead server's disk. That is one bad disk, which the log promises to bear. The nodes' notes cannot rule it out, as any number of nodes may lose their disks.
   So an operator must give that disk up, or run five servers.
-- **A ledger that is halted for a lost batch cannot be replayed.** If neither Kafka nor a checkpoint contradicts the log, `order-log recover --accept-data-loss` lifts the halt and keeps all that the log has. If a checkpoint does, it is newer than
-  the log, and a replay would add nothing. That leaves a loss that Kafka proves. An export then needs `--accept-missing-events`, and lacks the batches that the log still has after the last checkpoint. Their source events run again, and their posted ones are
-  in `<stream>.posted`, as far as they were published. A replay could save those, but a checkpoint takes a new batch in the log, and [that makes the loss permanent](bug-export-forks-a-restored-log.md). It would need an engine that saves an epoch which the log has not named.
-  We did not build that: it takes more bad disks than the log promises to bear, and a flag that names the loss.
 
-**The attack.** An independent reader found no way in which the two fixes strike a healthy ledger. That was reasoned, and not run. The last neighbour is a bug all the same: answered events are given up although the log still holds them, and a flag is no fix.
-It stays open, as the expected failure `halted_log_is_not_replayed`.
+**The attack.** An independent reader found no way in which the two fixes strike a healthy ledger. That was reasoned, and not run. A third neighbour was a bug all the same, and is now fixed: [a halted log was not replayed](bug-halted-log-is-not-replayed.md).

@@ -1,13 +1,19 @@
 //! Halting a ledger whose order log has lost batches, and lifting that halt.
 
+use std::path::Path;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
+use super::objects::Objects;
 use super::{CheckpointStore, HALTED, Result, document};
 
 const LOSSES: &str = "losses.json";
 /// How the reason for such a halt begins.
 pub(super) const ORDER_LOG_IN_DOUBT: &str = "its order log may have lost batches that were run";
+const COPIES_AT_ONCE: usize = 8;
 
 /// What is known of the order log's losses.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,6 +52,34 @@ impl CheckpointStore {
             Lost::Epoch(epoch) => losses.unresolved_epoch = epoch.max(losses.unresolved_epoch),
         }
         self.objects.put(LOSSES, document::encode(&losses)).await
+    }
+
+    /// Whether the ledger is halted, and because of its order log.
+    pub async fn is_halted_for_order_log(&self) -> Result<bool> {
+        let reason = self.objects.get(HALTED).await?;
+        Ok(reason.is_some_and(|it| it.starts_with(ORDER_LOG_IN_DOUBT.as_bytes())))
+    }
+
+    /// Copies all but the halt into a folder, so that a replay can run without changing this store.
+    pub async fn copy_without_halt(&self, folder: &Path) -> Result<CheckpointsConfig> {
+        let mut copies = Vec::new();
+        for (index, from) in self.objects.apart().enumerate() {
+            let url = folder.join(index.to_string()).display().to_string();
+            let copy = CheckpointsConfig { url, ..CheckpointsConfig::default() };
+            let (from, to) = (&from, &Objects::open(&copy)?);
+            let paths = from.all_paths().await?.into_iter().filter(|path| path != HALTED);
+            let copy_one = |path: String| async move {
+                match from.get(&path).await? {
+                    Some(bytes) => to.upload(&path, bytes).await,
+                    None => Ok(()),
+                }
+            };
+            let copied = stream::iter(paths).map(copy_one).buffer_unordered(COPIES_AT_ONCE);
+            copied.try_collect::<()>().await?;
+            copies.push(copy);
+        }
+        let more = copies.split_off(1);
+        Ok(CheckpointsConfig { more, ..copies.remove(0) })
     }
 
     /// Lets nodes start again, unless the ledger is halted for another reason.

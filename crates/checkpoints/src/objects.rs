@@ -32,6 +32,8 @@ const UPLOADS_AT_ONCE: usize = 8;
 const RANGES_AT_ONCE: usize = 32;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
+/// A new volume has this folder, and only root may read it.
+const UNREADABLE_FOLDER: &str = "lost+found";
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -248,6 +250,22 @@ impl Objects {
         Ok(folders.map(String::from).collect::<BTreeSet<_>>().into_iter().collect())
     }
 
+    /// The paths of all objects in the first location.
+    pub async fn all_paths(&self) -> Result<Vec<String>> {
+        let list = |store: Arc<dyn ObjectStore>, _| async move {
+            let top = store.list_with_delimiter(None).await?;
+            let mut objects = top.objects;
+            for folder in top.common_prefixes.iter().filter(|it| it.as_ref() != UNREADABLE_FOLDER) {
+                objects.extend(store.list(Some(folder)).try_collect::<Vec<_>>().await?);
+            }
+            objects.retain(|it| {
+                !it.location.as_ref().is_empty() && !is_unfinished_upload(&it.location)
+            });
+            Ok(objects.into_iter().map(|object| object.location.into()).collect())
+        };
+        self.request("", list).await.map_err(|error| self.unavailable("list", "", error))
+    }
+
     /// The path of some object in the first location that is not `harmless`, if there is one.
     pub async fn any_object(&self, harmless: fn(&str) -> bool) -> Result<Option<String>> {
         let find = move |store: Arc<dyn ObjectStore>, _| async move {
@@ -258,8 +276,7 @@ impl Objects {
             };
             let top = store.list_with_delimiter(None).await?;
             let mut found = top.objects.into_iter().find(counts);
-            // A new volume has this folder, and only root may read it.
-            for folder in top.common_prefixes.iter().filter(|it| it.as_ref() != "lost+found") {
+            for folder in top.common_prefixes.iter().filter(|it| it.as_ref() != UNREADABLE_FOLDER) {
                 if found.is_none() {
                     let objects = store.list(Some(folder));
                     found = objects.try_filter(|it| future::ready(counts(it))).try_next().await?;

@@ -33,18 +33,25 @@ const PATIENCE_TO_FAIL: Duration = Duration::from_secs(60);
 pub(crate) enum Goal {
     /// The ledger may run on, and publish then what it has not yet.
     Copy { accepts_missing_results: bool },
+    /// The ledger is halted, and the store is a scratch copy. It gets the last epoch that the order
+    /// log holds whole.
+    Salvage,
     /// The ledger ends.
     End { accepts_missing_results: bool },
 }
 
 impl Goal {
     pub fn is_copy(self) -> bool {
-        matches!(self, Goal::Copy { .. })
+        !matches!(self, Goal::End { .. })
     }
 
     pub fn accepts_missing_results(self) -> bool {
-        let (Goal::Copy { accepts_missing_results } | Goal::End { accepts_missing_results }) = self;
-        accepts_missing_results
+        match self {
+            Goal::Copy { accepts_missing_results } | Goal::End { accepts_missing_results } => {
+                accepts_missing_results
+            }
+            Goal::Salvage => true,
+        }
     }
 }
 
@@ -116,8 +123,8 @@ impl<'a> Results<'a> {
             return Err(Unpublished(left).into());
         } else if left > 0 {
             tracing::warn!(
-                "the tables hold every event, but Kafka may lack up to {left} of their results, and \
-                 a new ledger will not publish those"
+                "Kafka may lack up to {left} results of the events that the tables hold, and a new \
+                 ledger will not publish those"
             );
         }
         Ok(())

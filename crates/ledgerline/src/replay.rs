@@ -2,7 +2,8 @@
 //!
 //! This process runs one replica of each shard, in a temporary folder. They take no new events, as
 //! they have no HTTP API and read no source. In all else they are nodes: they check the order log
-//! as any node does, and publish the results that Kafka lacks, if it can be reached.
+//! as any node does, and publish the results that Kafka lacks, if it can be reached. Only the
+//! replay of a halted ledger does neither.
 
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -21,7 +22,7 @@ use ledgerline_engine::{Epoch, ShardId};
 use ledgerline_runtime::Node;
 use ledgerline_runtime::gateway::Gateway;
 use ledgerline_runtime::log::cluster::Replay;
-use ledgerline_runtime::log::order::{LAST_READ_FILE, awaited_replicas, connect};
+use ledgerline_runtime::log::order::{LAST_READ_FILE, awaited_replicas, connect, last_whole_epoch};
 use ledgerline_runtime::status::{Phase, Status};
 use ledgerline_support::folders::lock_patiently;
 use tempfile::TempDir;
@@ -51,13 +52,23 @@ pub(crate) async fn replay(
         if has_ended && (goal.is_copy() || results().await?.count_unpublished().await? == 0) {
             return Ok(());
         }
+        let mut halted_after = None;
+        if goal == Goal::Salvage {
+            let Some(last) = last_whole_epoch(config, checkpoint_store).await? else {
+                return Ok(());
+            };
+            halted_after = Some(last);
+        }
         let (mut config, folder) = (identity.configure(config), temporary_folder()?);
         let _lock = lock(if config.is_cluster() { folder.path() } else { &config.nodes[0].dir })?;
         let at_hand = config.nodes.iter().filter(|it| has_notes_here(it)).map(|it| it.name.clone());
-        let replay =
-            Replay { at_hand: at_hand.collect(), spares_kafka: goal.accepts_missing_results() };
+        let replay = Replay {
+            at_hand: at_hand.collect(),
+            spares_kafka: goal.accepts_missing_results(),
+            halted_after,
+        };
         if config.is_cluster() {
-            if !has_ended {
+            if !has_ended && halted_after.is_none() {
                 check_witnesses_are_here(&config, &identity, checkpoint_store).await?;
             }
             move_here(&mut config, &identity, folder.path())?;
@@ -75,9 +86,10 @@ pub(crate) async fn replay(
             node.run(stop.cancelled(), async || ()).await
         });
         let reach_goal = async {
-            match has_ended {
-                true => until_restored(&gateways).await,
-                false => save_all(&gateways).await,
+            match halted_after {
+                Some(last) => until_saved(checkpoint_store, last).await?,
+                None if has_ended => until_restored(&gateways).await,
+                None => save_all(&gateways).await,
             }
             // Publishing comes before the end too, while nodes can still cure what is in its way.
             results().await?.await_publishing(goal).await?;
@@ -92,7 +104,7 @@ pub(crate) async fn replay(
             let _stop_all = stop.clone().drop_guard();
             tokio::select! {
                 reached = reach_goal => reached,
-                stall = until_stalled(&gateways), if !has_ended => bail!(stall),
+                stall = until_stalled(&gateways, halted_after), if !has_ended => bail!(stall),
                 step = until_overdue() => bail!(step),
                 ended = until_ended(checkpoint_store, &identity) => ended.map(|()| false),
                 () = stop.cancelled() => Ok(false),
@@ -149,7 +161,7 @@ fn has_notes_here(node: &NodeConfig) -> bool {
 }
 
 /// A folder that only this user can read. It first deletes the tables that killed replays have left.
-fn temporary_folder() -> Result<TempDir> {
+pub(crate) fn temporary_folder() -> Result<TempDir> {
     let entries = fs::read_dir(std::env::temp_dir()).into_iter().flatten().flatten();
     for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(FOLDER_PREFIX)) {
         // A replay locks its folder before it puts anything there.
@@ -201,7 +213,7 @@ fn copy_answers(node_dir: &Path, to: &Path) -> Result<()> {
 }
 
 /// An embedded ledger's order log is in its folder, which `serve` locks likewise.
-fn lock(folder: &Path) -> Result<File> {
+pub(crate) fn lock(folder: &Path) -> Result<File> {
     let lock = || anyhow::Ok(File::open(folder).map(|it| lock_patiently(&it).map(|()| it))??);
     lock().with_context(|| format!("cannot lock {}; is `serve` starting?", folder.display()))
 }
@@ -221,6 +233,13 @@ async fn save_all(gateways: &[Arc<Gateway>]) {
     }
 }
 
+async fn until_saved(checkpoint_store: &CheckpointStore, epoch: Epoch) -> Result<()> {
+    while checkpoint_store.checkpoints().await?.pop() < Some(epoch) {
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
 /// A replica publishes nothing until its tables are restored, which may take any time.
 async fn until_restored(gateways: &[Arc<Gateway>]) {
     while statuses(gateways).await.iter().any(|status| status.engine.is_none()) {
@@ -229,13 +248,17 @@ async fn until_restored(gateways: &[Arc<Gateway>]) {
 }
 
 /// Says what the replicas wait for, once they have waited too long. Restoring may take any time.
-async fn until_stalled(gateways: &[Arc<Gateway>]) -> String {
+/// No epoch after `last` is expected to run.
+async fn until_stalled(gateways: &[Arc<Gateway>], last: Option<Epoch>) -> String {
     let (mut reached, mut moved_at) = (Vec::<Epoch>::new(), Instant::now());
     loop {
         let statuses = statuses(gateways).await;
         let reports = statuses.iter().flat_map(|status| &status.engine);
         let done: Vec<_> = reports.clone().map(|report| report.done).collect();
-        let waits = reports.clone().any(|report| !report.caught_up || report.begun > report.done);
+        let waits = reports.clone().any(|report| match last {
+            Some(last) => report.done < last,
+            None => !report.caught_up || report.begun > report.done,
+        });
         let restores = statuses.iter().any(|status| status.phase == Phase::Restoring);
         if restores || !waits || done != reached {
             (reached, moved_at) = (done, Instant::now());

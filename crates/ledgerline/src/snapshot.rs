@@ -16,6 +16,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Epoch;
+use ledgerline_runtime::log::order::last_whole_epoch;
 use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot};
@@ -24,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Application;
 use crate::ending::{Goal, Results, Unpublished, approve_end};
-use crate::replay::{replay, until_ended};
+use crate::replay::{lock, replay, temporary_folder, until_ended};
 
 pub(crate) const MAY_LACK_EVENTS: &str = "The last checkpoint may lack events that were \
     acknowledged. To copy it without them, pass --accept-missing-events";
@@ -79,6 +80,44 @@ pub async fn export_accepting_missing_events(
 ) -> Result<Snapshot> {
     let (checkpoint_store, _) = open(&application, config).await?;
     write(application, checkpoint_store, out, format).await
+}
+
+/// As [`export_accepting_missing_events`]. But if the ledger is halted because its order log has lost
+/// batches, this also holds the events that the log still has, as far as they can be replayed. It
+/// changes nothing in the order log, in the checkpoint store or in Kafka.
+pub async fn export_what_is_left(
+    application: Arc<Application>,
+    config: &Config,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let (checkpoint_store, _) = open(&application, config).await?;
+    if !checkpoint_store.is_halted_for_order_log().await? {
+        return write(application, checkpoint_store, out, format).await;
+    }
+    let salvage = async {
+        ensure!(has_running_log_server(config, &checkpoint_store).await?, "no log server runs");
+        if last_whole_epoch(config, &checkpoint_store).await?.is_none() {
+            return Ok(None);
+        }
+        eprintln!("The ledger is halted, so this process replays what is left of the order log.");
+        let folder = temporary_folder()?;
+        let locked = lock(folder.path())?;
+        let checkpoints = checkpoint_store.copy_without_halt(folder.path()).await?;
+        let copy = CheckpointStore::open(&checkpoints)?;
+        replay(&application, &Config { checkpoints, ..config.clone() }, &copy, Goal::Salvage)
+            .await?;
+        anyhow::Ok(Some((copy, (locked, folder))))
+    };
+    let salvaged = salvage.await.unwrap_or_else(|error| {
+        eprintln!(
+            "Warning: exporting the last checkpoint, though the order log may hold later events. To \
+             get those too, cure this and export again: {error:#}"
+        );
+        None
+    });
+    let (store, _scratch) = salvaged.unzip();
+    write(application, store.unwrap_or(checkpoint_store), out, format).await
 }
 
 /// The snapshot that [`export`] would write, to be read without writing it.
@@ -143,22 +182,30 @@ async fn has_running_node(identity: &Identity, config: &Config) -> bool {
     !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty()
 }
 
+async fn has_running_log_server(config: &Config, store: &CheckpointStore) -> Result<bool> {
+    let servers = store.log_servers().await?.unwrap_or_default().update(&config.log_servers);
+    Ok(!listening(servers.iter().map(|server| &server.address)).await.is_empty())
+}
+
 async fn replay_here(
     application: &Arc<Application>,
     config: &Config,
     checkpoint_store: &CheckpointStore,
     goal: Goal,
 ) -> Result<()> {
-    let recorded = checkpoint_store.log_servers().await?.unwrap_or_default();
-    let log_servers = recorded.update(&config.log_servers);
-    let log_servers = log_servers.iter().map(|server| &server.address);
     ensure!(
-        !config.is_cluster() || !listening(log_servers).await.is_empty(),
+        !config.is_cluster() || has_running_log_server(config, checkpoint_store).await?,
         "no node or log server runs. Start the log servers, so that the order log can be \
          replayed. {MAY_LACK_EVENTS}"
     );
     eprintln!("No node runs, so this process replays the order log to its end.");
     match replay(application, config, checkpoint_store, goal).await {
+        Err(error) if checkpoint_store.is_halted_for_order_log().await.unwrap_or(false) => {
+            Err(error.context(
+                "cannot replay the whole order log. If its lost batches cannot be put back, pass \
+                 --accept-missing-events to `snapshot export`, which then holds what is left",
+            ))
+        }
         Err(error) if !error.is::<Unpublished>() => Err(error.context(format!(
             "cannot replay the order log. Cure the cause below, with the help of `status`, and try \
              again. Failing that, only a checkpoint is left. {MAY_LACK_EVENTS}"

@@ -95,10 +95,25 @@ impl Cluster {
         names.iter().filter_map(|name| self.process(name)).for_each(|process| process.kill());
     }
 
+    fn config(&self) -> Config {
+        Config::load(&self.path("ledgerline.toml")).unwrap()
+    }
+
+    fn store(&self) -> CheckpointStore {
+        CheckpointStore::open(&self.config().checkpoints).unwrap()
+    }
+
     fn deposition(&self, node: &str) -> Deposition {
-        let config = Config::load(&self.path("ledgerline.toml")).unwrap();
-        let store = CheckpointStore::open(&config.checkpoints).unwrap();
-        block_on(store.deposition(node, 0)).unwrap().0
+        block_on(self.store().deposition(node, 0)).unwrap().0
+    }
+
+    /// Changes the layout to one lane and these first replicas.
+    fn retire_a_lane(&self, replicas: usize) {
+        let mut config = self.config();
+        config.nodes.truncate(replicas);
+        config.order_log.lanes = Some(1);
+        fs::write(self.path("smaller.toml"), toml::to_string(&config).unwrap()).unwrap();
+        self.succeeds("layout apply --config cluster/smaller.toml");
     }
 
     fn listed(&self, name: &str) -> Value {
@@ -135,7 +150,11 @@ impl Cluster {
     }
 
     fn signal_broker(&self, signal: &str) {
-        let pid = self.listed("broker-0")["pid"].to_string();
+        self.signal("broker-0", signal);
+    }
+
+    fn signal(&self, name: &str, signal: &str) {
+        let pid = self.listed(name)["pid"].to_string();
         assert!(Command::new("kill").args([signal, &pid]).status().unwrap().success());
     }
 
@@ -249,22 +268,28 @@ impl Cluster {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
+    /// What each log server says of its copy of a lane.
+    fn copies(&self, lane: usize, field: &str) -> [u64; 3] {
+        LOGS.map(|name| {
+            let http = self.listed(name)["http"].as_str().unwrap().to_owned();
+            let status = reqwest::blocking::get(format!("http://{http}/v1/status")).unwrap();
+            status.json::<Value>().unwrap()["lanes"][lane][field].as_u64().unwrap_or(0)
+        })
+    }
+
     /// Posts events and takes checkpoints, until no log server keeps what the log holds now.
     fn trim(&self, node: &str) {
-        let lanes = |field: &str| -> Vec<u64> {
-            let servers = LOGS.map(|name| self.listed(name)["http"].as_str().unwrap().to_owned());
-            let of = |http: &String| {
-                let status = reqwest::blocking::get(format!("http://{http}/v1/status")).unwrap();
-                status.json::<Value>().unwrap()["lanes"][0][field].as_u64().unwrap()
-            };
-            servers.iter().map(of).collect()
-        };
-        let (end, mut round) = (lanes("committed").into_iter().max().unwrap(), 0);
+        let end = self.copies(0, "committed").into_iter().max().unwrap();
+        self.trim_to(node, 0, end + 11);
+    }
+
+    fn trim_to(&self, node: &str, lane: usize, end: u64) {
+        let mut round = 0;
         eventually("the log is trimmed", || {
             round += 1;
             self.transfer(node, &format!("trim-{end}-{round}"));
             self.try_post(node, "/v1/checkpoints", "", "");
-            lanes("first").iter().all(|&first| first > end + 10)
+            self.copies(lane, "first").iter().all(|&first| first >= end)
         });
     }
 }
@@ -281,6 +306,10 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+fn epoch_of(json: &str) -> u64 {
+    serde_json::from_str::<Value>(json).unwrap()["epoch"].as_u64().unwrap()
 }
 
 fn copy(from: &Path, to: &Path) {
@@ -309,6 +338,40 @@ fn a_node_that_slept_past_the_trim_wakes_though_its_sibling_has_died() {
     cluster.process(sleeper).unwrap().resume();
     cluster.transfer(sleeper, "last");
     assert_eq!(cluster.status()["serving"], true);
+}
+
+#[test]
+fn a_retired_lane_is_trimmed_to_its_last_batch() {
+    let cluster = Cluster::with_lanes(0, 2);
+    cluster.transfer(NODES[0], "first");
+    cluster.retire_a_lane(2);
+    let checkpoint = block_on(cluster.store().newest_manifest()).unwrap().checkpoint;
+    cluster.trim_to(NODES[0], 1, checkpoint.lanes[0].retired[0].log_offset as u64);
+}
+
+#[test]
+fn a_node_that_slept_while_its_lane_was_retired_does_not_take_that_for_a_loss() {
+    let (cluster, [node, sleeper]) = (Cluster::with_lanes(1, 2), NODES);
+    cluster.transfer(sleeper, "first");
+    cluster.process(sleeper).unwrap().pause();
+    // New processes have no connection to the sleeper, so nothing waits in its sockets.
+    let others = [&LOGS[..], &[node]].concat();
+    cluster.kill(&others);
+    cluster.launch(&others);
+    cluster.succeeds(&format!("order-log recover {CONFIG} --without {sleeper}"));
+    cluster.transfer(node, "second");
+    cluster.retire_a_lane(1);
+    cluster.transfer(node, "third");
+    eventually("the results are published", || cluster.posted(0) + cluster.posted(1) == 3);
+
+    // Kafka names an epoch that the retired lane never had, before the store can tell of the change.
+    cluster.signal("s3", "-STOP");
+    cluster.process(sleeper).unwrap().resume();
+    // That takes some seconds to time out. If the sleeper is slower, the test only shows less.
+    cluster.try_transfer(sleeper, "asleep");
+    cluster.signal("s3", "-CONT");
+    eventually("it has retired", || cluster.process(sleeper).is_none());
+    block_on(cluster.store().check_not_halted()).unwrap();
 }
 
 #[test]
@@ -397,8 +460,7 @@ fn lose_a_lane_and_its_shards_disk(lanes: i64, [witness, wiped]: [&str; 2], witn
     cluster.transfer(witness, "first");
     cluster.back_up("old");
     (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
-    let answer = cluster.answer(witness, "lost-last");
-    let epoch = serde_json::from_str::<Value>(&answer).unwrap()["epoch"].as_u64().unwrap();
+    let epoch = epoch_of(&cluster.answer(witness, "lost-last"));
     // The notes trail. Their second word is the last epoch that the node has run.
     let notes = || fs::read(cluster.path(witness).join("last-read")).unwrap();
     eventually("it is noted", || {
@@ -496,6 +558,47 @@ fn an_export_does_not_pass_a_restored_log_off_as_every_acknowledged_event() {
 }
 
 #[test]
+fn the_export_of_a_halted_ledger_holds_every_whole_epoch_and_the_newer_disks_still_lift_the_halt() {
+    let cluster = Cluster::of_shape("--shards 2 --replicas 1 --lanes 4 --brokers 0");
+    let nodes @ [node, _] = ["node-0-0", "node-1-0"];
+    (0..10).for_each(|round| cluster.transfer(node, &format!("saved-{round}")));
+    eventually("a checkpoint", || cluster.try_post(node, "/v1/checkpoints", "", "").is_some());
+    (0..10).for_each(|round| cluster.transfer(node, &format!("logged-{round}")));
+    cluster.back_up("old");
+    let later = (0..11).map(|round| epoch_of(&cluster.answer(node, &format!("lost-{round}"))));
+    let later = Vec::from_iter(later);
+    cluster.kill(&LOGS);
+    cluster.back_up("new");
+    // The other lanes keep their later batches, whose events would get other results without these.
+    cluster.restore_lane("old", 2);
+    cluster.launch(&LOGS);
+    eventually("both have stopped", || nodes.iter().all(|it| cluster.process(it).is_none()));
+    cluster.await_halt();
+
+    let export = |flags: &str, out: &str| {
+        cluster.succeeds(&format!(
+            "snapshot export {CONFIG} --accept-missing-events {flags} --out {out}"
+        ));
+        let read = |file| fs::read_to_string(cluster.root.path().join(out).join(file)).unwrap();
+        (epoch_of(&read("snapshot.json")), read("wallets.csv"))
+    };
+    let (epoch, wallets) = export("", "salvaged");
+    // Operators post again what has a later epoch than the export, so that must be exact.
+    let balance = 20 + later.iter().filter(|&&it| it <= epoch).count();
+    assert!(balance < 31);
+    assert_says(&wallets, &format!("\n2,USD,{balance}\n"));
+    assert_says(&export("--last-checkpoint", "saved").1, "\n2,USD,10\n");
+    cluster.kill(&LOGS);
+    assert_says(&export("", "without-the-log").1, "\n2,USD,10\n");
+
+    cluster.restore_logs("new");
+    cluster.succeeds(&format!("order-log recover {CONFIG}"));
+    cluster.launch(&nodes);
+    cluster.transfer(node, "last");
+    assert_eq!(cluster.balance(node), 32);
+}
+
+#[test]
 fn the_tables_of_a_replay_that_was_killed_are_private_and_the_next_replay_deletes_them() {
     let (cluster, temporary) = (Cluster::start(0), TempDir::new().unwrap());
     cluster.transfer(NODES[0], "first");
@@ -537,8 +640,7 @@ fn a_checkpoint_in_doubt_is_discarded_only_once_the_order_log_holds_its_events()
     cluster.back_up("new");
     cluster.restore("old");
     cluster.wipe(&NODES);
-    let config = Config::load(&cluster.path("ledgerline.toml")).unwrap();
-    let store = CheckpointStore::open(&config.checkpoints).unwrap();
+    let store = cluster.store();
     let epochs = || block_on(store.checkpoints()).unwrap();
     let before = epochs();
     // Replicas have disagreed, and an operator has lifted the halt.

@@ -30,6 +30,8 @@ pub enum Snapshot {
         #[arg(long)]
         last_checkpoint: bool,
         /// Exports the last checkpoint as it is, though it may lack events that were acknowledged.
+        /// If the ledger is halted because its order log has lost batches, this first replays those
+        /// that are left, unless --last-checkpoint is given.
         #[arg(long)]
         accept_missing_events: bool,
         /// First ends the ledger for good, so that a new one can take its place. No node of it ever
@@ -68,8 +70,10 @@ impl Snapshot {
                  node runs. {MAY_LACK_EVENTS}"
             );
         }
-        let snapshot = if last_checkpoint || accept_missing_events {
+        let snapshot = if last_checkpoint {
             snapshot::export_accepting_missing_events(application, &config, &out, format).await?
+        } else if accept_missing_events {
+            snapshot::export_what_is_left(application, &config, &out, format).await?
         } else if accept_missing_results {
             snapshot::export_accepting_missing_results(application, &config, &out, format).await?
         } else {

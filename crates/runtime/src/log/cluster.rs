@@ -55,6 +55,8 @@ pub struct Replay {
     pub at_hand: Vec<String>,
     /// Whether an operator has accepted that it goes on without hearing Kafka.
     pub spares_kafka: bool,
+    /// If the ledger is halted, the last epoch to replay. Nothing is then checked or appended.
+    pub halted_after: Option<Epoch>,
 }
 
 /// One replica's use of the log servers, and of Kafka if the cluster has it.

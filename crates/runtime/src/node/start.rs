@@ -24,6 +24,7 @@ use crate::gateway::Running;
 use crate::log::Log;
 use crate::log::cluster::{self, ClusterLog};
 use crate::log::embedded::EmbeddedLog;
+use crate::log::order::HaltedLog;
 use crate::poison::{Sentry, Tenure};
 use crate::spill::spill_into;
 
@@ -170,7 +171,7 @@ impl Node {
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
         if self.config.is_cluster() {
-            let log = ClusterLog::start(cluster::Setup {
+            let setup = cluster::Setup {
                 config: self.config.clone(),
                 budget: self.budget(role),
                 application: Arc::clone(application),
@@ -183,8 +184,11 @@ impl Node {
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),
                 inputs: inputs.clone(),
+            };
+            return Ok(match self.replay.halted_after {
+                Some(last) => Arc::new(HaltedLog::start(setup, last).await?),
+                None => Arc::new(ClusterLog::start(setup).await?),
             });
-            return Ok(Arc::new(log.await?));
         }
         let (folder, ledger, inputs) =
             (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());

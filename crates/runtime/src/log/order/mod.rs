@@ -4,6 +4,7 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
+mod halted;
 mod judge;
 mod last_read;
 mod packing;
@@ -32,6 +33,8 @@ use ledgerline_order_log::{Client, Plan};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
 
+pub(crate) use self::halted::HaltedLog;
+pub use self::halted::last_whole_epoch;
 pub use self::last_read::LAST_READ_FILE;
 use self::last_read::{LastRead, Notes};
 pub use self::packing::{Packer, Unpacker};

@@ -1,0 +1,105 @@
+//! Replaying the order log of a ledger that is halted because the log has lost its end.
+//!
+//! What the log still holds is a true beginning of the ledger's history. But a checkpoint takes a
+//! batch that names it, and a new batch would make the loss permanent. So this appends nothing, and
+//! marks the last whole epoch as a checkpoint while it reads. The result belongs in no real store.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::Config;
+use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId, LogCommand, ending_in_checkpoint};
+use ledgerline_order_log::{Client, Records};
+use ledgerline_support::{Inputs, Tasks, supervise};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::judge::{Judge, Loss};
+use super::{Unpacker, connect};
+use crate::log::Log;
+use crate::log::cluster::Setup;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The last epoch of which every lane has its batch. `None` if that is not after the newest checkpoint.
+pub async fn last_whole_epoch(config: &Config, store: &CheckpointStore) -> Result<Option<Epoch>> {
+    let ledger = store.identity_in(0).await?.ledger;
+    let client = connect(config, ledger, store).await?;
+    let checkpoint = store.newest_manifest().await?.checkpoint;
+    let lanes = Vec::from_iter(checkpoint.lanes.iter().map(|state| state.lane));
+    let follow =
+        async { Judge::new(&client, ledger, &lanes, &checkpoint).await?.last_epoch().await };
+    match timeout(PATIENCE, follow)
+        .await
+        .context("a lane cannot be read; start every log server")?
+    {
+        Err(error) if error.is::<Loss>() => Ok(None),
+        last => Ok(Some(last?).filter(|&last| last > checkpoint.epoch)),
+    }
+}
+
+/// One shard's lanes, for reading only. It has no sources, and publishes nothing.
+pub(crate) struct HaltedLog {
+    reads: BTreeMap<LaneId, mpsc::UnboundedSender<i64>>,
+    _tasks: AbortOnDropHandle<()>,
+}
+
+impl HaltedLog {
+    /// The replica is told that a checkpoint follows the epoch `last`.
+    pub async fn start(setup: Setup, last: Epoch) -> Result<HaltedLog> {
+        let Setup { config, identity, shard, checkpoint_store, inputs, .. } = setup;
+        let client = connect(&config, identity.ledger, &checkpoint_store).await?;
+        let (mut tasks, mut reads) = (Tasks::new(), BTreeMap::new());
+        for lane in identity.layout.lanes_of(shard) {
+            // A replica asks again only once it has its answer, which bounds this queue.
+            let (sender, offsets) = mpsc::unbounded_channel();
+            let end = (identity.ledger, last);
+            tasks.spawn(read(client.clone(), lane, end, offsets, inputs.clone()));
+            reads.insert(lane, sender);
+        }
+        Ok(HaltedLog { reads, _tasks: supervise(tasks, &inputs) })
+    }
+}
+
+impl Log for HaltedLog {
+    fn handle(&self, command: LogCommand) {
+        if let LogCommand::ReadLog { lane, offset, .. } = command {
+            let _ = self.reads[&lane].send(offset);
+        }
+    }
+
+    fn retire(&self, _oldest_kept: &Checkpoint) {}
+}
+
+/// Gives one answer to each offset that is asked for.
+async fn read(
+    client: Client,
+    lane: LaneId,
+    (ledger, last): (u64, Epoch),
+    mut offsets: mpsc::UnboundedReceiver<i64>,
+    inputs: Inputs,
+) -> Result<()> {
+    // The open stream, and what it has given that the replica has yet to get, from the offset `next`.
+    let (mut open, mut unpacker) = (None, Unpacker::default());
+    let (mut left, mut next, mut is_at_end) = (Vec::new().into_iter(), None, false);
+    while let Some(offset) = offsets.recv().await {
+        if next != Some(offset) {
+            (open, left) = (None, Vec::new().into_iter());
+        }
+        if left.len() == 0 {
+            let stream = open.get_or_insert_with(|| client.read(lane.0, offset));
+            let Records { records, at_end, .. } = stream.next().await?;
+            (left, is_at_end) = (records.into_iter(), at_end);
+        }
+        let mut records = unpacker.unpack_some(&mut left);
+        for (_, record) in &mut records {
+            *record = ending_in_checkpoint(ledger, last, record.clone())?;
+        }
+        next = Some(records.last().map_or(offset, |(offset, _)| offset + 1));
+        inputs.send(Input::Log { lane, records, at_end: is_at_end && left.len() == 0 });
+    }
+    Ok(())
+}

@@ -24,7 +24,7 @@ use ledgerline_checkpoints::Stamp;
 use ledgerline_engine::Epoch;
 use ledgerline_security::resources::is_shortage;
 use ledgerline_support::disk;
-use ledgerline_support::folders::lock_patiently;
+use ledgerline_support::folders::{create_durably, lock_patiently};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -122,7 +122,8 @@ impl Folder {
     /// Creates the folder if need be, and takes its lock.
     pub fn lock(path: &Path, owner: Owner) -> Result<Folder> {
         let failed = |error: io::Error| disk_error(path, "open the state store", error);
-        fs::create_dir_all(path).map_err(failed)?;
+        // The node's folder above it also holds what makes that node a witness of the order log.
+        create_durably(path).map_err(failed)?;
         let names = fs::read_dir(path).map_err(failed)?.flatten().map(|entry| entry.file_name());
         let mut strangers = names.filter(|name| KNOWN_NAMES.iter().all(|known| name != known));
         if let Some(name) = strangers.next().filter(|_| !path.join(LABEL).exists()) {

@@ -94,7 +94,11 @@ impl Folder {
         let mut file = File::create(self.path.join(OWNER))?;
         file.write_all(with_checksum(owner).as_bytes())?;
         file.sync_all()?;
-        self.path.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)
+        let path = self.path.canonicalize()?;
+        path.ancestors().take(2).try_for_each(sync_dir)?;
+        // Any folder above may be new too, whoever made it. One that refuses a sync is the system's.
+        path.ancestors().skip(2).for_each(|above| _ = sync_dir(above));
+        Ok(())
     }
 
     fn upgrade(&self, owner: &str) -> io::Result<()> {

@@ -213,3 +213,13 @@ async fn a_disk_from_before_the_log_was_created_again_is_set_aside() {
     cluster.kill(0);
     load.check(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_server_syncs_the_name_of_every_folder_above_its_records() {
+    let settings = Settings { names_fsyncs: true, ..Settings::default() };
+    let cluster = Cluster::created(1, 1, 1, settings).await;
+    for folder in cluster.folder(0).canonicalize().unwrap().ancestors() {
+        let said = format!("synced {}.\n", folder.display());
+        assert!(cluster.log(0).contains(&said), "it never {said}");
+    }
+}

@@ -18,6 +18,8 @@ pub static SYNC_MILLIS: AtomicU64 = AtomicU64::new(0);
 pub static IS_FULL: AtomicBool = AtomicBool::new(false);
 /// The next read of a copy's identity fails for want of memory.
 pub static FAILS_TO_READ_ID: AtomicBool = AtomicBool::new(false);
+/// Each fsync says in the server's log what it is for.
+pub static NAMES_FSYNCS: AtomicBool = AtomicBool::new(false);
 /// Only a measurement needs the machine's own disk to do the work.
 pub static REALLY_SYNCS: AtomicBool = AtomicBool::new(false);
 
@@ -49,6 +51,11 @@ extern "C" fn fdatasync(fd: c_int) -> c_int {
 extern "C" fn fsync(fd: c_int) -> c_int {
     if REALLY_SYNCS.load(Relaxed) {
         return unsafe { libc::syscall(libc::SYS_fsync, fd) as c_int };
+    }
+    if NAMES_FSYNCS.load(Relaxed)
+        && let Ok(path) = fs::read_link(format!("/proc/self/fd/{fd}"))
+    {
+        println!("synced {}.", path.display());
     }
     fdatasync(fd)
 }

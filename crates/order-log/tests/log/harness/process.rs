@@ -25,6 +25,8 @@ pub struct Settings {
     pub most_files: Option<u64>,
     /// Whether a process's first read of a `disk-id` fails.
     pub fails_to_read_id: bool,
+    /// Whether a process logs what it fsyncs.
+    pub names_fsyncs: bool,
     /// No proxies, and real fsyncs.
     pub is_bare: bool,
 }
@@ -38,6 +40,7 @@ impl Default for Settings {
             segment_bytes: 256 << 10,
             most_files: None,
             fails_to_read_id: false,
+            names_fsyncs: false,
             is_bare: false,
         }
     }
@@ -76,6 +79,7 @@ fn server() {
     network::OWN_ADDRESS.set(*listen.ip()).unwrap();
     disk::SYNC_MILLIS.store(sync_millis, Relaxed);
     disk::FAILS_TO_READ_ID.store(settings.fails_to_read_id, Relaxed);
+    disk::NAMES_FSYNCS.store(settings.names_fsyncs, Relaxed);
     disk::REALLY_SYNCS.store(settings.is_bare, Relaxed);
 
     let (stop, stopping) = tokio::sync::oneshot::channel();

@@ -1,7 +1,7 @@
 # One lane came back old, and the nodes of other shards could not prove it
 
 **How it showed.** Only the lane of shard 1 was restored from a backup, and that shard lost its disks. The node of shard 0 had run the lost epochs, and was still running. The lane took new batches for them,
-and the ledger answered from two histories, or halted because "replicas disagree".
+and the ledger answered from two histories, or halted because "replicas disagree". With fewer lanes than shards, even whole old disks went unnoticed if only a node without lanes remembered.
 
 **The cause.** A node's notes and its deposition named only the lanes that it reads. But an epoch has a batch of every lane, so a node that has run one is a witness of them all.
 

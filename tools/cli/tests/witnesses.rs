@@ -458,6 +458,7 @@ fn lose_a_lane_and_its_shards_disk(lanes: i64, [witness, wiped]: [&str; 2], witn
     let cluster =
         Cluster::of_shape(&format!("--shards 2 --replicas 1 --lanes {lanes} --brokers 0"));
     cluster.transfer(witness, "first");
+    eventually("it has deposed", || matches!(cluster.deposition(witness), Deposition::Reading(_)));
     cluster.back_up("old");
     (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
     let epoch = epoch_of(&cluster.answer(witness, "lost-last"));
@@ -484,13 +485,18 @@ fn lose_a_lane_and_its_shards_disk(lanes: i64, [witness, wiped]: [&str; 2], witn
 
     let recover = format!("order-log recover {CONFIG}");
     assert_says(&cluster.run(&recover).unwrap_err(), "stays halted");
-    match witness_dies {
-        true => drop(cluster.succeeds(&format!("{recover} --accept-data-loss"))),
-        false => drop((cluster.restore_logs("new"), cluster.succeeds(&recover))),
+    if witness_dies {
+        cluster.succeeds(&format!("{recover} --accept-data-loss"));
+    } else {
+        cluster.kill(&LOGS);
+        cluster.restore_lane("new", lanes - 1);
+        cluster.launch(&LOGS);
+        cluster.succeeds(&recover);
     }
     cluster.launch(&[witness, wiped]);
     cluster.transfer(wiped, "last");
-    assert!(witness_dies || cluster.balance(wiped) == 23);
+    // A lane that has lost nothing may have taken the transfer that was never answered.
+    assert!(witness_dies || [23, 24].map(Value::from).contains(&cluster.balance(wiped)));
 }
 
 #[test]

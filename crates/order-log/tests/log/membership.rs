@@ -15,7 +15,10 @@ fn lanes_held(status: &LogStatus) -> Vec<usize> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn more_servers_share_the_lanes_and_clients_follow_to_servers_they_were_never_told_of() {
-    let mut cluster = Cluster::created(6, 3, 6, Settings::default()).await;
+    // A lane goes to its first choice only once that has missed no heartbeat for five seconds. With
+    // the usual timeout that takes a quiet machine, and no leader fails here.
+    let settings = Settings { election_timeout: Duration::from_secs(2), ..Settings::default() };
+    let mut cluster = Cluster::created(6, 3, 6, settings).await;
     let load = Load::start(&cluster).await;
     cluster.client.set_servers(&cluster.members, 3, PATIENCE).await.unwrap();
     let is_even = |status: &LogStatus| {

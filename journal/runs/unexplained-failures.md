@@ -19,7 +19,7 @@ These failed at load averages of 300 to 490, and passed in the full checks. Star
 
 | test | what happened |
 | --- | --- |
-| `more_servers_share_the_lanes_…` | In 5 of 10 runs, elections went on, so the leaders were never spread evenly. |
+| `more_servers_share_the_lanes_…` | In 5 of 10 runs, elections went on, so the leaders were never spread evenly. It has since been [explained and changed](../reviewing-the-fixes.md#the-order-log-its-witnesses-and-changes-of-layout). |
 | `reads_and_events_over_many_large_rows` | Four small reads were refused after forty huge ones, while fetches from the state store took 9 to 12 s. The test asserted a speed: a gateway gives a read 15 s, and the small ones waited behind huge ones that their clients had given up. With a tenth of a core, those epochs took up to 26 s, though that run passed. The test now waits for them to end. |
 | `…30000_foreign_batches` and `a_writer_that_never_pauses_…` | The tests' own flood of batches timed out. |
 | `javas_client_sends_each_event_once_while_brokers_fail` | The first result came so late that the load ended before the faults. |

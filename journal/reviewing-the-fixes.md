@@ -1,0 +1,25 @@
+
+## The order log, its witnesses, and changes of layout
+
+**Read.** The changes to the log servers and their client, apart from the wire format, all of `runtime/src/log`, the export's replay, and `order-log apply`, `order-log recover` and `layout apply`.
+The commands, the reserve of a full disk, the relay past an unreachable leader and the embedded log's note of its end were only read. That found nothing.
+
+**Fixed.** [One old lane gave two histories](bug-old-lane-without-a-witness.md), [a halted log was not replayed](bug-halted-log-is-not-replayed.md), and [new folders were not synced](bug-new-folders-were-not-synced.md).
+
+**Tests that had never been seen to fail.** Each now has, with its guard switched off.
+
+| test | guard |
+| --- | --- |
+| `a_whole_log_waits_for_a_dead_replica_until_that_returns_or_is_given_up` | the wait for a replica that was reading |
+| `a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly` | not waiting for one that is idle |
+| `a_lane_whose_founder_died_at_once_…` | either half of its fix |
+| `a_node_that_slept_while_its_lane_was_retired_does_not_take_that_for_a_loss`, which is new | the look for a newer deal before a halt |
+| `a_retired_lane_is_trimmed_to_its_last_batch`, which is new | the trimming of retired lanes |
+
+**Still open: [the wait for a dead node](bug-dead-witness-allows-two-histories.md).** We worked out one way to narrow it, and did not build it. A sibling would append a record that names the silent node's deposition, and note its position in the store.
+That node would have to depose anew before it read past the record, so a lane that still holds it need not wait. This helps only if the node died well before the log servers restarted. It needs a new kind of record, and somebody who decides that a node is silent.
+It also bounds nothing for a node without lanes, which is now a witness too. And with three log servers that share a fate with the nodes, as in a power cut, the wait would stay.
+
+**`more_servers_share_the_lanes_…` on a starved machine.** At a load average of 500 it failed 3 of 3 runs. Every lane kept committing, with one election in 4 to 20 s. But a lane returns to its first choice of leader only once
+that has missed no heartbeat for five seconds, and by a timeout of 50 ms none ever had. That is the documented rule, and it costs only balance, so the test was asking for a quiet machine. It now sets an election timeout of 2 s, as no leader fails in it,
+and asserts the same. It then passed 9 of 9 runs, at a load average of about 300. The old form was not run at that load.

@@ -6,12 +6,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Call, CallKind, Checkpoint, ChunkBuilder, Epoch, Finished, Guard, Input, LaneId, Layout,
-    NodeId, Output, Partition, Position, Replica, RestoredKeys, Ruling, Settings, Setup, ShardId,
-    Threads,
+    LogCommand, NodeId, Output, Partition, Position, Receipt, Replica, RestoredKeys, Ruling,
+    Settings, Setup, ShardId, Threads,
 };
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::boundary::Boundary;
@@ -80,11 +81,13 @@ struct Bench {
     guard: Holding,
     /// For each lane, the epoch and digest of its last batch, and its partition's next offset.
     heads: Vec<(Epoch, u64, i64)>,
+    /// How many records the lanes have together.
+    logged: i64,
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
-    /// The epoch and digest of each batch that it has answered.
-    answered: BTreeSet<(Epoch, u64)>,
+    /// The records of receipts that it has appended.
+    receipts: Vec<(LaneId, Bytes)>,
 }
 
 impl Bench {
@@ -101,6 +104,7 @@ impl Bench {
             spill: Default::default(),
             threads: Default::default(),
             filter: Default::default(),
+            issuer: Default::default(),
         };
         adjust(&mut setup);
         let genesis = Checkpoint::genesis(&setup.layout, []);
@@ -109,9 +113,10 @@ impl Bench {
             replica: Replica::resume(setup, &genesis, keys, Duration::ZERO),
             guard: Holding { held: held.to_vec(), ..Holding::default() },
             heads: vec![(Epoch(0), 0, 0); lanes.into()],
+            logged: 0,
             delays_plans: false,
             plans: Vec::new(),
-            answered: BTreeSet::new(),
+            receipts: Vec::new(),
         }
     }
 
@@ -136,8 +141,13 @@ impl Bench {
         let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
         let (batch, digest) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
-        let records = vec![(epoch.0.cast_signed(), batch)];
-        self.give(Input::Log { lane: LaneId(lane), records, at_end: false });
+        let input = self.log(LaneId(lane), batch);
+        self.give(input);
+    }
+
+    fn log(&mut self, lane: LaneId, record: Bytes) -> Input {
+        self.logged += 1;
+        Input::Log { lane, records: vec![(self.logged, record)], at_end: true }
     }
 
     /// Runs all that follows from an input, one job after another.
@@ -158,7 +168,10 @@ impl Bench {
                         fetch.keys().for_each(|_| fetched.push(None));
                         inputs.push_back(Input::Fetched(fetched));
                     }
-                    Output::Answering(it) => _ = self.answered.insert((it.epoch, it.batch)),
+                    Output::Log(LogCommand::Append { lane, batch }) if Receipt::are_in(&batch) => {
+                        self.receipts.push((lane, batch.clone()));
+                        inputs.push_back(self.log(lane, batch));
+                    }
                     Output::Stop(stop) => panic!("{stop}"),
                     _ => {}
                 }
@@ -201,22 +214,19 @@ fn a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_rea
         }
         bench
     };
-    // Only lane 1's digests are left, as if the other shard's had been lost or never made.
-    let first = run(&[], usize::MAX, 2);
-    let last = (Epoch(2), first.heads[1].1);
-    assert!(first.answered.contains(&last));
-    let is_answered =
-        |epoch, batch: Option<u64>| epoch == last.0 && batch.is_none_or(|it| it == last.1);
+    // Only lane 1's receipt is given, as if the other lane were another shard's.
+    let (lane, receipt) = run(&[], usize::MAX, 2).receipts.pop().unwrap();
+    let told = |bench: &Bench| bench.replica.report().answered_earlier;
     for (ahead_bytes, epochs) in [(usize::MAX, 2), (1, 2), (usize::MAX, 1)] {
-        let replay = run(&[(1, 0)], ahead_bytes, epochs);
-        let told = replay.replica.answered_earlier(is_answered);
-        assert_eq!(told, [(LaneId(1), Epoch(2))], "{ahead_bytes} bytes, {epochs} epochs");
+        let mut replay = run(&[(1, 0)], ahead_bytes, epochs);
+        // A lane that ends without it, as after a loss of the log's tail, has no such answer.
+        assert_eq!(told(&replay), []);
+        let input = replay.log(lane, receipt.clone());
+        replay.give(input);
+        assert_eq!(told(&replay), [(LaneId(1), Epoch(2))], "{ahead_bytes} bytes, {epochs} epochs");
     }
-
-    // A lane that ends sooner, as after a loss of the log's tail, has no such batch.
-    let mut replay = run(&[(1, 0)], usize::MAX, 1);
-    replay.give(Input::Log { lane: LaneId(1), records: Vec::new(), at_end: true });
-    assert_eq!(replay.replica.answered_earlier(is_answered), []);
+    let unread = run(&[(1, 0)], usize::MAX, 0);
+    assert_eq!(told(&unread), [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(1))]);
 }
 
 #[test]

@@ -10,4 +10,4 @@ It is now read under the position's epoch. If the first of the two batches is no
 
 **What it costs.** Nothing for a landmark. In the other case, `skip-input` may give up the healthy one of the two batches, if every copy has the damage.
 
-**The test.** `a_position_that_has_taken_on_a_damaged_leader_epoch_reads_on_in_a_healthy_copy`, with a running node and a restarted one.
+**The test.** `a_position_that_has_taken_on_a_damaged_leader_epoch_reads_on_in_a_healthy_copy`, with a running node and a restarted one. It failed without either half of the fix.

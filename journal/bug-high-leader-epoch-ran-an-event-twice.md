@@ -7,7 +7,7 @@ A first fix covered only that very case. A review then staged five more, with th
 - The other way round, the sibling ordered it from the damaged copy. If no earlier landmark showed the difference, this replica dropped the successor, and **that event was lost.**
 - The reader heard of its sibling's progress on a connection that it trusted already, and so went back unchecked.
 - The position came from the earlier release, and had no trail.
-- The successor, or the batch itself, was no landmark, as after compaction. The test for this was written after the case before it, and shares its failure.
+- The successor, or the batch itself, was no landmark, as after compaction. These share a test with the case before, at which the old code already fails, so their own failures were only reasoned.
 
 **The cause.** Positions compare by leader epoch first, so a damaged epoch looks like a lost tail. Each earlier guard knew one shape of trail.
 

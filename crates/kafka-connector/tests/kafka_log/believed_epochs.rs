@@ -1,5 +1,7 @@
 //! A batch that is damaged to claim the next leader epoch, on a broker that has crashed and believes it.
 
+use rdkafka::producer::{BaseRecord, Producer as _};
+
 use super::odd_sources::{CODEC_AT, FORMAT_AT, HEADER_BYTES, keep_only, plain, sealed, set};
 use super::*;
 
@@ -64,14 +66,20 @@ impl Source {
 }
 
 impl Ledger {
+    /// The records share one timestamp, so that the batch's size does not depend on timing.
     fn send_batch(&self, values: &[&str]) {
         let count = values.len().to_string();
-        self.producer(&[
+        let producer = self.producer(&[
             ("enable.idempotence", "true"),
             ("linger.ms", "60000"),
             ("batch.num.messages", &count),
-        ])
-        .send(0, values);
+        ]);
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        for value in values {
+            let record = BaseRecord::<(), str>::to(self.source()).partition(0).payload(value);
+            producer.inner.send(record.timestamp(now_ms)).unwrap();
+        }
+        producer.inner.flush(PATIENCE).unwrap();
     }
 }
 

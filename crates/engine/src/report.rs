@@ -16,10 +16,10 @@ pub struct Report {
     pub done: Epoch,
     /// For each of its lanes, the last epoch whose answers it has let out.
     pub released: Vec<(LaneId, Epoch)>,
-    /// The first epoch with a batch that it has yet to answer, though this build has answered that
-    /// before. Only the shell knows that, and fills it in.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub answered_before: Option<Epoch>,
+    /// For some of those lanes, a later epoch that this build has answered in an earlier run, or may
+    /// have if the replica has yet to read it. Only the shell knows that, and fills it in.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub answered_earlier: Vec<(LaneId, Epoch)>,
     /// The newest epoch known to have begun anywhere.
     pub begun: Epoch,
     /// The newest checkpoint known to be complete.
@@ -38,6 +38,9 @@ pub struct Report {
     pub queued_events: u64,
     /// The keys of posted requests that its lanes remember.
     pub remembered_keys: u64,
+    /// Whether the checkpoint store had lost some of those when this replica started.
+    #[serde(default)]
+    pub lacks_keys: bool,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
     /// Why it never forwards rows from one epoch's executors to the next's, if it doesn't.

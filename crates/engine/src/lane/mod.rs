@@ -86,6 +86,11 @@ impl Lane {
         self.head.state.keys.pieces()
     }
 
+    /// Whether this replica lacks some of those keys.
+    pub fn lacks_keys(&self) -> bool {
+        self.sequencer.posts.lacks_keys(&self.head)
+    }
+
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
         self.sequencer.posts.handle_post(post, &self.head, leads, context);
@@ -203,6 +208,11 @@ impl Lane {
         self.sequencer.posts.handle_ordered(&batch, &mut self.head, context);
         let state_after = self.head.state.clone();
         self.waiting.push_back(Ordered { batch, first_results, state_after });
+    }
+
+    /// The epoch and digest of each batch that is read and not yet in flight, oldest first.
+    pub fn waiting(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.waiting.iter().map(|Ordered { batch, .. }| (batch.header.epoch, batch.digest))
     }
 
     /// The next batch, if there is room for its epoch.

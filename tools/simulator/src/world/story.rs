@@ -26,6 +26,8 @@ const GLANCE: Duration = millis(50);
 /// The ledger has stalled if this passes without one step towards a goal.
 const PATIENCE: Duration = millis(30_000);
 const REST: Duration = millis(1_500);
+/// If tables expire, an idle ledger takes a checkpoint this often.
+const IDLE_CHECKPOINTS: Duration = millis(30_000);
 
 impl World<'_> {
     pub fn run(mut self) -> Verdict<Summary> {
@@ -178,8 +180,12 @@ impl World<'_> {
                 let intervals = self.scenario.settings.iter().map(|it| it.0.checkpoint_interval);
                 let interval = intervals.max().unwrap_or_default() + REST;
                 self.pass(interval)?;
-                let at_rest = records(self);
+                let mut at_rest = records(self);
                 self.pass(interval)?;
+                if records(self) != at_rest && self.has_taken_idle_checkpoint()? {
+                    at_rest = records(self);
+                    self.pass(interval)?;
+                }
                 if records(self) == at_rest {
                     return Ok(());
                 }
@@ -188,6 +194,18 @@ impl World<'_> {
             needless_rounds += u32::from(self.clients.answered_reads.len() == reads_before);
         }
         broken!(Conduct, "the order log keeps growing with no traffic{}", self.describe())
+    }
+
+    /// Whether the only epoch for half a minute is the one that keeps time for tables that expire.
+    fn has_taken_idle_checkpoint(&mut self) -> Verdict<bool> {
+        if self.scenario.lifetime.is_none() {
+            return Ok(false);
+        }
+        self.pass(REST)?;
+        let reports = self.processes.iter().flatten().map(|it| it.replica.report());
+        let newest = reports.map(|report| report.begun).max().unwrap_or_default();
+        let times = &self.history.times;
+        Ok(times.of(newest)? >= times.of(newest.minus(1))?.plus(IDLE_CHECKPOINTS))
     }
 
     fn holds_left(&self) -> u64 {

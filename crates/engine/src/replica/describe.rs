@@ -25,6 +25,7 @@ impl Replica {
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
+            lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
             unpublished_posted: self
                 .lanes
                 .iter()
@@ -53,6 +54,12 @@ impl Replica {
             answered.map(|(epoch, _)| (lane.id(), epoch))
         };
         self.lanes.iter().filter_map(newest).collect()
+    }
+
+    /// The last epoch that it has done or answered any of. Every lane has a batch for that.
+    pub fn last_run(&self) -> Epoch {
+        let Shard { context, in_flight, .. } = &self.shard;
+        in_flight.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
     }
 
     /// [`Report::caught_up`], without the cost of a report.

@@ -16,3 +16,7 @@ stops the ledger until a build reads it. Fingerprints are unchanged, so existing
 **The attack.** A variant that was removed behind an alias still passed `build` if the enum had a `#[serde(other)]` variant, which answers to every position. That is mended, and is a case of the first test above.
 Harmless changes were accepted: an integer wrapped in a `transparent` newtype, a `String` made a `Box<str>`, and a catch-all made a plain variant. A cluster from before these checks started, was resized and was exported.
 No crate of decimals, times or UUIDs was tried, only hand-written types of their forms.
+
+**A build without the earlier version.** The nodes skipped their comparison in silence if their build held only the new version. So deploying the next release got past a refusal, and the misread row was used.
+Such a build is now refused until the new version's first checkpoint, and `version activate` takes that checkpoint if any table's type has changed. If the command is interrupted on an idle ledger, start a build with both versions and take one.
+The last two tests of `tests/divergence/upgrades.rs` start such a build, once after a good activation and once after a refusal.

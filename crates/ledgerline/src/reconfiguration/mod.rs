@@ -89,16 +89,17 @@ pub async fn activate_version(
         if let Some(resumed) =
             reconfiguration.checkpoint_store.proposal_after(running.configuration.number).await?
         {
-            return reconfiguration
-                .carry_out_as(resumed, &proposal, progress)
-                .await
-                .map(|()| Some(version));
+            reconfiguration.carry_out_as(resumed, &proposal, &mut progress).await?;
+            reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
+            return Ok(Some(version));
         }
         let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
         proposal.starts = prepared.starts_at(brokers, next, start, &exported, store).await?;
         proposal.identity.kafka = Some(prepared.identity);
     }
-    reconfiguration.carry_out(proposal, progress).await.map(|()| Some(version))
+    reconfiguration.carry_out(proposal, &mut progress).await?;
+    reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
+    Ok(Some(version))
 }
 
 /// Switches the ledger to new topics in place of those of `topics` that are lost, and returns once a

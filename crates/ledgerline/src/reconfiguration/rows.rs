@@ -52,4 +52,16 @@ impl Reconfiguration<'_> {
         }
         Ok(read.map(|epoch| (current.version(), epoch)))
     }
+
+    /// Until the new version's first checkpoint, a node that starts needs both versions to compare
+    /// rows. An idle ledger would never take that checkpoint by itself.
+    pub(super) async fn end_comparing(&self, has_compared: bool, mut progress: impl FnMut(&str)) {
+        if has_compared
+            && let Err(error) = snapshot::take_checkpoint(&self.running, self.config).await
+        {
+            progress(&format!(
+                "keep both versions in the build until the next checkpoint: {error:#}"
+            ));
+        }
+    }
 }

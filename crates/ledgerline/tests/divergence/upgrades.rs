@@ -15,6 +15,7 @@ const FIRST: &str = "hosts-first";
 const RETYPED: &str = "hosts-retyped";
 const STRICT: &str = "hosts-strict";
 const LENIENT: &str = "hosts-lenient";
+const ALONE: &str = "hosts-alone";
 const MISREAD: &str = "does not read every stored row as version 1 does";
 
 #[derive(Serialize, Deserialize)]
@@ -31,7 +32,11 @@ impl TryFrom<String> for CheckedName {
     type Error = &'static str;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
-        if name.is_empty() && is_build(STRICT) { Err("it is empty") } else { Ok(Self(name)) }
+        if name.is_empty() && (is_build(STRICT) || is_build(ALONE)) {
+            Err("it is empty")
+        } else {
+            Ok(Self(name))
+        }
     }
 }
 
@@ -70,6 +75,8 @@ pub(crate) fn application() -> Option<Application> {
         version::<Host<String, IpAddr>>(1)
     } else if is_build(STRICT) || is_build(LENIENT) {
         version::<Host<CheckedName, Ipv4Addr>>(2).upgrades(first().build().unwrap())
+    } else if is_build(ALONE) {
+        version::<Host<CheckedName, Ipv4Addr>>(2)
     } else {
         return None;
     };
@@ -106,6 +113,7 @@ pub fn a_version_is_activated_only_if_it_reads_every_stored_row() {
     assert!(refusal.contains(MISREAD), "{refusal}");
     assert!(swap(&site, "a").contains(r#""name":"""#));
     assert!(activate(&site).output().unwrap().status.success());
+    restart_as(&mut site, ALONE).unwrap();
     assert!(swap(&site, "b").contains(r#""name":"a""#));
 }
 
@@ -123,6 +131,8 @@ pub fn a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activa
     wait_until("the version runs or is refused", is_decided);
     let _ = (activate.kill(), activate.wait());
     assert!(log().contains(MISREAD), "{}", log());
+    let refusal = restart_as(&mut site, ALONE).unwrap_err();
+    assert!(refusal.contains("this build lacks version 1"), "{refusal}");
     restart_as(&mut site, LENIENT).unwrap();
     assert!(swap(&site, "b").contains(r#""name":"""#));
 }

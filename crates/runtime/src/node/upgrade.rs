@@ -20,7 +20,6 @@ pub(super) async fn check(
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
     let Some((version, compared)) = identity.configuration.rows_compared else { return Ok(()) };
-    let Some(earlier) = later.versions().find(|it| it.version() == version) else { return Ok(()) };
     let has_just_begun = patiently(|| async {
         let kept = checkpoint_store.checkpoints().await?;
         let [.., previous, _] = kept[..] else { return Ok(false) };
@@ -35,6 +34,14 @@ pub(super) async fn check(
     if !has_just_begun.await? {
         return Ok(());
     }
+    let earlier = later.versions().find(|it| it.version() == version).with_context(|| {
+        format!(
+            "version {} has only just been activated, and this build lacks version {version}, with \
+             which the latest rows must be compared. Start a build that holds both, and leave the \
+             older one out only after the next checkpoint",
+            later.version()
+        )
+    })?;
     let compared = compare_versions(checkpoint_store, (earlier, later), slots, Some(compared));
     compared.await.map(drop).context(
         "the version that has just been activated cannot begin. If it misreads a row, start a \

@@ -141,6 +141,10 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
     assert_succeeds(folder.local("down", ""));
     assert!(folder.nothing_listens());
     assert_eq!(folder.process("node-0-1")["pid"], Value::Null);
+    let (controller, elsewhere) = (folder.dir().join("controller-0"), folder.dir().join("moved"));
+    fs::rename(&controller, &elsewhere).unwrap();
+    assert_fails(folder.local("up", ""), "Put a controller's folder back");
+    fs::rename(elsewhere, controller).unwrap();
     assert_succeeds(folder.create());
     assert_eq!(folder.transfer("node-0-1", "c"), 700);
 }

@@ -7,10 +7,11 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledgerline_local::{
-    BUCKET, Jars, Ports, Reaper, Servers, Service, Size, TestCluster, find, mend_kafka,
+    BUCKET, Jars, Lifetime, Ports, Reaper, Server, Servers, Service, Size, TestCluster, bring_up,
+    find, log_tail, mend_kafka,
 };
 use ledgerline_security::TestFiles;
 use tempfile::TempDir;
@@ -42,6 +43,52 @@ fn a_broker_starts_though_a_power_cut_tore_the_files_that_formatting_wrote() {
         fs::write(broker.data_dir().join(torn), "").unwrap();
         cluster.restart();
     }
+}
+
+#[test]
+fn an_empty_controller_elects_nobody_until_it_has_heard_from_all_and_then_the_best() {
+    const PATIENCE: Duration = Duration::from_secs(300);
+    const BATCH_HEADER_BYTES: usize = 61;
+    let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(Servers::port_count(3)).unwrap());
+    let mut all = Servers::new(dir.path(), 3, ports.base(), Size::Small).controllers;
+    all.iter_mut().for_each(|it| it.version = Some("4.2"));
+    let reaper = Reaper::start().unwrap();
+    let start = |these: &[Server]| bring_up(these, Lifetime::TiedTo(&reaper), PATIENCE).unwrap();
+    let read = |it: &Server, file| fs::read(it.data_dir().join("__cluster_metadata-0").join(file));
+    let first_batch = |it: &Server| {
+        read(it, "00000000000000000000.log").ok()?.get(..BATCH_HEADER_BYTES).map(Vec::from)
+    };
+    let eventually = |all: &[Server], holds: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !holds() {
+            assert!(began.elapsed() < PATIENCE, "{:#?}", Vec::from_iter(all.iter().map(log_tail)));
+            thread::sleep(Duration::from_millis(50));
+        }
+    };
+    let agree = |all: &[Server]| {
+        first_batch(&all[0])
+            .is_some_and(|first| all.iter().all(|it| first_batch(it).as_ref() == Some(&first)))
+    };
+    start(&all);
+    eventually(&all, &|| agree(&all));
+    all.iter().filter_map(find).for_each(|it| it.kill());
+    let before = first_batch(&all[0]);
+
+    // The leader loses its disk. For all that it then knows, only the third has the newest metadata.
+    let state = String::from_utf8(read(&all[0], "quorum-state").unwrap()).unwrap();
+    all.swap(1, (0..3).find(|id| state.contains(&format!(r#""leaderId":100{id}"#))).unwrap_or(1));
+    fs::remove_dir_all(&all[1].dir).unwrap();
+    start(&all[..2]);
+    let log = || fs::read_to_string(all[1].dir.join("output.log")).unwrap();
+    eventually(&all, &|| first_batch(&all[1]).is_some() || log().contains("does not vote"));
+    assert_eq!(first_batch(&all[1]), None);
+
+    fs::remove_dir_all(&all[2].dir).unwrap();
+    start(&all);
+    eventually(&all, &|| agree(&all));
+    assert_eq!(first_batch(&all[0]), before, "the two empty ones have elected each other");
+    assert!(!log().contains("fatal fault"), "{}", log());
+    all.iter().filter_map(find).for_each(|it| it.kill());
 }
 
 #[test]
@@ -97,7 +144,7 @@ fn only_jars_of_a_known_checksum_are_mended() {
         std::os::unix::fs::symlink(jar.path(), libs.join(jar.file_name())).unwrap();
     }
     let copies = mend_kafka(&libs, &out).unwrap();
-    let names = ["kafka-metadata-4.2.2.jar", "kafka_2.13-4.2.2.jar"];
+    let names = ["kafka-metadata-4.2.2.jar", "kafka-raft-4.2.2.jar", "kafka_2.13-4.2.2.jar"];
     assert_eq!(copies, names.map(|name| out.join(name)));
 
     for name in names {

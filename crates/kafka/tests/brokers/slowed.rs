@@ -2,12 +2,35 @@
 
 use std::time::{Duration, Instant};
 
-use ledgerline_kafka::{Client, NewTopic, TopicPartition};
-use ledgerline_local::{Slowness, TestCluster};
+use futures::future::join_all;
+use ledgerline_kafka::{Client, ErrorCode, NewTopic, TopicPartition};
+use ledgerline_local::{Slowness, TestCluster, shut_down};
 
-use crate::append;
+use crate::{append, batch, create};
 
 const DELAY: Duration = Duration::from_millis(200);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broker_that_has_restarted_leads_its_partitions_as_soon_as_it_says_so() {
+    const PARTITIONS: i32 = 8;
+    // The restart has to wait for the session's end, and a busy machine must not end the next.
+    let kafka = TestCluster::builder().brokers(1).session(Duration::from_secs(20));
+    let kafka = kafka.version("4.2").slowable().start();
+    let client = Client::new([kafka.bootstrap()]);
+    create(&client, "led", PARTITIONS, 1).await;
+    let names = Vec::from_iter((0..PARTITIONS).map(|index| TopicPartition::new("led", index)));
+    for name in &names {
+        append(&client, name, &["before"]).await;
+    }
+    shut_down(std::slice::from_ref(kafka.broker(0)), crate::PATIENCE);
+    // Taking the lead costs fsyncs.
+    kafka.slow_broker(0, Slowness::Disk(DELAY / 2));
+    kafka.restart();
+    let broker = client.connect(0).unwrap();
+    for answer in join_all(names.iter().map(|it| broker.produce_one(it, batch(&["after"])))).await {
+        assert_ne!(answer.err().and_then(|it| it.code()), Some(ErrorCode::NotLeaderOrFollower));
+    }
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_way_of_slowing_a_broker_delays_what_it_leads_and_what_it_follows() {

@@ -15,7 +15,7 @@ import javax.tools.ToolProvider;
 /**
  * Writes copies of Kafka's jars that do not lose acknowledged records. docs/mending-kafka.md says how the originals do.
  *
- * <p>Usage, in an empty folder beside the two other sources: java -cp 'LIBS/*' Mend.java LIBS OUT
+ * <p>Usage, in an empty folder beside the other sources: java -cp 'LIBS/*' Mend.java LIBS OUT
  */
 public class Mend {
     /** The edits rely on the exact code of these jars, so no other may get them. */
@@ -24,7 +24,9 @@ public class Mend {
         "kafka_2.13-4.2.2.jar", "9cb5c9e3851ec3892bfbf0541e11f703ebde01d4360fbd183d1712eecedf2af0",
         "kafka_2.13-4.4.0.jar", "76d3314f873571677ff98620ab9a431e508e3687f921a3df4f70d692a970475e",
         "kafka-metadata-4.2.2.jar", "6f0d379786284d95b5f940ade40b643a2b002b745aa63da19af1f5c05ef0e27c",
-        "kafka-metadata-4.4.0.jar", "6c52de74ecd670332e1e1324f5d40311275ac49b22699b6722e5fb07dd266fcb");
+        "kafka-metadata-4.4.0.jar", "6c52de74ecd670332e1e1324f5d40311275ac49b22699b6722e5fb07dd266fcb",
+        "kafka-raft-4.2.2.jar", "4e16228752bee90bd74c9fffc97ec7dbfbd35a9306c1794b2ed6470d37eb75e5",
+        "kafka-raft-4.4.0.jar", "687f278ce5d82b7f53644643e21e1a7452530f202826108990f0fe4f3d334d4f");
     static final Path CLASSES = Path.of("classes");
     static final ClassPool POOL = ClassPool.getDefault();
 
@@ -36,8 +38,13 @@ public class Mend {
         // Kafka 3 does not record which replicas had every acknowledged record.
         if (!isKafka3) {
             Path controller = knownJar(libs, "kafka-metadata-[\\d.]+\\.jar");
+            Path raft = knownJar(libs, "kafka-raft-[\\d.]+\\.jar");
+            compileAdditions();
             mendElections(controller.getFileName().toString().contains("-4.2."));
-            copyWith("org", controller, out);
+            mendVotes();
+            mendOpening();
+            copyWith("org/apache/kafka/controller", controller, out);
+            copyWith("org/apache/kafka/raft", raft, out);
         }
         copyWith("kafka", broker, out);
     }
@@ -59,14 +66,16 @@ public class Mend {
         partition.writeFile(CLASSES.toString());
     }
 
-    static void mendElections(boolean isKafka42) throws Exception {
+    static void compileAdditions() throws Exception {
         var compiler = ToolProvider.getSystemJavaCompiler();
         // `--release` needs a file that a runtime without the development kit may lack.
         String[] arguments = {"-proc:none", "-Xlint:-options", "-source", "17", "-target", "17", "-d", CLASSES.toString(),
-            "LogReporter.java", "BestLogElection.java"};
+            "LogReporter.java", "BestLogElection.java", "EmptyVoter.java", "Opening.java"};
         if (compiler.run(null, null, null, arguments) != 0) refuse("the additions to Kafka do not compile");
         POOL.appendClassPath(CLASSES.toString());
+    }
 
+    static void mendElections(boolean isKafka42) throws Exception {
         CtClass replicas = POOL.get("kafka.server.ReplicaManager");
         replicas.getDeclaredMethod("startup").insertAfter("kafka.server.LogReporter.start(this);");
 
@@ -88,6 +97,28 @@ public class Mend {
         controller.getDeclaredMethod("alterPartition").insertAfter(
             "$_ = " + election + ".addElections($_, $2, this, clusterControl, featureControl);");
         for (CtClass mended : List.of(replicas, builder, controller)) mended.writeFile(CLASSES.toString());
+    }
+
+    static void mendVotes() throws Exception {
+        CtClass raft = POOL.get("org.apache.kafka.raft.KafkaRaftClient");
+        // The second argument says whether the candidate's log is good enough, and the others are variables of that method.
+        raft.getDeclaredMethod("handleVoteRequest").instrument(replacing("canGrantVote",
+            "$_ = $proceed($1, $2 && org.apache.kafka.raft.EmptyVoter.mayVoteFor(replicaId, lastEpochEndOffsetAndEpoch,"
+                + " $0.localIdOrSentinel(), endOffset(), partitionState.lastVoterSet().voterIds()), $3);"));
+        // A leader that has lost its disk is told by the others that it leads, and Kafka would exit.
+        raft.getDeclaredMethod("maybeHandleCommonResponse").insertBefore(
+            "if ($2.isPresent() && $2.getAsInt() == quorum.localIdOrSentinel()"
+                + " && ($3 > quorum.epoch() || $3 == quorum.epoch() && !quorum.hasLeader())) {"
+                + " transitionToUnattached($3 + 1, java.util.OptionalInt.empty());"
+                + " return java.util.Optional.of(Boolean.TRUE); }");
+        raft.writeFile(CLASSES.toString());
+    }
+
+    static void mendOpening() throws Exception {
+        CtClass broker = POOL.get("kafka.server.BrokerServer");
+        broker.getDeclaredMethod("startup").instrument(replacing("enableRequestProcessing",
+            "{ kafka.server.Opening.awaitLeaderships(this); $_ = $proceed($$); }"));
+        broker.writeFile(CLASSES.toString());
     }
 
     static ExprEditor replacing(String method, String code) {
@@ -114,10 +145,10 @@ public class Mend {
         return jar;
     }
 
-    /** Copies a jar, with the mended classes of one top package in place of its own. */
-    static void copyWith(String topPackage, Path jar, Path out) throws Exception {
+    /** Copies a jar, with the mended classes of one package and those below it in place of its own. */
+    static void copyWith(String folder, Path jar, Path out) throws Exception {
         Path copy = Files.write(out.resolve(jar.getFileName()), Files.readAllBytes(jar));
-        try (var entries = FileSystems.newFileSystem(copy); var files = Files.walk(CLASSES.resolve(topPackage))) {
+        try (var entries = FileSystems.newFileSystem(copy); var files = Files.walk(CLASSES.resolve(folder))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Files.write(entries.getPath(CLASSES.relativize(file).toString()), Files.readAllBytes(file));
             }

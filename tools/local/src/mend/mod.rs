@@ -1,6 +1,6 @@
 //! Mends Kafka's jars, so that its brokers keep the records that they have acknowledged.
 //!
-//! `Mend.java` edits a few classes, and adds the two beside it. It refuses any jar whose checksum it
+//! `Mend.java` edits a few classes, and adds those beside it. It refuses any jar whose checksum it
 //! does not know. docs/mending-kafka.md says what goes wrong without it.
 
 use std::fs;
@@ -12,10 +12,12 @@ use anyhow::{Context, Result, ensure};
 use crate::child::Child;
 use crate::jars::{self, JAVASSIST, Jars};
 
-const SOURCES: [(&str, &str); 3] = [
+const SOURCES: [(&str, &str); 5] = [
     ("Mend.java", include_str!("Mend.java")),
     ("LogReporter.java", include_str!("LogReporter.java")),
     ("BestLogElection.java", include_str!("BestLogElection.java")),
+    ("EmptyVoter.java", include_str!("EmptyVoter.java")),
+    ("Opening.java", include_str!("Opening.java")),
 ];
 
 /// Writes mended copies of some of the jars in `libs` into the folder `out`, and returns them.

@@ -100,6 +100,7 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
+        check_controllers(&cluster)?;
         let started = give_up_lost_disks(&cluster).and_then(|()| cluster.start_servers());
         let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
@@ -155,6 +156,20 @@ impl Up {
         cluster.start_nodes()?;
         cluster.write_listing()
     }
+}
+
+/// Controllers that are all empty would found a new cluster, whose brokers set every partition aside.
+fn check_controllers(cluster: &Cluster) -> Result<()> {
+    let servers = &cluster.servers;
+    ensure!(
+        !servers.controllers.iter().all(Server::is_empty)
+            || servers.brokers.iter().all(Server::is_empty),
+        "no controller in {} has its data, which alone says what the brokers' topics are. Put a controller's \
+         folder back if you can. Otherwise the topics are lost, with the events in them that have not run: run \
+         `local down`, delete the brokers' folders too, run `local up`, and then `topics replace`",
+        cluster.dir.display()
+    );
+    Ok(())
 }
 
 /// Kafka would elect an empty broker wherever it was the last in sync. So if some brokers have lost

@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kafka_protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
+use kafka_protocol::messages::describe_topic_partitions_request::{Cursor, TopicRequest};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{ApiVersionsRequest, DescribeLogDirsRequest, ListOffsetsRequest};
+use kafka_protocol::messages::{
+    ApiVersionsRequest, DescribeLogDirsRequest, DescribeTopicPartitionsRequest, ListOffsetsRequest,
+};
 use kafka_protocol::protocol::StrBytes;
 
 use crate::error::check;
 use crate::metadata::topic_name;
 use crate::{
-    Connection, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Position, Result, TopicId,
-    TopicPartition,
+    BrokerId, Connection, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Position, Result,
+    TopicId, TopicPartition,
 };
 
 /// With this replica id, followers answer too, and go by their logs' very ends.
@@ -46,34 +49,73 @@ impl Connection {
     }
 
     /// The last leader epoch in this broker's copy of a partition, and the offset at which that copy
-    /// ends, unless it is empty. Of two copies, the one with the greater pair has all that the other
-    /// has of what Kafka acknowledged. The end alone could be that of a deposed leader's tail.
+    /// ends, unless it is empty. The end alone could be that of a deposed leader's tail.
     pub async fn log_tip(
         &self,
         partition: &TopicPartition,
         topic_id: TopicId,
         current_epoch: i32,
     ) -> Result<Option<(i32, i64)>> {
-        const NOTHING: FetchLimits =
-            FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
-        // A follower tells where an epoch ends only to a reader that claims to be past it, and
-        // calls any epoch after its last out of range.
         for epoch in (0..=current_epoch).rev() {
-            let asked = FetchPartition {
-                partition: partition.clone(),
-                topic_id,
-                current_leader_epoch: -1,
-                from: Position { offset: i64::MAX, leader_epoch: Some(epoch) },
-            };
-            match self.fetch(&[asked], NOTHING).await?.swap_remove(0) {
-                Ok(FetchOutcome::Diverged(end)) => return Ok(Some((epoch, end.offset))),
-                Err(error) if error.code() != Some(ErrorCode::OffsetOutOfRange) => {
-                    return Err(error);
-                }
-                _ => {}
+            if let Some(end) = self.epoch_end(partition, topic_id, epoch).await? {
+                return Ok(Some((epoch, end.offset)));
             }
         }
         Ok(None)
+    }
+
+    /// Whether this broker's copy of a partition has every record of a copy with that tip.
+    pub async fn log_contains(
+        &self,
+        partition: &TopicPartition,
+        topic_id: TopicId,
+        (epoch, offset): (i32, i64),
+    ) -> Result<bool> {
+        let end = self.epoch_end(partition, topic_id, epoch).await?;
+        Ok(end.is_some_and(|it| it.leader_epoch == Some(epoch) && it.offset >= offset))
+    }
+
+    /// Where this epoch ends in this broker's copy, or else the last epoch before it. A follower tells
+    /// that only to a reader that claims to be past it, and calls any epoch after its last out of range.
+    async fn epoch_end(
+        &self,
+        partition: &TopicPartition,
+        topic_id: TopicId,
+        epoch: i32,
+    ) -> Result<Option<Position>> {
+        const NOTHING: FetchLimits =
+            FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
+        let asked = FetchPartition {
+            partition: partition.clone(),
+            topic_id,
+            current_leader_epoch: -1,
+            from: Position { offset: i64::MAX, leader_epoch: Some(epoch) },
+        };
+        match self.fetch(&[asked], NOTHING).await?.swap_remove(0) {
+            Ok(FetchOutcome::Diverged(end)) => Ok(Some(end)),
+            Err(error) if error.code() != Some(ErrorCode::OffsetOutOfRange) => Err(error),
+            _ => Ok(None),
+        }
+    }
+
+    /// Replicas that had every acknowledged record of a leaderless partition when they stopped, as far
+    /// as Kafka keeps track of that.
+    pub async fn last_complete(&self, partition: &TopicPartition) -> Result<Vec<BrokerId>> {
+        let name = topic_name(&partition.topic);
+        let from = Cursor::default().with_topic_name(name.clone());
+        let request = DescribeTopicPartitionsRequest::default()
+            .with_topics(vec![TopicRequest::default().with_name(name)])
+            .with_cursor(Some(from.with_partition_index(partition.index)))
+            .with_response_partition_limit(1);
+        let mut complete = Vec::new();
+        for topic in self.send(&request, Duration::ZERO).await?.topics {
+            check(partition, topic.error_code, None)?;
+            for described in topic.partitions {
+                let lists = [described.eligible_leader_replicas, described.last_known_elr];
+                complete.extend(lists.into_iter().flatten().flatten().map(|it| it.0));
+            }
+        }
+        Ok(complete)
     }
 
     /// Whether the cluster keeps track of the replicas that are out of sync and yet complete.

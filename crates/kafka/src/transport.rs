@@ -50,6 +50,7 @@ versions! {
     DescribeConfigsRequest = 4,
     DescribeLogDirsRequest = 4,
     DescribeProducersRequest = 0,
+    DescribeTopicPartitionsRequest = 0,
     ElectLeadersRequest = 2,
     FetchRequest = 13,
     FindCoordinatorRequest = 3,

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ledgerline_kafka::{
-    BrokerId, Client, Partition, ReplicaOrders, TRANSACTION_STATE_TOPIC, TopicPartition,
+    BrokerId, Client, Partition, ReplicaOrders, TRANSACTION_STATE_TOPIC, TopicId, TopicPartition,
 };
 use tokio::time::{Instant, sleep};
 
+use super::link::Link;
 use super::orders::{PATIENCE, PAUSE, may_pass, start};
 use super::{Goal, Sideliner};
 use crate::TopicNames;
@@ -111,16 +112,9 @@ impl Rescue<'_> {
                 )));
             }
             let (topic_id, epoch) = (metadata.topic(&name.topic)?.id, partition.leader_epoch);
-            let tips = link.ask_each(survivors.iter().copied(), |broker| async move {
-                broker.log_tip(name, topic_id, epoch).await
-            });
-            let mut best = None;
-            for (broker, tip) in tips.await {
-                best = best.max(Some((tip?, broker == survivors[0], broker)));
-            }
+            let best = best_copy(link, name, topic_id, epoch, survivors).await?;
             // Kafka elects the first replica that is alive.
-            let Some((_, is_first, best)) = best else { continue };
-            if is_first {
+            if best == survivors[0] {
                 ready.insert(name.clone(), partition.replicas.clone());
             } else {
                 let mut order = partition.replicas.clone();
@@ -137,4 +131,36 @@ impl Rescue<'_> {
         link.ask_reader(async |it| it.elect_uncleanly(&ready).await).await?;
         Ok(Step::Acted)
     }
+}
+
+/// The survivor whose log ends in the latest leader epoch, and there at the greatest offset. But one that
+/// was out of sync may have led for a moment, and lack records that a later leader committed without
+/// writing any of its own. So it must also have all that the best of the complete replicas has.
+async fn best_copy(
+    link: &mut Link,
+    name: &TopicPartition,
+    topic_id: TopicId,
+    epoch: i32,
+    survivors: &[BrokerId],
+) -> Result<BrokerId> {
+    let tips = link.ask_each(survivors.iter().copied(), |broker| async move {
+        broker.log_tip(name, topic_id, epoch).await
+    });
+    let mut ranked = Vec::new();
+    for (broker, tip) in tips.await {
+        ranked.push((tip?, broker == survivors[0], broker));
+    }
+    ranked.sort_by(|a, b| b.cmp(a));
+    let complete = link.ask_reader(async |it| it.last_complete(name).await).await?;
+    let known = ranked.iter().find(|(.., broker)| complete.contains(broker));
+    let Some(&(Some(known_tip), _, known)) = known else { return Ok(ranked[0].2) };
+    for &(.., broker) in ranked.iter().take_while(|it| it.2 != known) {
+        let answers = link.ask_each([broker], |broker| async move {
+            broker.log_contains(name, topic_id, known_tip).await
+        });
+        if answers.await.remove(&broker).transpose()? == Some(true) {
+            return Ok(broker);
+        }
+    }
+    Ok(known)
 }

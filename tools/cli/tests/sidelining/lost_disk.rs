@@ -1,5 +1,7 @@
 //! The last broker in sync loses its disk, while one other is sidelined and the third has crashed.
 
+use std::fs;
+
 use ledgerline_local::{Lifetime, Server, TestCluster, TestClusterBuilder, bring_up};
 
 use crate::rig::{PATIENCE, Rig, SOURCE, mortal_brokers};
@@ -64,6 +66,43 @@ fn mended_brokers_lose_no_acknowledged_event_though_the_empty_one_is_simply_star
     rig.mend();
     rig.await_results();
     assert!(!rig.alerts().contains(&"source_lost_tail".into()));
+    rig.finish();
+}
+
+/// Gives the last whole batch of a segment this leader epoch, which no checksum covers.
+fn set_last_epoch(segment: &mut [u8], epoch: i32) {
+    const LENGTH_AT: usize = 8;
+    const EPOCH_AT: usize = 12;
+    let end_of = |start: usize| {
+        let length = segment.get(start + LENGTH_AT..start + EPOCH_AT)?.try_into().unwrap();
+        Some(start + EPOCH_AT + u32::from_be_bytes(length) as usize)
+            .filter(|it| *it <= segment.len())
+    };
+    let starts = std::iter::successors(Some(0), |start| end_of(*start));
+    if let Some(last) = starts.filter(|start| end_of(*start).is_some()).last() {
+        segment[last + EPOCH_AT..][..4].copy_from_slice(&epoch.to_be_bytes());
+    }
+}
+
+/// A replica has such a log if it led for a moment, or if one of its bits has flipped.
+#[test]
+fn the_command_does_not_elect_a_replica_that_is_behind_but_ends_in_a_later_leader_epoch() {
+    let rig = strand(mortal_brokers().version("4.2"));
+    let (kafka, partitions) = (&rig.ledger.kafka, rig.partitions());
+    kafka.kill_broker(0);
+    for (name, partition) in partitions.iter().filter(|(name, _)| &*name.topic == SOURCE) {
+        let file =
+            kafka.broker(0).data_dir().join(format!("{SOURCE}-{}/{:020}.log", name.index, 0));
+        let mut segment = fs::read(&file).unwrap();
+        set_last_epoch(&mut segment, partition.leader_epoch);
+        fs::write(file, segment).unwrap();
+    }
+    let survivors = [0, 1].map(|id| Server { absent_brokers: 1, ..kafka.broker(id).clone() });
+    bring_up(&survivors, Lifetime::TiedTo(kafka.reaper()), PATIENCE).unwrap();
+    rig.ledger.succeeds(&["kafka", "lost-disk", "2"]);
+    rig.ledger.launch();
+    rig.mend();
+    rig.await_results();
     rig.finish();
 }
 

@@ -1,0 +1,12 @@
+# `kafka lost-disk` could elect a replica that lacked acknowledged events
+
+**How it showed.** It was found by comparing the command with [the mended controller](bug-damaged-broker-erases-a-source.md), and then staged. `local up` runs the command whenever a broker's folder is empty, so it overruled the mend.
+
+**The cause.** The command elected the survivor whose log ended in the latest leader epoch. A replica that is out of sync can have that one: it may have led for a moment, or a bit of an epoch may have flipped, which no checksum covers.
+The complete replica then cut its log to match.
+
+**The fix.** The command asks Kafka which replicas were complete when they stopped. It elects another only if that has every record of the best of those, as the mended controller does.
+
+**What it costs.** One more request for each partition without a leader, and rarely two. Unmended Kafka forgets that a replica was complete once it has crashed, so there the command mostly goes by the epochs, as before.
+
+**The test.** `the_command_does_not_elect_a_replica_that_is_behind_but_ends_in_a_later_leader_epoch`, in `tools/cli/tests/sidelining/lost_disk.rs`.

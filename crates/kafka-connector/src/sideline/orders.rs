@@ -55,10 +55,10 @@ pub async fn sideline(
     let was_demoted = sideliner.view.demoted().contains(&broker);
     let began = Instant::now();
     let is_out = |it: &Sideliner, quiet: Duration| {
-        let dropped = || it.view.held_by(broker).map(|(_, it)| !it.in_sync.contains(&broker));
-        let has_chased_enough = began.elapsed() > CHASING && dropped().any(|it| it);
+        let dropped = it.view.held_by(broker).map(|(_, it)| !it.in_sync.contains(&broker));
         it.holds.get(&broker).is_some_and(|hold| {
-            !hold.needs_kick && quiet > DROPPING || dropped().all(|it| it) || has_chased_enough
+            !hold.needs_kick && quiet > DROPPING
+                || is_chase_over(&Vec::from_iter(dropped), began.elapsed())
         })
     };
     let outcome = pursue(&mut sideliner, Goal::Sideline(broker), progress, is_out).await;
@@ -86,6 +86,11 @@ pub async fn sideline(
         "{report}\nRunning nodes keep it a few seconds behind, and bring it back if another broker of \
          its triple fails. To bring it back yourself, run `kafka restore {broker} --config FILE`."
     ))
+}
+
+/// Takes whether each of the broker's partitions has dropped it.
+fn is_chase_over(dropped: &[bool], lasted: Duration) -> bool {
+    !dropped.contains(&false) || lasted > CHASING && dropped.contains(&true)
 }
 
 /// Undoes the sidelining of a broker, or of all, and waits until they lead again. Says what came of it.
@@ -255,4 +260,17 @@ pub(super) fn may_pass(error: &anyhow::Error) -> bool {
     // A broker refuses a count of fetchers that is too far from one that a node has just given it.
     let has_lost_a_race = |it: &Error| it.code() == Some(ErrorCode::InvalidRequest);
     error.downcast_ref().is_some_and(|it: &Error| it.is_retriable() || has_lost_a_race(it))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sideline_that_some_partitions_escape_succeeds_before_it_would_be_undone() {
+        assert!(is_chase_over(&[true, true], Duration::ZERO));
+        assert!(!is_chase_over(&[true, false], DROPPING));
+        assert!(is_chase_over(&[true, false], PATIENCE - MOMENT));
+        assert!(!is_chase_over(&[false, false], PATIENCE));
+    }
 }

@@ -147,8 +147,11 @@ impl Driver {
     }
 
     fn report(&self) -> Report {
-        let answered_before = self.shell.answers.first_answered(self.replica.unanswered_batches());
-        Report { answered_before, ..self.replica.report() }
+        let is_answered = |epoch, batch| self.shell.answers.has_answered(epoch, batch);
+        Report {
+            answered_earlier: self.replica.answered_earlier(is_answered),
+            ..self.replica.report()
+        }
     }
 
     /// Tells the replica which tables should be resident, and how much room they have.
@@ -189,7 +192,7 @@ impl Driver {
         while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
             loop {
                 match self.questions.try_recv() {
-                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Ok(asker) => drop(asker.send(self.report())),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => {
                         return ControlFlow::Break(Ending::Dismissed);
@@ -204,6 +207,7 @@ impl Driver {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
+        let mut ran = self.stored;
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
@@ -251,6 +255,10 @@ impl Driver {
             if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
                 has_replayed = true;
                 self.shell.answers.note_replayed();
+            }
+            if ran < self.replica.last_run() {
+                ran = self.replica.last_run();
+                self.shell.log.ran(ran);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

@@ -41,13 +41,15 @@ pub use self::window::{Place, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
-use crate::status::{Phase, Preparation, Status, cut_off, stall};
+use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, stall};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
 const RESULT_PATIENCE: Duration = Duration::from_secs(30);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
+/// A request for a checkpoint is told why it waits after this long, if its upload fails.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
@@ -106,6 +108,7 @@ pub struct Gateway {
     pub(crate) posts: Posts,
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
+    pub(crate) disk: Arc<DiskTroubles>,
     stored: StoredAnswers,
     clocks: Clocks,
     /// The newest epoch that every lane is known to have logged.
@@ -141,6 +144,7 @@ impl Gateway {
             tickets: Tickets::new(),
             posts: Posts::default(),
             window: Arc::default(),
+            disk: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             logged: AtomicU64::new(0),
@@ -282,13 +286,20 @@ impl Gateway {
     /// Waits for a complete checkpoint that includes every result seen before the call.
     pub async fn checkpoint(&self) -> Result<Epoch, Failure> {
         let wanted = self.read(&[]).await?.epoch;
-        let deadline = Instant::now() + CHECKPOINT_PATIENCE;
+        let began = Instant::now();
         let mut newest = self.newest_complete.subscribe();
-        while Instant::now() < deadline {
-            self.with_replica(|running| running.inputs.send(Input::WantCheckpoint(wanted))).await?;
+        while began.elapsed() < CHECKPOINT_PATIENCE {
+            let want = |running: &Running| {
+                running.inputs.send(Input::WantCheckpoint(wanted));
+                running.checkpoint_store.upload_failure()
+            };
+            let failure = self.with_replica(want).await?;
             let complete = newest.wait_for(|&epoch| epoch >= wanted);
             if let Ok(Ok(epoch)) = timeout(WANT_CHECKPOINT_INTERVAL, complete).await {
                 return Ok(*epoch);
+            }
+            if let Some(failure) = failure.filter(|_| began.elapsed() > UPLOAD_PATIENCE) {
+                return Err(Failure::Unavailable(format!("the checkpoint is delayed: {failure}")));
             }
         }
         Err(Failure::Unavailable(format!(
@@ -337,6 +348,7 @@ impl Gateway {
         status.admission = self.window.report();
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
+        self.disk.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {
@@ -376,6 +388,9 @@ impl Gateway {
         }
         status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
         status.problems.extend(status.engine.as_ref().and_then(stall));
+        if status.engine.as_ref().is_some_and(|report| report.lacks_keys) {
+            status.alerts.push(crate::checkpoint::lost_keys_alert(&self.name));
+        }
         status.phase = match &status.engine {
             Some(report) if report.caught_up => Phase::Serving,
             Some(_) => Phase::CatchingUp,

@@ -19,7 +19,7 @@ use kafka_protocol::messages::{
 use crate::client::PATIENCE;
 use crate::error::check;
 use crate::metadata::topic_name;
-use crate::{BrokerId, Connection, Metadata, Result, TopicPartition};
+use crate::{BrokerId, Connection, Metadata, Partition, Result, TopicPartition};
 
 /// The replicas of some partitions, with the preferred leader first.
 pub type ReplicaOrders = BTreeMap<TopicPartition, Vec<BrokerId>>;
@@ -49,9 +49,14 @@ impl Connection {
     /// election since, and those whose first replica is not in sync. Any broker passes the requests on
     /// to the controller, which needs the rights `Describe` and `Alter` on the cluster.
     pub async fn prefer_leaders(&self, changes: LeaderChanges) -> Result<()> {
-        let orders = self.unchanged(changes, true).await?;
+        let orders = self.unchanged(changes, |now, order| now.in_sync.contains(&order[0])).await?;
         self.reassign(&orders).await?;
         self.elect(&orders, PREFERRED_ELECTION).await
+    }
+
+    /// Like [`prefer_leaders`](Self::prefer_leaders), but the leaders stay as they are.
+    pub async fn reorder(&self, changes: LeaderChanges) -> Result<()> {
+        self.reassign(&self.unchanged(changes, |_, _| true).await?).await
     }
 
     /// Gives each of these partitions that has no leader to the first of its replicas that is alive,
@@ -73,7 +78,7 @@ impl Connection {
     /// Makes these partitions' leaders work out their high watermarks again, as they do at any change
     /// of a partition. Two replicas other than `spared` swap places, and then get back to this order.
     pub async fn nudge(&self, partitions: LeaderChanges, spared: BrokerId) -> Result<()> {
-        let orders = self.unchanged(partitions, false).await?;
+        let orders = self.unchanged(partitions, |now, order| now.replicas == order).await?;
         let swapped = orders.iter().map(|(name, order)| (name.clone(), swap_others(order, spared)));
         let swapped = swapped.collect();
         // Both requests leave at once, so that the second is made even if we die.
@@ -98,7 +103,11 @@ impl Connection {
 
     /// Looks at the last moment, because a reordering that no election follows does harm: the old
     /// leader cannot take followers back into sync until it has read of it, and it may be slow to.
-    async fn unchanged(&self, mut changes: LeaderChanges, elects: bool) -> Result<ReplicaOrders> {
+    async fn unchanged(
+        &self,
+        mut changes: LeaderChanges,
+        is_due: fn(&Partition, &[BrokerId]) -> bool,
+    ) -> Result<ReplicaOrders> {
         let moving = self.moving_partitions().await?;
         changes.retain(|partition, _| !moving.contains(partition));
         let names: BTreeSet<&str> = changes.keys().map(|partition| &*partition.topic).collect();
@@ -108,7 +117,7 @@ impl Connection {
             topic.and_then(|it| it.partitions.get(partition.index as usize)).is_some_and(|now| {
                 now.leader_epoch == *epoch
                     && BTreeSet::from_iter(&now.replicas) == BTreeSet::from_iter(&*order)
-                    && if elects { now.in_sync.contains(&order[0]) } else { now.replicas == *order }
+                    && is_due(now, order)
             })
         });
         Ok(changes.into_iter().map(|(partition, (_, order))| (partition, order)).collect())

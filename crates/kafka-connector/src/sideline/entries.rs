@@ -25,8 +25,11 @@ const LED: i32 = 1_000_000_000;
 const DEMOTED: i32 = 2_000_000_000;
 const ORDERED_OUT: i32 = DEMOTED + STAMPS;
 const JUDGED_OUT: i32 = ORDERED_OUT + 1;
+const SECOND: i32 = 2_010_000_000;
 const NUDGED: i32 = 2_100_000_000;
 const STAMPS: i32 = 1000;
+/// Partitions from this one on have no room for a [`Fact::Second`].
+pub const MOST_SECONDS: i32 = (NUDGED - SECOND) / (2 * STAMPS);
 
 /// Tells one demotion's records from those of the next, which a late removal must spare. It comes from
 /// leader epochs, so that nodes that race write the same records.
@@ -44,6 +47,8 @@ pub enum Fact {
     /// Two of this partition's other replicas were swapped for a moment. The flag says whether their
     /// order was an odd permutation before that. Of a partition's records, the first stands.
     Nudged(i32, bool),
+    /// It was the second of this partition's three replicas. Then come such a flag, and a stamp.
+    Second(i32, bool, i32),
     /// It is to be out of sync. Of the claims on brokers that share a partition, the first stands.
     Claim(Claim),
     /// It fetches this partition at no more than its rate, unless it is up to date.
@@ -79,7 +84,10 @@ impl Entry {
 
     pub(super) fn is_demotion_of(&self, broker: BrokerId) -> bool {
         self.broker == broker
-            && matches!(self.fact, Fact::Demoted(_) | Fact::Led(..) | Fact::Nudged(..))
+            && matches!(
+                self.fact,
+                Fact::Demoted(_) | Fact::Led(..) | Fact::Nudged(..) | Fact::Second(..)
+            )
     }
 
     /// The list that holds it.
@@ -95,6 +103,10 @@ impl Entry {
             index @ ..LED => Fact::Throttled(index),
             number @ LED..DEMOTED => Fact::Led((number - LED) / STAMPS, number % STAMPS),
             number @ DEMOTED..ORDERED_OUT => Fact::Demoted(number - DEMOTED),
+            number @ SECOND..NUDGED => {
+                let flagged = (number - SECOND) / STAMPS;
+                Fact::Second(flagged / 2, flagged % 2 == 1, number % STAMPS)
+            }
             number @ NUDGED.. => Fact::Nudged((number - NUDGED) / 2, number % 2 == 1),
             ORDERED_OUT => Fact::Claim(Claim::Ordered),
             number => Fact::Claim(Claim::Judged((number - JUDGED_OUT).try_into().ok()?)),
@@ -109,6 +121,9 @@ impl fmt::Display for Entry {
             Fact::Throttled(index) | Fact::Withholds(index) => index,
             Fact::Led(index, stamp) => LED + index * STAMPS + stamp,
             Fact::Nudged(index, is_odd) => NUDGED + index * 2 + i32::from(is_odd),
+            Fact::Second(index, is_odd, stamp) => {
+                SECOND + (index * 2 + i32::from(is_odd)) * STAMPS + stamp
+            }
             Fact::Demoted(stamp) => DEMOTED + stamp,
             Fact::Claim(Claim::Ordered) => ORDERED_OUT,
             Fact::Claim(Claim::Judged(times)) => JUDGED_OUT + i32::from(times),

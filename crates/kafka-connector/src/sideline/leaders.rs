@@ -3,11 +3,12 @@
 //! A demotion rotates a partition's replicas, so that the first comes last. Rotating them back restores
 //! their order. A partition's records are a stack: the last broker to be demoted is promoted first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_kafka::{BrokerId, LeaderChanges, Partition, TopicPartition};
 
 use super::entries::{Entry, Fact, stamp};
+use super::line;
 use super::link::Change;
 use super::view::View;
 
@@ -28,8 +29,7 @@ pub fn demote(view: &View, broker: BrokerId) -> Option<Change> {
         changes.insert(name.clone(), (partition.leader_epoch, order));
     }
     if !records.is_empty() || !view.demoted().contains(&broker) {
-        let epochs = view.held_by(broker).fold(0, |sum, (_, it)| it.leader_epoch.wrapping_add(sum));
-        records.push(Entry::new(view.first_topic(), broker, Fact::Demoted(stamp(epochs))));
+        records.push(Entry::new(view.first_topic(), broker, Fact::Demoted(view.stamp_of(broker))));
         return Some(Change::Add(records));
     }
     (!changes.is_empty()).then_some(Change::Lead(changes))
@@ -37,22 +37,41 @@ pub fn demote(view: &View, broker: BrokerId) -> Option<Change> {
 
 /// The next change that undoes the demotion of a broker that is in sync, if one can be made now.
 pub fn promote(view: &View, broker: BrokerId) -> Option<Change> {
-    let (mut last_records, mut has_led) = (BTreeMap::new(), false);
+    let (mut last_records, mut has_led, mut rotated) = (BTreeMap::new(), false, BTreeSet::new());
     for entry in &view.entries {
-        if let Fact::Led(index, stamp) = entry.fact {
-            last_records.insert(TopicPartition::new(&*entry.topic, index), (entry, stamp));
+        if let Fact::Led(index, _) | Fact::Second(index, ..) = entry.fact {
+            let name = TopicPartition::new(&*entry.topic, index);
+            rotated.extend(matches!(entry.fact, Fact::Led(..)).then(|| name.clone()));
+            last_records.insert(name, entry);
             has_led |= entry.broker == broker;
         }
     }
-    let (mut changes, mut spent) = (LeaderChanges::new(), Vec::new());
-    for (name, (record, stamp)) in last_records.into_iter().filter(|it| it.1.0.broker == broker) {
-        match view.partitions.get(&name).and_then(|it| way_back(it, broker, stamp)) {
-            Some(change) => drop(changes.insert(name, change)),
+    let (mut changes, mut orders, mut spent) =
+        (LeaderChanges::new(), LeaderChanges::new(), Vec::new());
+    for (name, record) in last_records.into_iter().filter(|it| it.1.broker == broker) {
+        let partition = view.partitions.get(&name);
+        let (kind, change) = match record.fact {
+            Fact::Led(_, stamp) => {
+                (&mut changes, partition.and_then(|it| way_back(it, broker, stamp)))
+            }
+            // One that came after a demotion's record was late, and no step has followed it.
+            Fact::Second(_, was_odd, _) if !rotated.contains(&name) => {
+                let back =
+                    |it: &Partition| Some((it.leader_epoch, line::way_back(it, broker, was_odd)?));
+                (&mut orders, partition.and_then(back))
+            }
+            _ => (&mut orders, None),
+        };
+        match change {
+            Some(change) => drop(kind.insert(name, change)),
             None => spent.push(record.clone()),
         }
     }
     if !changes.is_empty() {
         return Some(Change::Lead(changes));
+    }
+    if !orders.is_empty() {
+        return Some(Change::Order(orders));
     }
     spent.extend(view.entries.iter().filter(|it| !has_led && it.is_demotion_of(broker)).cloned());
     (!spent.is_empty()).then_some(Change::Remove(spent))

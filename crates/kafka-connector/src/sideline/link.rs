@@ -41,6 +41,10 @@ pub enum Change {
     Remove(Vec<Entry>),
     /// Puts partitions' replicas in these orders, and has the first lead.
     Lead(LeaderChanges),
+    /// Puts partitions' replicas in these orders, with no election.
+    Order(LeaderChanges),
+    /// Puts this broker last wherever these topics record it as second, if it is still claimed.
+    StepBack(BrokerId, Vec<String>),
     /// Swaps two replicas other than this one in these partitions' lists, and swaps them back.
     Nudge(BrokerId, LeaderChanges),
     /// Edits these brokers' settings.
@@ -184,6 +188,15 @@ impl Link {
             Change::Lead(orders) => {
                 let orders = if dry_run { LeaderChanges::new() } else { orders.clone() };
                 return self.ask_reader(async |it| it.prefer_leaders(orders).await).await;
+            }
+            Change::Order(orders) => {
+                return self.ask_reader(async |it| it.reorder(orders.clone()).await).await;
+            }
+            Change::StepBack(broker, topics) => {
+                let (topics, slow) =
+                    (Vec::from_iter(topics.iter().map(String::as_str)), [*broker].into());
+                let orders = super::line::orders(&self.view(&topics, &slow).await?, *broker);
+                return self.ask_reader(async |it| it.reorder(orders).await).await;
             }
             Change::Nudge(spared, partitions) => {
                 return self

@@ -3,7 +3,8 @@
 //! Kafka has no request for that, so a sideline is made of these steps:
 //!
 //! 1. The broker is *demoted:* it goes to the end of its partitions' replica lists, and others lead.
-//! 2. It is *claimed,* which settles who goes out if several brokers of a triple are slow.
+//! 2. It is *claimed,* which settles who goes out if several brokers of a triple are slow. It then
+//!    goes last in `line` for the partitions that it did not lead, too.
 //! 3. It is throttled until Kafka drops it, and kept out by its leaders (`hold`).
 //! 4. It gets its records in `rations`, so that it stays a few seconds behind.
 //!
@@ -17,6 +18,7 @@ mod fetchers;
 mod hold;
 mod keeper;
 mod leaders;
+mod line;
 mod link;
 mod lost_disk;
 mod orders;
@@ -243,7 +245,7 @@ impl Sideliner {
             }
         }
         let is_withdrawn = |entry: &&Entry| match entry.fact {
-            Fact::Demoted(_) | Fact::Led(..) | Fact::Nudged(..) => false,
+            Fact::Demoted(_) | Fact::Led(..) | Fact::Nudged(..) | Fact::Second(..) => false,
             Fact::Claim(_) | Fact::Throttled(_) => !standing.contains(&entry.broker),
             Fact::Withholds(index) => !self.view.partition(&entry.topic, index).is_some_and(|it| {
                 it.replicas.iter().any(|it| *it != entry.broker && standing.contains(it))
@@ -327,7 +329,8 @@ impl Sideliner {
     /// Steps 3 and 4.
     async fn hold(&mut self, broker: BrokerId) -> Vec<Change> {
         self.refusals.remove(&broker);
-        if let Some(change) = leaders::demote(&self.view, broker) {
+        let demotion = leaders::demote(&self.view, broker);
+        if let Some(change) = demotion.or_else(|| line::step_back(&self.view, broker)) {
             return vec![change];
         }
         let hold = self.holds.get_mut(&broker).expect("the broker is claimed");

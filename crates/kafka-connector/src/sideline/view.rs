@@ -56,6 +56,12 @@ impl View {
         self.partitions.iter().filter(move |(_, it)| it.replicas.contains(&broker))
     }
 
+    /// A stamp that changes with each election in a broker's partitions.
+    pub fn stamp_of(&self, broker: BrokerId) -> i32 {
+        let epochs = self.held_by(broker).map(|(_, it)| it.leader_epoch);
+        super::entries::stamp(epochs.fold(0, i32::wrapping_add))
+    }
+
     /// The other brokers that hold those partitions: the rest of its triple.
     pub fn peers(&self, broker: BrokerId) -> BTreeSet<BrokerId> {
         let replicas = self.held_by(broker).flat_map(|(_, it)| &it.replicas);

@@ -50,7 +50,8 @@ impl Watermarks {
                 }
             }
         }
-        let unrecorded = stuck.iter().filter(|(name, _)| was_odd(view, name, broker).is_none());
+        let unrecorded = (stuck.iter())
+            .filter(|(name, _)| was_odd(view, name, broker).is_none() && !has_second(view, name));
         let records = Vec::from_iter(unrecorded.map(|(name, (_, order))| {
             Entry::new(&name.topic, broker, Fact::Nudged(name.index, is_odd(order, broker)))
         }));
@@ -76,6 +77,12 @@ pub fn unswap(view: &View, broker: BrokerId) -> Option<Vec<Change>> {
     Some(Vec::from_iter((!changes.is_empty()).then_some(Change::Lead(changes))))
 }
 
+/// Whether a record gives the partition's whole order.
+fn has_second(view: &View, name: &TopicPartition) -> bool {
+    let mut own = view.entries.iter().filter(|it| it.topic == *name.topic);
+    own.any(|it| matches!(it.fact, Fact::Second(index, ..) if index == name.index))
+}
+
 fn was_odd(view: &View, name: &TopicPartition, broker: BrokerId) -> Option<bool> {
     let mut own = view.entries.iter().filter(|it| it.broker == broker && it.topic == *name.topic);
     own.find_map(|entry| match entry.fact {
@@ -86,7 +93,7 @@ fn was_odd(view: &View, name: &TopicPartition, broker: BrokerId) -> Option<bool>
 
 /// Whether the other replicas, read round from this broker on, are an odd permutation of their sorted
 /// order. A swap changes that, and a demotion's rotation does not.
-fn is_odd(order: &[BrokerId], broker: BrokerId) -> bool {
+pub fn is_odd(order: &[BrokerId], broker: BrokerId) -> bool {
     let round = order.iter().chain(order).skip_while(|it| **it != broker).skip(1);
     let others = Vec::from_iter(round.take_while(|it| **it != broker));
     let inversions =

@@ -79,6 +79,18 @@ fn whichever_step_a_sideline_or_a_restore_dies_after_all_is_put_back_exactly() {
     rig.finish();
 }
 
+/// Kafka elects the first replica that is in sync, as a sidelined broker is for idle partitions.
+#[test]
+fn a_sidelined_broker_is_last_in_line_for_every_partition_until_it_is_restored() {
+    let rig = Rig::on(steady_brokers(3));
+    assert!(rig.partitions().values().any(|it| it.replicas[1] == 0));
+    rig.sideline(0).unwrap();
+    rig.eventually("it is last", || rig.partitions().values().all(|it| it.replicas[2] == 0));
+    rig.restore_all();
+    expect_restored(&rig);
+    rig.finish();
+}
+
 #[test]
 fn racing_commands_and_nodes_take_out_one_broker_at_most() {
     let rig = Rig::on(steady_brokers(3));

@@ -37,8 +37,8 @@ public class Mend {
         mendLeaders(isKafka3);
         // Kafka 3 does not record which replicas had every acknowledged record.
         if (!isKafka3) {
-            Path controller = knownJar(libs, "kafka-metadata-[\\d.]+\\.jar");
             Path raft = knownJar(libs, "kafka-raft-[\\d.]+\\.jar");
+            Path controller = knownJar(libs, "kafka-metadata-[\\d.]+\\.jar");
             compileAdditions();
             mendElections(controller.getFileName().toString().contains("-4.2."));
             mendVotes();

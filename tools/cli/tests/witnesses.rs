@@ -593,6 +593,9 @@ fn the_export_of_a_halted_ledger_holds_every_whole_epoch_and_the_newer_disks_sti
     let balance = 20 + later.iter().filter(|&&it| it <= epoch).count();
     assert!(balance < 31);
     assert_says(&wallets, &format!("\n2,USD,{balance}\n"));
+    // Now no receipt in the log counts, and the replay may append none.
+    cluster.succeeds(&format!("results accept-changes {CONFIG}"));
+    assert_eq!(export("", "without-receipts"), (epoch, wallets));
     assert_says(&export("--last-checkpoint", "saved").1, "\n2,USD,10\n");
     cluster.kill(&LOGS);
     assert_says(&export("", "without-the-log").1, "\n2,USD,10\n");

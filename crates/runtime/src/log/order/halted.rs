@@ -3,17 +3,22 @@
 //! What the log still holds is a true beginning of the ledger's history. But a checkpoint takes a
 //! batch that names it, and a new batch would make the loss permanent. So this appends nothing, and
 //! marks the last whole epoch as a checkpoint while it reads. The result belongs in no real store.
+//!
+//! The replay must match the log's receipts. Those that it adds are kept in memory, after the lane's end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId, LogCommand, ending_in_checkpoint};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt, ending_in_checkpoint,
+};
 use ledgerline_order_log::{Client, Records};
 use ledgerline_support::{Inputs, Tasks, supervise};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -44,6 +49,7 @@ pub async fn last_whole_epoch(config: &Config, store: &CheckpointStore) -> Resul
 /// One shard's lanes, for reading only. It has no sources, and publishes nothing.
 pub(crate) struct HaltedLog {
     reads: BTreeMap<LaneId, mpsc::UnboundedSender<i64>>,
+    receipts: BTreeMap<LaneId, watch::Sender<Vec<Bytes>>>,
     _tasks: AbortOnDropHandle<()>,
 }
 
@@ -52,22 +58,28 @@ impl HaltedLog {
     pub async fn start(setup: Setup, last: Epoch) -> Result<HaltedLog> {
         let Setup { config, identity, shard, checkpoint_store, inputs, .. } = setup;
         let client = connect(&config, identity.ledger, &checkpoint_store).await?;
-        let (mut tasks, mut reads) = (Tasks::new(), BTreeMap::new());
+        let (mut tasks, mut reads, mut receipts) = (Tasks::new(), BTreeMap::new(), BTreeMap::new());
         for lane in identity.layout.lanes_of(shard) {
             // A replica asks again only once it has its answer, which bounds this queue.
             let (sender, offsets) = mpsc::unbounded_channel();
             let end = (identity.ledger, last);
-            tasks.spawn(read(client.clone(), lane, end, offsets, inputs.clone()));
+            let (adder, added) = watch::channel(Vec::new());
+            tasks.spawn(read(client.clone(), lane, end, (offsets, added), inputs.clone()));
+            receipts.insert(lane, adder);
             reads.insert(lane, sender);
         }
-        Ok(HaltedLog { reads, _tasks: supervise(tasks, &inputs) })
+        Ok(HaltedLog { reads, receipts, _tasks: supervise(tasks, &inputs) })
     }
 }
 
 impl Log for HaltedLog {
     fn handle(&self, command: LogCommand) {
-        if let LogCommand::ReadLog { lane, offset, .. } = command {
-            let _ = self.reads[&lane].send(offset);
+        match command {
+            LogCommand::ReadLog { lane, offset, .. } => _ = self.reads[&lane].send(offset),
+            LogCommand::Append { lane, batch } if Receipt::are_in(&batch) => {
+                self.receipts[&lane].send_modify(|added| added.push(batch));
+            }
+            _ => {}
         }
     }
 
@@ -79,13 +91,20 @@ async fn read(
     client: Client,
     lane: LaneId,
     (ledger, last): (u64, Epoch),
-    mut offsets: mpsc::UnboundedReceiver<i64>,
+    (mut offsets, mut added): (mpsc::UnboundedReceiver<i64>, watch::Receiver<Vec<Bytes>>),
     inputs: Inputs,
 ) -> Result<()> {
     // The open stream, and what it has given that the replica has yet to get, from the offset `next`.
     let (mut open, mut unpacker) = (None, Unpacker::default());
     let (mut left, mut next, mut is_at_end) = (Vec::new().into_iter(), None, false);
+    let mut end = None;
     while let Some(offset) = offsets.recv().await {
+        if let Some(index) = end.and_then(|end: i64| usize::try_from(offset - end).ok()) {
+            let Ok(added) = added.wait_for(|added| added.len() > index).await else { break };
+            let records = (offset..).zip(added[index..].iter().cloned()).collect();
+            inputs.send(Input::Log { lane, records, at_end: true });
+            continue;
+        }
         if next != Some(offset) {
             (open, left) = (None, Vec::new().into_iter());
         }
@@ -99,7 +118,9 @@ async fn read(
             *record = ending_in_checkpoint(ledger, last, record.clone())?;
         }
         next = Some(records.last().map_or(offset, |(offset, _)| offset + 1));
-        inputs.send(Input::Log { lane, records, at_end: is_at_end && left.len() == 0 });
+        let at_end = is_at_end && left.len() == 0;
+        end = end.or(next.filter(|_| at_end));
+        inputs.send(Input::Log { lane, records, at_end });
     }
     Ok(())
 }

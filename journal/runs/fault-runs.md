@@ -3,6 +3,55 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## The check repeated on 9a852df
+
+Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds and with steps that had never run. The ledger had the prebuilt RocksDB
+and the mended Kafka 4.2.2. Four runs at a time shared a 32-core VM with other work, at load averages of 130 to 580.
+**One attack got a wrong answer, a twin stopped the trimming of the log, and two folders are made without a sync.** No run with power cuts lost an event.
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts with Kafka and transactions, 5 steps: brokers cut in their recovery, an empty and an old broker disk, and an export; 38 disks cut | 31001 | 203,000 | passed |
+| power cuts with five log servers, 5 steps: three changes of lanes, going on without a server, and lost disks; 40 disks cut | 31002 | 57,000 | passed |
+| power cuts with S3, 8 steps: resizes beside a dead node, nodes that are given up, a store that is down or flaps during starts, commands that are killed or frozen and not repeated, and failing exports; 70 disks cut | 31018 | 509,000 | passed |
+| its first form | 31012 | | **failed** `progress` and was stopped unjudged. The step expected `layout apply` to go on without a paused node that the file lists |
+| starting over twice under load with Kafka, with missed nodes, and cuts in the final export, in `init` and in the first start; 94 disks cut. All three ledgers were judged as one history | 31019 | 180,000 | passed |
+| its first form | 31013 | | **stopped** unjudged, by an error in the step |
+| starting over three times without Kafka; 69 disks cut | 31027 | 2,200 | **failed** `snapshots` for one row, by a limit of the check; see below |
+| changes of lanes and shards, with cuts, while sources or results are held; exports from a backup of the store; 34 disks cut | 31015 | 225,000 | passed |
+| a ledger of 61cd04c, upgraded after a clean stop, after a cut in a change of lanes, embedded, and with its Kafka 4.4; then more cuts, 157 disks in all | 31011, 31016, 31026, 31028 | 241,000 | all passed |
+| the same, upgraded one process at a time | 31017 | 7,600 | nothing was lost, but no upgraded node got ready before the log servers were upgraded too |
+| nodes and log servers updated side by side by their probes, as Kubernetes would; exports that a cut ends | 31022 | 6,800 | passed |
+| power cuts of the embedded ledger, 10 drawn steps; and with the crowd, 2 steps | 31025, 31034 | 89,000 | both passed |
+| `cluster.py` with Kafka: lanes added and retired with kills, at about 1,000 events a second, where 5,000 were asked of the starved producers | 31005 | 369,000 | passed |
+| unsynced sources, 5 steps; a foreign writer and two sidelines | 31008, 31037 | 228,000 | both passed |
+| `--brokers 0`: old, hidden and full log disks, and a recovery; sleepers; `--local` | 31007, 31038, 31035 | 132,000 | all passed |
+| `--brokers 0`: garbage, a twin, a flood, a pause, a full disk, restarts and collection | 31036 | 109,000 | **failed** `progress` in step 7 of 8, as the log was not trimmed; no other judge objected |
+| collection alone, after restarts, and after a twin but no other node's restart | 31039, 31040, 31042 | | all passed, as controls for 31036 |
+| `chaos` with changes of lanes and shards, between `skip-input` and `results release` | 31041 | 137,000 | passed |
+| `tools/fuzz`: four poison events beside changes of lanes or shards, one with a killed `poison reject`; and embedded | 31020, 31024 | | both passed |
+| its first form | 31014 | | **stopped** unjudged, as the step wrote a layout that is not allowed |
+| a slow broker that the nodes name, without `dedicated` (A3) | 31023 | | passed: no setting or replica changed, and a trace showed no request that changes those or a leader |
+| its first form | 31021 | | **failed** `progress`, as an error in the script ended the check's consumers |
+| by hand: outages and stalls of 130 s, in nine ways (A7); replicas that disagree, in six (D67) | | | held. A stall added 60 s to the ledger's time, and an outage none |
+| by hand: `verify` and `chaos` behind a proxy that lies, and `verify` on edited snapshots (D93) | 31930 to 31938 | | they caught 11 lies. The script **failed** over a 12th, a repeat that changed no row, which nothing records without Kafka |
+| by hand: loading the files of `deploy/` (D94) | | | those for Kubernetes and systemd load. The script **failed** for want of Compose |
+| by hand, under load: 17 restarts of a log majority beside dead nodes; 9 tries with old log disks and one witness | 31051 | | held, so the two shards of the check below no longer mix histories |
+| the same with two shards and one lane, where the witness is of the shard that has no lane | | | **failed** in both tries |
+| a trace of every new name and every sync, in a cluster, the S3 server, an export and an embedded ledger | | | **failed** for the folders of log servers and nodes |
+| `embedded.py`; the promises that need a quiet cluster, and A4 to A6, by hand | | | held |
+| full and failing disks of an embedded ledger (D85) | | | **did not start**, twice, for a wrong import path |
+
+- **A shard without a lane has no witness.** All log disks came back old, and all nodes were wiped but one, which had run and answered the lost epochs. It read no lane, so nothing waited for it, and it proved nothing.
+  If it had been killed, ten answered events vanished and their epochs were given out again, with no halt. If it had been paused, a client got an answer from the second history before the halt, which said "replicas disagree".
+- **31036.** The twin replaced a running node's token in the checkpoint store, and that node never wrote its own again. Nodes that restarted later took it for one on another copy of the store, and trimmed nothing.
+  A script of 22 s shows the same false `split_store`, which ends when the twinned node restarts.
+- **Folders.** A log server and a node each make their own folder, and never sync its parent. ext4 hides that, so only the trace shows it. Of the other names that a synced file depends on, 1,777 were synced, and the rest belong to caches and temporary files.
+- **Upgrading.** No page said how to upgrade from 61cd04c. Every process must be stopped first. `unsafe_topic` is then right, since the results topics lack `flush.messages=100`, and `init --fix-topics` ends it.
+- **31027.** Without Kafka the judge knows only the events that were answered. One request was in doubt when its ledger ended, and had run, which is allowed. Its row was the only objection.
+- **The count.** Of the 115 promises, 90 held within the limits that their lines state, 24 were broken and one, D85, was not checked. These runs broke B1, B2, B11, B12, D1, D10, D16, D26, D66 and D90.
+  The open bugs of that commit, whose scripts were not run again, also break B6 to B9, D6, D11, D12, D15, D41, D46, D53, D58, D77 and D80. D94 held only as far as it can without containers.
+
 ## The check repeated on f6e7d81
 
 Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds, beginning with what the check below had not reached. The ledger had the prebuilt RocksDB

@@ -140,21 +140,24 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A power cut just after formatting left a broker unable to start](bug-broker-cannot-start-after-formatting.md)
 - [One flipped bit, or one old disk, erased a source on all three brokers](bug-damaged-broker-erases-a-source.md)
 - [One empty broker disk erased a whole source](bug-empty-broker-erases-a-source.md)
+- [One empty controller disk brought all of Kafka down](bug-empty-controller-breaks-kafka.md)
 - [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](bug-fix-topics-left-transactions-unsynced.md)
 - [One flipped bit in a batch's leader epoch dropped events](bug-flipped-leader-epoch-dropped-events.md)
-- [An event ran again after damage to its batch's leader epoch](bug-high-leader-epoch-ran-an-event-twice.md)
+- [A partition stayed held on a healthy copy, after a batch had run under a damaged leader epoch](bug-high-leader-epoch-held-a-healthy-copy.md)
+- [An event ran again, or not at all, after damage to a batch's leader epoch](bug-high-leader-epoch-ran-an-event-twice.md)
 - [After starting over, the sources were never trimmed](bug-inherited-sources-never-trimmed.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
 - [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
 - [A writer that raced under the ledger's producer id swallowed a batch of results](bug-racing-writer-swallowed-results.md)
+- [A restarted broker said that it led, and refused writes](bug-restarted-broker-refuses-writes.md)
 - [`kafka restore` said that no broker was sidelined, and left its records](bug-restore-trusts-a-stale-broker.md)
 - [After Kafka was restored from a backup, new events were skipped](bug-restored-kafka-skipped-new-events.md)
 - [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
 - [An earlier leader's records came back, and were passed over](bug-resurfaced-records-were-passed-over.md)
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
-- [When a peer fails, Kafka elects the sidelined broker](bug-sidelined-broker-is-elected.md)
+- [When a peer failed, Kafka elected the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
 - [Events ran twice where a leader epoch began without a landmark](bug-trails-that-differ-ran-events-twice.md)
 - [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
@@ -171,6 +174,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A file that was edited for a resize kept the nodes down](bug-edited-file-keeps-nodes-down.md)
 - [A full order log stopped the ledger for good](bug-full-order-log-stays-full.md)
 - [A log server that was given up got new lanes](bug-given-up-server-gets-lanes.md)
+- [Starting over from a halted ledger gave up events that the order log still held](bug-halted-log-is-not-replayed.md)
 - [A balance that raced a cancel ruined the ledger](bug-impossible-layout-approved.md)
 - [A lane of five copies committed on two disks](bug-lane-commits-on-two-of-five.md)
 - [A lane that was founded twice never resumed](bug-lane-created-twice.md)
@@ -179,7 +183,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A Kafka that answered late missed another lane's loss](bug-late-kafka-misses-a-lost-batch.md)
 - [A log server that the nodes could not reach stalled the ledger](bug-leader-out-of-reach.md)
 - [A local cluster that was stopped while it shrank never came back](bug-local-shrink-never-returns.md)
+- [A power cut soon after a first start could empty every new log server](bug-new-folders-were-not-synced.md)
 - [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
+- [One lane came back old, and the nodes of other shards could not prove it](bug-old-lane-without-a-witness.md)
 - [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
 - [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
 - [One log server's restart on slow disks made the ledger wait for a dead node](bug-slow-election-waits-for-a-dead-node.md)
@@ -187,10 +193,13 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ### In commands
 
+- [`POST /v1/checkpoints` got no answer while the disk was full](bug-checkpoint-request-gets-no-answer.md)
 - [`doctor` blamed the network of a host that stalls](bug-doctor-blames-the-network.md)
 - [An embedded ledger's lost `ledgerline.toml` could not be written again](bug-embedded-file-cannot-be-written-again.md)
+- [An embedded ledger that had lost its three folders started empty, in silence](bug-emptied-embedded-ledger-starts-afresh.md)
 - [A binary could not load its own export](bug-export-does-not-load.md)
 - [An export beside restored log disks made a recoverable loss permanent](bug-export-forks-a-restored-log.md)
+- [An export lacked answered events if the store had lost `order-log.json`](bug-export-misses-events-without-the-log-mark.md)
 - [Starting over lost results that a power cut had taken from Kafka](bug-export-trusts-stale-marks.md)
 - [An export that could not write never ended](bug-export-waits-for-ever.md)
 - [Exports from a backup of the checkpoint store ruined the real one](bug-exports-from-a-backup-trim-the-log.md)
@@ -207,6 +216,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ### In storage, and with another build
 
+- [One flipped bit in the newest manifest stopped every node for good](bug-corrupt-manifest-stops-every-node.md)
+- [One corrupt old object stopped collection, hid other results, or ended nodes](bug-corrupt-old-object-is-in-the-way.md)
 - [A cluster's node exited when it found its tables corrupt after its start](bug-corrupt-tables-stop-a-node.md)
 - [A flipped bit in a large base raised no alert](bug-damaged-base-goes-unnoticed.md)
 - [Small damage to the checkpoint store was hidden, or made fatal](bug-damaged-checkpoint-store.md)
@@ -215,6 +226,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An embedded order log that had lost its end started in silence](bug-embedded-log-loses-its-end.md)
 - [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
 - [A slow node called a healthy checkpoint store damaged](bug-healthy-store-called-damaged.md)
+- [`kafka lost-disk` could elect a replica that lacked acknowledged events](bug-lost-disk-elects-a-stale-replica.md)
+- [A lost `ledger.json` went unnoticed until no node could start](bug-lost-identity-goes-unnoticed.md)
 - [A lost file of idempotency keys kept every node from starting](bug-lost-keys-keep-nodes-down.md)
 - [A lost file of results raised no alert](bug-lost-results-go-unnoticed.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
@@ -224,6 +237,8 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ### In the HTTP API, its clients, and other ports
 
+- [A few thousand strangers still kept `/healthz` unanswered](bug-a-flood-of-strangers-silences-the-probes.md)
+- [Busy connections with the `read` token kept writers and probes out for good](bug-busy-readers-hold-every-place.md)
 - [A key with an escaped comma read another row, or none](bug-comma-in-a-key.md)
 - [A keyed request ran twice, as one copy had waited in the listen backlog](bug-copy-in-the-backlog-runs-again.md)
 - [Unfinished bodies on `/v1/decisions` took a node to four times its memory](bug-decision-bodies-escape-the-memory-bound.md)
@@ -243,6 +258,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 - [An event that had been answered was rejected as poison](bug-answered-event-rejected-as-poison.md)
 - [Payloads that are kept for peers outran a slow disk](bug-kept-payloads-outrun-the-disk.md)
+- [A new poison case could inherit the verdict of a lost one](bug-new-case-inherits-a-verdict.md)
 - [An embedded ledger with checkpoints every 20 ms passed its memory](bug-piled-up-deltas-outgrow-memory.md)
 - [A poison event with a backlog behind it could not be rejected](bug-poison-behind-a-backlog.md)
 - [A poison event behind a slow one could not be rejected](bug-poison-behind-a-slow-event.md)
@@ -263,12 +279,15 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After `full-disk`, the checks excused an exit however much later it came](bug-a-full-disk-excuses-any-later-exit.md)
 - [`bench` ran out of files with the `--clients` that the documents advise](bug-bench-runs-out-of-files.md)
 - [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
+- [`chaos` passed a request that ran after it was said to have expired](bug-chaos-passes-a-request-that-runs-after-expiring.md)
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
 - [The test of `doctor` outran a slow broker](bug-doctors-test-outruns-a-slow-broker.md)
+- [The simulation took an idle checkpoint for a log that keeps growing](bug-idle-checkpoint-fails-a-seed.md)
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
 - [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)
 - [`verify --recording` ran out of files and memory](bug-verify-runs-out-of-files.md)
+- [`verify` passed a ledger that had lost everything, given an old snapshot](bug-verify-trusts-an-old-snapshot.md)
 - [`wake-after-the-trim` always failed after `retire-lanes`](bug-wake-after-the-trim-fails-after-retired-lanes.md)

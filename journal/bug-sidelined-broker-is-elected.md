@@ -18,4 +18,5 @@ The only ways round it are to acknowledge one copy, or to copy the partitions to
 
 **Failed runs.** The step was first left out, as 3 of 9 tests of sidelining failed with it on a starved machine. At a load of 300 to 700 on 32 cores, with fsyncs of a second, more of them did.
 In each of the three whose message was kept, a healthy replica had dropped out of sync. In two, that was in partitions which the step does not touch. The third passed once its folders were in memory.
+Each test that had failed passed later, with its folders in memory and a lower load. The whole suite was not run again.
 Those tests need a machine to themselves, which `scripts/check.sh` gives them.

@@ -195,11 +195,13 @@ impl Connection {
         partitions: &[FetchPartition],
         limits: FetchLimits,
     ) -> Result<Vec<Result<FetchOutcome>>> {
-        let check_batch = |asked: &FetchPartition, batch: &Batch| match (0..batch.leader_epoch())
-            .contains(&asked.current_leader_epoch)
-        {
-            true => Err(batch.damaged("its leader epoch has not begun yet")),
-            false => batch.verify(),
+        let check_batch = |asked: &FetchPartition, batch: &Batch| match batch.leader_epoch() {
+            // It would pass for an old format's, and a healthy copy of it for a new batch.
+            ..-1 => Err(batch.damaged("its leader epoch is negative")),
+            epoch if (0..epoch).contains(&asked.current_leader_epoch) => {
+                Err(batch.damaged("its leader epoch has not begun yet"))
+            }
+            _ => batch.verify(),
         };
         let mut outcomes = match self.fetch_checked(partitions, limits, check_batch).await {
             Err(error) if error.is_too_large() && partitions.len() == 1 => {

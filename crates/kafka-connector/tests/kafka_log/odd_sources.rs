@@ -152,6 +152,8 @@ async fn skipping_a_damaged_batch_gives_up_only_its_offsets_whatever_its_header_
 async fn damage_that_no_checksum_covers_hides_no_good_record() {
     let leader_epoch_at = FORMAT_AT - 1;
     holds_and_skips_only_the_middle_batch("source_damaged", &set(leader_epoch_at, 7)).await;
+    // It would be read under the epoch before it, and then once more from a healthy copy.
+    holds_and_skips_only_the_middle_batch("source_damaged", &set(leader_epoch_at - 3, 0x80)).await;
 
     let ledger = Ledger::new().await;
     let rewrite = ledger.three_batches().await;

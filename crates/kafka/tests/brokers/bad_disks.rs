@@ -131,6 +131,22 @@ async fn a_damaged_or_old_log_is_not_elected_even_if_two_are_and_a_broker_may_st
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_does_not_win_by_a_damaged_leader_epoch_that_has_not_begun() {
+    const LEADER_EPOCH_AT: usize = 12;
+    let triple = Triple::start(1).await;
+    append(&triple.client, &TopicPartition::new(TOPIC, 0), &["kept"]).await;
+    triple.kill(0, &[1, 2]).await;
+    triple.kill(1, &[2]).await;
+    triple.kafka.kill_broker(2);
+    let mut bytes = fs::read(triple.segment(1, 0)).unwrap();
+    bytes[LEADER_EPOCH_AT] ^= 1;
+    fs::write(triple.segment(1, 0), bytes).unwrap();
+    triple.kafka.restart();
+    triple.await_all(|it| it.leader.is_some() && it.in_sync.len() > 1).await;
+    assert_eq!(triple.held(0).await, ["kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_partition_that_never_had_a_record_does_not_wait_for_a_broker_that_is_gone() {
     let triple = Triple::start(1).await;
     triple.kill(0, &[1, 2]).await;

@@ -131,7 +131,10 @@ public final class BestLogElection {
         }
         // Only acknowledged records are ever deleted, so a log that ends before another starts has lost some.
         long trimmed = logs.stream().mapToLong(Log::start).max().orElseThrow();
-        List<Log> fit = logs.stream().filter(it -> it.end() >= trimmed).toList();
+        // No checksum covers a leader epoch. A log that ends in one that has not begun is damaged, and counts only for its length.
+        Predicate<Log> isSound = it -> it.lastEpoch() < partition.leaderEpoch;
+        long soundEnd = logs.stream().filter(isSound).filter(it -> complete.contains(it.broker)).mapToLong(Log::end).max().orElse(-1);
+        List<Log> fit = logs.stream().filter(it -> it.end() >= trimmed && (isSound.test(it) || it.end() > soundEnd)).toList();
         // A replica that was out of sync may have a later epoch and yet lack acknowledged records.
         Optional<Log> known = fit.stream().filter(it -> complete.contains(it.broker)).max(BY_TIP);
         return fit.stream().filter(it -> known.isEmpty() || it.contains(known.get())).max(BY_TIP);

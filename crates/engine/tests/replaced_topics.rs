@@ -136,6 +136,8 @@ struct Leading {
     now: Duration,
     appended: Vec<Bytes>,
     follows: Option<Position>,
+    /// A reader that is ahead goes back only for a `Rewind`.
+    rewinds_to: Option<Position>,
 }
 
 impl Leading {
@@ -143,7 +145,8 @@ impl Leading {
     fn after(read: Vec<Chunk>, ordered: Chunk) -> Leading {
         let saved = ordered.from;
         let replica = replica(|layout| Checkpoint::genesis(layout, [(PARTITION, saved)]));
-        let mut it = Leading { replica, now: Duration::ZERO, appended: Vec::new(), follows: None };
+        let (now, appended, follows, rewinds_to) = Default::default();
+        let mut it = Leading { replica, now, appended, follows, rewinds_to };
         read.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
         it.handle(log(1, ordered, &[]));
         it
@@ -159,8 +162,9 @@ impl Leading {
     fn poll(&mut self) {
         while let Some(output) = self.replica.poll(self.now) {
             match output {
-                Output::Log(LogCommand::Follow { from, .. } | LogCommand::Rewind { from, .. }) => {
-                    self.follows = Some(from)
+                Output::Log(LogCommand::Follow { from, .. }) => self.follows = Some(from),
+                Output::Log(LogCommand::Rewind { from, .. }) => {
+                    (self.follows, self.rewinds_to) = (Some(from), Some(from));
                 }
                 Output::Log(LogCommand::Append { batch, .. })
                     if !self.appended.contains(&batch) =>
@@ -219,7 +223,7 @@ fn a_batch_that_a_sibling_has_ordered_is_not_ordered_again_from_a_copy_with_a_la
         let late = read.split_off(read_first);
         let mut it = Leading::after(read, chunk(saved, ordered));
         late.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
-        assert_eq!((it.events(), it.follows), (0, Some(ordered)));
+        assert_eq!((it.events(), it.rewinds_to), (0, Some(ordered)));
         it.handle(Input::Source(chunk(ordered, damaged(10))));
         assert_eq!(it.events(), 1);
     }
@@ -237,7 +241,7 @@ fn records_that_a_sibling_has_ordered_are_not_ordered_again_under_a_later_leader
             let late = read.split_off(read_first);
             let mut it = Leading::after(read, chunk(saved, ordered));
             late.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
-            assert_eq!((it.events(), it.follows), (0, Some(ordered)));
+            assert_eq!((it.events(), it.rewinds_to), (0, Some(ordered)));
             it.handle(Input::Source(chunk(ordered, damaged(13))));
             assert_eq!(it.events(), 1);
         }
@@ -255,7 +259,7 @@ fn a_record_that_sorts_before_a_siblings_damaged_batch_is_not_passed_over() {
         let late = read.split_off(read_first);
         let mut it = Leading::after(read, chunk(saved, ordered));
         late.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
-        assert_eq!((it.events(), it.follows), (0, Some(ordered)));
+        assert_eq!((it.events(), it.rewinds_to), (0, Some(ordered)));
         it.handle(Input::Source(chunk(ordered, last)));
         assert_eq!(it.events(), 3);
     }

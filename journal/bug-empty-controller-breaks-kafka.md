@@ -16,3 +16,6 @@ One that is told that it leads goes on to the next epoch. `local up` refuses to 
 `local broker` cannot see the controllers' folders, so it still lets a new, lone controller have its partitions renamed. They are not deleted, and the nodes raise `topic_lost`.
 
 **The test.** `an_empty_controller_elects_nobody_until_it_has_heard_from_all_and_then_the_best` in `tools/local/tests/servers.rs`, and the end of `up_restarts_whatever_is_down_and_down_keeps_the_data`.
+
+**The attack.** `local up` brought a ledger back after two of three controllers were wiped while it ran, and after everything crashed and a controller and a broker were wiped. It refused when all three were wiped.
+`scripts/machines.sh` starts every controller without waiting for another, so it meets no new wait. A controller with a part of the log was not staged.

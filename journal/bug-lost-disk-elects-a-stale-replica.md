@@ -10,3 +10,5 @@ The complete replica then cut its log to match.
 **What it costs.** One more request for each partition without a leader, and rarely two. Unmended Kafka forgets that a replica was complete once it has crashed, so there the command mostly goes by the epochs, as before.
 
 **The test.** `the_command_does_not_elect_a_replica_that_is_behind_but_ends_in_a_later_leader_epoch`, in `tools/cli/tests/sidelining/lost_disk.rs`.
+
+**The attack.** It was only read. Among complete replicas the command still goes by the epochs, so a lost disk together with a flipped epoch can bring [the stall of that election](bug-damaged-leader-epoch-wins-the-election.md).

@@ -10,3 +10,5 @@ Nothing is lost, and stock clients retry. But `local up` and `local broker` look
 **What it costs.** A broker that returns to leaderless partitions serves the first of them only when it leads the last. Later elections still show a little before they take effect, as in any Kafka.
 
 **The test.** `a_broker_that_has_restarted_leads_its_partitions_as_soon_as_it_says_so`, in `crates/kafka/tests/brokers/slowed.rs`.
+
+**The attack.** By reading, nothing that the wait depends on needs the broker's own port: heartbeats, metadata and reports all go to the controller. Restarts of all three brokers at once came up.

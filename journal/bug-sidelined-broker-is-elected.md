@@ -20,3 +20,5 @@ The only ways round it are to acknowledge one copy, or to copy the partitions to
 In each of the three whose message was kept, a healthy replica had dropped out of sync. In two, that was in partitions which the step does not touch. The third passed once its folders were in memory.
 Each test that had failed passed later, with its folders in memory and a lower load. The whole suite was not run again.
 Those tests need a machine to themselves, which `scripts/check.sh` gives them.
+
+**The attack.** All tests of sidelining passed with the step, on a machine of their own. By reading, a nudge that is cut short beside a second demotion is undone too: the later demotion is rotated back first, and the record then gives the whole order.

@@ -354,3 +354,15 @@ A reader who had not written these changes checked them.
 ## `down-twice` in the independent check
 
 It now counts a process as still running only if its start time is unchanged too, since process ids are soon used again. A process that outlives `local down` keeps its start time, so a reader who had not written the change found it as strict.
+
+## Rewinding a reader, and the third mended jar
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the harness of `replaced_topics.rs` | It takes `Rewind` for `Follow`. | It had become weaker, since a reader no longer goes back for `Follow` there. The three tests of damaged epochs now require `Rewind`. |
+| `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` | Its second reader gets `Rewind`. | Accepted, as the engine now sends that. No assertion changed. |
+| `only_jars_of_a_known_checksum_are_mended` | It expects a third jar. | Stricter, as that jar's checksum is tested too. |
+| `up_restarts_whatever_is_down_and_down_keeps_the_data` | It also expects a refusal without the controller's folder. | Only an addition. The text that it expects comes from the new check alone. |
+| the publisher's stories | They were split into modules. | Sorted, the lines are the same but for headings, imports and visibility. |

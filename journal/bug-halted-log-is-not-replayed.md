@@ -17,3 +17,6 @@ A store that keeps only its changes in the folder would spare the copy. But it w
 used to run again. The command says how many there may be. A backup can also end in a batch that was never committed, and the export then has that batch's events in place of its rival's. That was reasoned. It is still a serial run of submitted events.
 
 **The test.** `the_export_of_a_halted_ledger_holds_every_whole_epoch_and_the_newer_disks_still_lift_the_halt`, which got only the checkpoint's events without the fix.
+
+**The attack.** The replay took the first server's word for where a lane ends. A follower that lags can say that too early, and the replay would then stall for a minute and export only the checkpoint. It now asks the lane's leader.
+That was found by reading and has no test of its own, as we found no way to stage it every time. Two ledgers that had been resized many times were halted by old disks, and their exports held exactly the events that were answered before the backup.

@@ -97,7 +97,8 @@ async fn read(
     // The open stream, and what it has given that the replica has yet to get, from the offset `next`.
     let (mut open, mut unpacker) = (None, Unpacker::default());
     let (mut left, mut next, mut is_at_end) = (Vec::new().into_iter(), None, false);
-    let mut end = None;
+    // A follower that lags may claim the end too early.
+    let (length, mut end) = (client.history(lane.0).await.end(), None);
     while let Some(offset) = offsets.recv().await {
         if let Some(index) = end.and_then(|end: i64| usize::try_from(offset - end).ok()) {
             let Ok(added) = added.wait_for(|added| added.len() > index).await else { break };
@@ -118,7 +119,7 @@ async fn read(
             *record = ending_in_checkpoint(ledger, last, record.clone())?;
         }
         next = Some(records.last().map_or(offset, |(offset, _)| offset + 1));
-        let at_end = is_at_end && left.len() == 0;
+        let at_end = is_at_end && left.len() == 0 && next >= Some(length);
         end = end.or(next.filter(|_| at_end));
         inputs.send(Input::Log { lane, records, at_end });
     }

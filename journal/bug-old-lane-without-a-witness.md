@@ -19,3 +19,7 @@ Each start of a replica writes one more deposition, and each change of a lane's 
 If the log resumes in the middle of the upgrade to this build, a ledger of several shards waits until every node has it.
 
 **The test.** `a_running_node_is_a_witness_of_another_shards_lane`, which halted with "replicas disagree" without the fix, and `the_disk_of_a_node_without_lanes_is_a_witness_too`.
+
+**The attack.** [A node without lanes ran before it had deposed](bug-node-without-lanes-ran-unannounced.md). Otherwise it held. With all the log's disks old, and a paused or killed node without lanes as the only witness, the ledger halted and answered nothing.
+Two healthy ledgers went through 90 random steps, half of them under load: changes to 1 to 3 shards and 1 to 4 lanes, wiped nodes, clean stops, and restarts of the whole log. Neither halted or stalled, and the balances were exact.
+A lane that has lost nothing can take a batch just before another halts the ledger. That batch never runs, but putting its newer disks back then takes `--accept-data-loss` too, as docs/order-log.md now says.

@@ -458,7 +458,6 @@ fn lose_a_lane_and_its_shards_disk(lanes: i64, [witness, wiped]: [&str; 2], witn
     let cluster =
         Cluster::of_shape(&format!("--shards 2 --replicas 1 --lanes {lanes} --brokers 0"));
     cluster.transfer(witness, "first");
-    eventually("it has deposed", || matches!(cluster.deposition(witness), Deposition::Reading(_)));
     cluster.back_up("old");
     (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
     let epoch = epoch_of(&cluster.answer(witness, "lost-last"));
@@ -495,8 +494,9 @@ fn lose_a_lane_and_its_shards_disk(lanes: i64, [witness, wiped]: [&str; 2], witn
     }
     cluster.launch(&[witness, wiped]);
     cluster.transfer(wiped, "last");
-    // A lane that has lost nothing may have taken the transfer that was never answered.
-    assert!(witness_dies || [23, 24].map(Value::from).contains(&cluster.balance(wiped)));
+    // A lane that has lost nothing may have taken the transfer that was never answered. It runs once.
+    cluster.transfer(wiped, "later");
+    assert!(witness_dies || cluster.balance(wiped) == 24);
 }
 
 #[test]
@@ -507,6 +507,23 @@ fn a_running_node_is_a_witness_of_another_shards_lane() {
 #[test]
 fn the_disk_of_a_node_without_lanes_is_a_witness_too() {
     lose_a_lane_and_its_shards_disk(1, ["node-1-0", "node-0-0"], true);
+}
+
+#[test]
+fn a_node_without_lanes_deposes_though_it_reaches_no_log_server() {
+    let cluster = Cluster::of_shape("--shards 2 --replicas 1 --lanes 1 --brokers 0");
+    let witness = "node-1-0";
+    cluster.transfer(witness, "first");
+    cluster.kill(&[&[witness], &LOGS[..]].concat());
+    block_on(cluster.store().depose(
+        witness,
+        0,
+        &(Deposition::Idle(Vec::new()), Default::default()),
+    ))
+    .unwrap();
+    // It needs no log server to run epochs, and to answer clients from them.
+    cluster.launch(&[witness]);
+    eventually("it has deposed", || matches!(cluster.deposition(witness), Deposition::Reading(_)));
 }
 
 #[test]

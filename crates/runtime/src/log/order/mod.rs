@@ -114,6 +114,11 @@ impl OrderLog {
             judged: watch::Sender::default(),
             awaited: watch::Sender::default(),
         });
+        // The check of its lanes holds any other replica back until it has deposed. This one would
+        // run epochs at once, while the store still says that no lane need wait for it.
+        if identity.layout.lanes_of(*shard).next().is_none() {
+            witnesses.depose(&[]).await?;
+        }
         tasks.spawn(last_read.keep((provenance.clone(), witnesses.ran.subscribe())));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
         tasks.spawn(witnesses.clone().testify_on_other_lanes());

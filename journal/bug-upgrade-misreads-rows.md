@@ -9,7 +9,7 @@ A `String` that became an `Ipv4Addr`, and a column without a default behind one 
 under the same version passed the fingerprint too. `version activate` reads every row of each table whose Rust types differ under both versions, and proposes nothing unless the values agree. The nodes compare the rows that were written after that, before the new version runs.
 
 **What it costs.** Such an activation takes two more checkpoints and reads those tables on one thread, while the ledger runs. At the switch, events wait while the rows that changed since are read. Neither was measured. A misread row among those
-stops the ledger until a build reads it. Fingerprints are unchanged, so existing ledgers start, but they get the hash only with their next version. An enum that has always had an alias is still accepted, as removing it would change the fingerprint.
+stops the ledger until a build reads it. Fingerprints are unchanged, so existing ledgers start, and [get the hash then](bug-older-ledger-misreads-rows.md). An enum that has always had an alias is still accepted, as removing it would change the fingerprint.
 
 **The test.** `a_column_cannot_change_its_stored_form_behind_the_same_text` in the suite `mistakes`, and the three of `tests/divergence/upgrades.rs`.
 
@@ -20,3 +20,4 @@ No crate of decimals, times or UUIDs was tried, only hand-written types of their
 **A build without the earlier version.** The nodes skipped their comparison in silence if their build held only the new version. So deploying the next release got past a refusal, and the misread row was used.
 Such a build is now refused until the new version's first checkpoint, and `version activate` takes that checkpoint if any table's type has changed. If the command is interrupted on an idle ledger, start a build with both versions and take one.
 The last two tests of `tests/divergence/upgrades.rs` start such a build, once after a good activation and once after a refusal.
+A second reader took each half of that out, and saw one of those tests fail for each. By reading, a healthy upgrade meets the refusal only if the command did not get its checkpoint.

@@ -99,6 +99,7 @@ Found and fixed:
 - [`poison reject` overlooked earlier answers](bug-answered-event-rejected-as-poison.md) in four ways. One was known, and another was reproduced on real processes.
 - [The check of placements](bug-edited-placement-hides-rows.md) left out the later keys of a huge epoch, and all keys that are only read.
 - [A build that left the earlier version out](bug-upgrade-misreads-rows.md) skipped the comparison of the rows that had come during the switch.
+- [A ledger that 61cd04c made](bug-older-ledger-misreads-rows.md) had no hash of its stored forms. Its first build is still trusted.
 - [A check of the simulation](bug-idle-checkpoint-fails-a-seed.md) failed a healthy run.
 
 What held:
@@ -112,7 +113,6 @@ What held:
 
 Left as it is:
 
-- A ledger that 61cd04c made has no hash of its stored forms until its next version, so a change of a column's type under the same version is caught there only as far as the fingerprint shows it.
 - `columns/form.rs`, `trace.rs` and `read.rs` look alike only in the signatures that Serde's traits demand. Their bodies differ, and ledgers keep hashes of what the first two find, so we did not fold them.
 
 ## The brokers that we start

@@ -28,6 +28,7 @@
 //! poison/        verdicts on events that hang or crash the application
 //! answers/       how often an operator has let a replay change results
 //! placements/    which build is known to find the rows of tables that the application places
+//! forms/         only if the identity is too old to say so: how the columns are stored
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
@@ -54,6 +55,7 @@ mod disputes;
 mod document;
 mod error;
 mod folder;
+mod forms;
 mod garbage;
 mod genesis;
 mod keys;

@@ -36,7 +36,7 @@ pub struct Configuration {
     pub number: u32,
     /// The application's version.
     pub version: u32,
-    /// That version's [`Application::stored_forms`]. An older ledger has none until its next version.
+    /// That version's [`Application::stored_forms`]. An older ledger keeps it in `forms/` instead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stored_forms: Option<u64>,
     /// The version before, and the checkpoint whose rows both were found to read alike, if any of

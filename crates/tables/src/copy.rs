@@ -78,6 +78,7 @@ fn copy_once(
         "{url} was written by another application or version; \
          run a binary whose newest version is the one that wrote it",
     );
+    block_on(source.check_forms(&old, application))?;
     let mut plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
     let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());

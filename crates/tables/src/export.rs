@@ -86,6 +86,7 @@ fn write(
 ) -> Result<Written> {
     let identity = block_on(checkpoint_store.identity_in(manifest.configuration))?;
     let application = identity.version_in(application)?;
+    block_on(checkpoint_store.check_forms(&identity, application))?;
     ensure!(
         application.tables().iter().map(TableSchema::name).eq(&manifest.tables),
         "the ledger at {} has other tables than this binary; run the ledger's own binary",

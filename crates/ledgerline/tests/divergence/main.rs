@@ -98,9 +98,13 @@ fn main() -> ExitCode {
     builds::a_node_stops_at_a_key_that_another_shards_build_places_elsewhere();
     println!("test no build hides a row ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
+    upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
     upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
     println!("test no build misreads a row ... ok");
+    let passes = upgrades::an_older_ledger_refuses_another_form_at_its_first_start();
+    assert!(!passes, "this bug is fixed, so take it out of the README's known issues");
+    println!("test an older ledger refuses another form at its first start ... failed as expected");
     salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
     println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS

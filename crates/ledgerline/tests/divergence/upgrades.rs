@@ -7,6 +7,7 @@ use std::process::Command;
 use ledgerline::{Application, ApplicationBuilder, Event, Keys, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::builds::{build, is_build, restart_as};
 use crate::replay::{Embedded, wait_until};
@@ -16,6 +17,7 @@ const RETYPED: &str = "hosts-retyped";
 const STRICT: &str = "hosts-strict";
 const LENIENT: &str = "hosts-lenient";
 const ALONE: &str = "hosts-alone";
+const OTHER_FORM: &str = "stores a column in another form";
 const MISREAD: &str = "does not read every stored row as version 1 does";
 
 #[derive(Serialize, Deserialize)]
@@ -103,6 +105,42 @@ pub fn a_build_that_stores_a_column_in_another_form_is_refused() {
     site.checkpoint();
     let refusal = restart_as(&mut site, RETYPED).unwrap_err();
     assert!(refusal.contains("has other tables or streams"), "{refusal}");
+}
+
+/// A stopped ledger with a row, whose identity lacks the hash of the stored forms, as 61cd04c's did.
+fn older_ledger() -> Embedded {
+    let mut site = start();
+    swap(&site, "a");
+    site.checkpoint();
+    site.kill();
+    let config = ledgerline_config::Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
+    let path = format!("{}/ledger.json", config.checkpoints.url);
+    let mut document: serde_json::Value =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let configuration = document["content"]["identity"]["configuration"].as_object_mut().unwrap();
+    configuration.remove("stored_forms").unwrap();
+    document["checksum"] = xxh3_64(document["content"].to_string().as_bytes()).into();
+    fs::write(path, document.to_string()).unwrap();
+    site
+}
+
+pub fn an_older_ledger_refuses_another_form_once_it_has_run() {
+    let mut site = older_ledger();
+    site.restart().unwrap();
+    let refusal = restart_as(&mut site, RETYPED).unwrap_err();
+    assert!(refusal.contains(OTHER_FORM), "{refusal}");
+    let mut export = Command::new(&site.binary);
+    export.args(["snapshot", "export", "--accept-missing-events", "--out"]).arg(site.path("out"));
+    let export = export.arg("--config").arg(site.path("ledger/ledgerline.toml")).output().unwrap();
+    let refusal = String::from_utf8_lossy(&export.stderr);
+    assert!(refusal.contains(OTHER_FORM), "{refusal}");
+    restart_as(&mut site, FIRST).unwrap();
+    assert!(swap(&site, "b").contains("0.1.2.3"));
+}
+
+/// Expected to fail, as the README's known issues say. Returns whether it passes.
+pub fn an_older_ledger_refuses_another_form_at_its_first_start() -> bool {
+    restart_as(&mut older_ledger(), RETYPED).is_err()
 }
 
 pub fn a_version_is_activated_only_if_it_reads_every_stored_row() {

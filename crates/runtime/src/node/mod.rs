@@ -316,8 +316,13 @@ impl Node {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
             self.stand_down(ledger).await;
+            let store = &ledger.checkpoint_store;
+            if !self.only_replays {
+                patiently(|| store.adopt_forms(identity, application)).await?;
+            }
+            patiently(|| store.check_forms(identity, application)).await?;
             let slots = identity.layout.slots_of(id.shard);
-            upgrade::check((identity, application), slots, &ledger.checkpoint_store).await?;
+            upgrade::check((identity, application), slots, store).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }

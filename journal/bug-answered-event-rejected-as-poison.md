@@ -23,3 +23,4 @@ If all have too little, the command refuses until they get the old amount back.
 `a_verdict_does_not_hide_that_a_later_event_was_answered`, in `tests/poison`, shows the last on real processes.
 
 Those digests have since become receipts. A fenced replica reads its lanes to their ends for them, whatever room it has, and reports the newest that this build has written.
+A second reader went through the four ways with receipts, and found each still covered.

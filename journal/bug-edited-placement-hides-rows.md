@@ -36,3 +36,6 @@ A key that comes during the switch itself still stops the nodes until the edit i
 Harmless rebuilds, rolled before and after a resize, raised no alarm.
 
 **The third attack** only read the command's check, and found nothing. The nodes still make their own, so a key that the command leaves out is not missed for that.
+
+**The attack on huge epochs.** By reading only. Whether an epoch is planned depends on its declarations and on limits in the ledger's identity, so every replica and replay agrees. An epoch that an earlier release planned may now run unplanned,
+in the same serial order. A list ends at 6 MiB and one key, and a slice counts its list among its bytes. Nothing was found.

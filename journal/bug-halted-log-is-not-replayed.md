@@ -20,3 +20,4 @@ used to run again. The command says how many there may be. A backup can also end
 
 **The attack.** The replay took the first server's word for where a lane ends. A follower that lags can say that too early, and the replay would then stall for a minute and export only the checkpoint. It now asks the lane's leader.
 That was found by reading and has no test of its own, as we found no way to stage it every time. Two ledgers that had been resized many times were halted by old disks, and their exports held exactly the events that were answered before the backup.
+With a source that was written to throughout, the tables held exactly the events before the offsets that the export names.

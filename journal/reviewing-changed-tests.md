@@ -354,3 +354,14 @@ A reader who had not written these changes checked them.
 ## `down-twice` in the independent check
 
 It now counts a process as still running only if its start time is unchanged too, since process ids are soon used again. A process that outlives `local down` keeps its start time, so a reader who had not written the change found it as strict.
+
+## Rest, spread leaders and one old lane
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the simulation's `expect_rest` | It watches once more after an idle checkpoint. | Accepted. The old check forbade what the next one demands. The excuse needs a table that expires and 30 s without an epoch, counts once, and the log must then stand still for as long as before. |
+| `more_servers_share_the_lanes_…` | Its election timeout is 2 s in place of 50 ms. | Accepted. A lane goes to its first choice only after five healthy seconds, as documented. The old test demanded that move even where heartbeats came 50 ms late, so it asserted the machine's speed. No leader fails in it, and its assertions and patience are unchanged. It no longer shows that move at the default timeout. |
+| `lose_a_lane_and_its_shards_disk` | It waited for the witness's deposition. | Undone. The old test was right, and the wait hid [a bug](bug-node-without-lanes-ran-unannounced.md). |
+| the same | It puts back only the old lane, and allowed a balance of 23 or 24. | The old one was wrong, as a transfer that got no answer may run. But the new one was looser. It now repeats that transfer and demands 24. |

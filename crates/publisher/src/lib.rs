@@ -314,9 +314,13 @@ impl Publisher {
     /// Frees what is safe elsewhere, and says what has changed.
     fn report(&mut self, now: Duration) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
+        // Results that are too few to hold back any event need not depend on the checkpoint store.
+        let share_bytes = self.settings.backlog_bytes / 4 / self.outlets.len().max(1) as u64;
         for (&partition, outlet) in &mut self.outlets {
+            let is_stalled = outlet.is_stalled(now, &self.settings);
             // The clients of posted events do not wait for Kafka, so neither does their memory.
-            let must_spill = partition.is_posted() || outlet.is_stalled(now, &self.settings);
+            let must_spill =
+                partition.is_posted() || (is_stalled && outlet.waiting_bytes() > share_bytes);
             outlet.free(self.checkpointed, must_spill);
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));

@@ -493,9 +493,13 @@ impl Outlet {
 
     /// The bytes that only publishing can free. The engine bounds those that a checkpoint frees.
     pub fn unpublished_bytes(&self) -> u64 {
+        if self.spilling { 0 } else { self.waiting_bytes() }
+    }
+
+    /// The bytes of the kept results that are not published.
+    pub fn waiting_bytes(&self) -> u64 {
         let index = self.kept.partition_point(|kept| kept.results.end() <= self.published());
-        let oldest = self.kept.get(index).filter(|_| !self.spilling);
-        oldest.map_or(0, |kept| self.made_bytes - kept.bytes_before)
+        self.kept.get(index).map_or(0, |kept| self.made_bytes - kept.bytes_before)
     }
 
     pub fn marks(&self) -> Option<Marks> {

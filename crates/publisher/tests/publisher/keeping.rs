@@ -129,3 +129,14 @@ fn by_default_results_count_as_flushed_only_after_twelve_minutes() {
     }
     assert!(story.now >= Duration::from_secs(12 * 60));
 }
+
+/// Otherwise a short stall of a broker would make them wait for an outage of the checkpoint store too.
+#[test]
+fn a_few_results_of_a_stalled_partition_stay_in_memory() {
+    let mut story = Story::new();
+    story.publish(1, 0..5, true);
+    story.now += Settings::default().spill_after * 2;
+    story.handle(Input::Checkpointed(Epoch(1)));
+    assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
+    assert_eq!(story.ends(0, 0), "write 0: 0..5");
+}

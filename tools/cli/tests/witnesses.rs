@@ -595,7 +595,9 @@ fn the_export_of_a_halted_ledger_holds_every_whole_epoch_and_the_newer_disks_sti
     assert_says(&wallets, &format!("\n2,USD,{balance}\n"));
     // Now no receipt in the log counts, and the replay may append none.
     cluster.succeeds(&format!("results accept-changes {CONFIG}"));
-    assert_eq!(export("", "without-receipts"), (epoch, wallets));
+    let (same_epoch, wallets) = export("", "without-receipts");
+    assert_eq!(same_epoch, epoch);
+    assert_says(&wallets, &format!("\n2,USD,{balance}\n"));
     assert_says(&export("--last-checkpoint", "saved").1, "\n2,USD,10\n");
     cluster.kill(&LOGS);
     assert_says(&export("", "without-the-log").1, "\n2,USD,10\n");

@@ -17,7 +17,7 @@ pub struct Report {
     /// For each of its lanes, the last epoch whose answers it has let out.
     pub released: Vec<(LaneId, Epoch)>,
     /// For some of those lanes, a later epoch that this build has answered in an earlier run, or may
-    /// have if the replica has yet to read it. Only the shell knows that, and fills it in.
+    /// have if the replica has yet to read it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub answered_earlier: Vec<(LaneId, Epoch)>,
     /// The newest epoch known to have begun anywhere.
@@ -57,6 +57,8 @@ pub struct Report {
 pub enum Wait {
     /// This lane's batch, from the order log.
     Batch(LaneId),
+    /// The receipt for this lane's results, from the order log.
+    Receipt(LaneId),
     /// This step's payload, from this shard.
     Payload(Step, ShardId),
     /// The state store, which must take in a checkpoint first.
@@ -69,6 +71,9 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Wait::Batch(lane) => write!(f, "the batch of lane {lane} in the order log"),
+            Wait::Receipt(lane) => {
+                write!(f, "the receipt for the results of lane {lane} in the order log")
+            }
             Wait::Payload(step, shard) => write!(f, "the {step:?} payload from shard {shard}"),
             Wait::Ingestion => f.write_str("the state store to take in a checkpoint"),
             Wait::Rows => f.write_str("rows from the state store"),
@@ -83,6 +88,8 @@ pub enum Awaited {
     Takeover(LaneId, NodeId),
     /// A lane's batch, which this node appended.
     Batch(LaneId, NodeId),
+    /// The receipt for a lane's results.
+    Receipt(LaneId),
     /// A payload, of which this node's copy came first.
     Payload(Step, NodeId),
     /// A job on this node's own threads.
@@ -147,6 +154,6 @@ pub struct Trace {
     pub borrowed: Option<Duration>,
     /// When they had all come back.
     pub returned: Option<Duration>,
-    /// When its lanes' results were ready.
+    /// When its lanes' results had their receipts, and left.
     pub answered: Option<Duration>,
 }

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Placement, Rejection, Table, Transaction};
 use ledgerline_engine::{
-    Checkpoint, ChunkBuilder, Epoch, Input, LaneId, Layout, MeshCommand, NodeId, Output, Partition,
-    Position, Replica, RestoredKeys, Settings, Setup, ShardId, Spill, SpillStore, Stop,
+    Checkpoint, ChunkBuilder, Epoch, Input, LaneId, Layout, LogCommand, MeshCommand, NodeId,
+    Output, Partition, Position, Receipt, Replica, RestoredKeys, Settings, Setup, ShardId, Spill,
+    SpillStore, Stop,
 };
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::boundary::Boundary;
@@ -95,6 +96,7 @@ impl Cluster {
                 spill: Spill::new(CountingSpill(spilled_bytes.clone())),
                 threads: Default::default(),
                 filter: Default::default(),
+                issuer: Default::default(),
             };
             setup.layout.limits.declared_bytes = DECLARED_BYTES;
             let genesis = Checkpoint::genesis(&setup.layout, []);
@@ -124,6 +126,10 @@ impl Cluster {
                     }
                     Output::Mesh(MeshCommand::Send(to, message)) => {
                         inputs.push_back((to.shard.0, Input::Peer(node(shard), message)));
+                    }
+                    Output::Log(LogCommand::Append { lane, batch }) if Receipt::are_in(&batch) => {
+                        let records = vec![(1, batch)];
+                        inputs.push_back((shard, Input::Log { lane, records, at_end: true }));
                     }
                     Output::Done(trace) => self.is_unplanned |= trace.unplanned,
                     Output::Stop(stop) => self.stops.push(stop),
@@ -160,7 +166,7 @@ fn first_batch(lane: u16, events: &[Value]) -> Input {
     let partition = Partition { stream: StreamId(0), index: lane.into() };
     let runs = Vec::from_iter((end > 0).then(|| vec![chunk.finish(partition, from, to)]));
     let (batch, _) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
-    Input::Log { lane: LaneId(lane), records: vec![(0, batch)], at_end: false }
+    Input::Log { lane: LaneId(lane), records: vec![(0, batch)], at_end: true }
 }
 
 fn after_common_keys(count: u32, last: Value) -> Vec<Value> {

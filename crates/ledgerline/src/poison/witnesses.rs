@@ -173,7 +173,7 @@ impl Heard<'_> {
             );
         }
 
-        // The digests of answers outlast the process that gave them.
+        // Receipts outlast the process that gave them.
         for &(lane, epoch) in replays.iter().flat_map(|(_, now)| &now.answered_earlier) {
             ensure!(
                 is_reached(lane, epoch),

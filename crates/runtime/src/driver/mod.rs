@@ -27,7 +27,6 @@ use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
-use crate::answers::Answers;
 use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
@@ -54,7 +53,6 @@ pub(crate) struct Shell {
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
-    pub answers: Answers,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -146,14 +144,6 @@ impl Driver {
         ending
     }
 
-    fn report(&self) -> Report {
-        let is_answered = |epoch, batch| self.shell.answers.has_answered(epoch, batch);
-        Report {
-            answered_earlier: self.replica.answered_earlier(is_answered),
-            ..self.replica.report()
-        }
-    }
-
     /// Tells the replica which tables should be resident, and how much room they have.
     fn review_tables(&mut self) {
         let Shell { state_store, imager, .. } = &self.shell;
@@ -163,28 +153,6 @@ impl Driver {
         imager.note_stored(self.stored, state_store.newest());
     }
 
-    /// The replica's next output. Answers come only once their digests are checked and recorded.
-    fn next_output(&mut self) -> Option<Output> {
-        let answers = &mut self.shell.answers;
-        loop {
-            let now = self.started.elapsed();
-            if let Some(released) = answers.next_released(now) {
-                return Some(released);
-            }
-            let output = match self.replica.poll(now)? {
-                Output::Answering(digest) => {
-                    let stop = answers.check(digest, self.replica.end_of_replay(), now).err();
-                    stop.into_iter().for_each(|it| self.replica.handle(Input::Stop(it), now));
-                    continue;
-                }
-                output => answers.hold(output),
-            };
-            if output.is_some() {
-                return output;
-            }
-        }
-    }
-
     /// Holds the replica while its memory is being freed. A slow disk can make that long, so the
     /// node still reports and can be shut down.
     fn wait_for_room(&self) -> ControlFlow<Ending> {
@@ -192,7 +160,7 @@ impl Driver {
         while self.shell.mesh.as_ref().is_some_and(|mesh| !mesh.has_room_within(ROOM_POLL)) {
             loop {
                 match self.questions.try_recv() {
-                    Ok(asker) => drop(asker.send(self.report())),
+                    Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => {
                         return ControlFlow::Break(Ending::Dismissed);
@@ -205,7 +173,6 @@ impl Driver {
 
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
-        let (mut done, mut has_replayed) = (self.stored, false);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
         let mut ran = self.stored;
         loop {
@@ -219,7 +186,6 @@ impl Driver {
             {
                 if let Ok(Input::CheckpointStored(epoch)) = input {
                     self.stored = epoch;
-                    self.shell.answers.note_stored(epoch);
                 }
                 self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
             }
@@ -228,12 +194,9 @@ impl Driver {
             {
                 self.review_tables();
             }
-            while let Some(output) = self.next_output() {
+            while let Some(output) = self.replica.poll(self.started.elapsed()) {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
-                if let Output::Done(trace) = &output {
-                    done = trace.epoch;
-                }
                 if let Output::Done(trace) = &output
                     && has_caught_up
                 {
@@ -252,10 +215,6 @@ impl Driver {
                     break;
                 }
             }
-            if !has_replayed && self.replica.end_of_replay().is_some_and(|end| end <= done) {
-                has_replayed = true;
-                self.shell.answers.note_replayed();
-            }
             if ran < self.replica.last_run() {
                 ran = self.replica.last_run();
                 self.shell.log.ran(ran);
@@ -267,19 +226,14 @@ impl Driver {
             let now = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(woke_at, now, true);
             let longest_sleep = self.shell.slow_epochs.longest_sleep(now);
-            wake_by = self
-                .replica
-                .deadline()
-                .min(self.shell.answers.deadline())
-                .clamp(now, now + longest_sleep);
+            wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
                 recv(self.questions) -> question => match question {
-                    Ok(asker) => drop(asker.send(self.report())),
+                    Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
-                recv(self.shell.answers.wake) -> _ => {}
                 recv(self.inputs) -> input => first = input.ok(),
                 default(wake_by - now) => {}
             }
@@ -316,7 +270,6 @@ impl Shell {
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
-            Output::Answering(_) => unreachable!("the driver checks it"),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),

@@ -21,7 +21,23 @@ the checks of `chaos`, and the changes to `bench`.
 **Still open:** [more wrong times than there are traces](bug-wrong-clock-refuses-right-times.md). We found no cure in bounded memory that does not let a late copy run twice.
 
 **The sweep.** 1,000 new seeds of the cluster's simulator all passed on 9a852df, in 12 hours of simulated time: `700000..700600`, `710000..710200 --liveness` and `720000..720200 --change-lanes`.
-||||||| e162d56
+
+## Storage
+
+**Read:** `checkpoints`; the folders, exports and imports of `tables`; the label and opening of `state`, but not its cache, filters or resident tables; checkpointing, restoring, spills and answers in `runtime`; and `init`, `snapshot export`, `status` and starting over.
+
+**Tried:** a cluster of two shards without Kafka, after a resize, was killed with keyed requests answered. One object of each of 18 kinds was then deleted or cut in half, and the cluster was started and asked again. No answer was wrong, and no request ran twice.
+Without a needed file or index of rows, `ledger.json` or the configuration's proposal, or with `order-log.json` cut, the nodes refused to start and named the object. A backup cures that, and going back by `disputed/` was seen to cure a lost file of rows, keys or results of the newest checkpoint.
+The objects that only Kafka's side writes, and commands that are killed at each step, were only read.
+
+**Found:** [an export that lacked events](bug-export-misses-events-without-the-log-mark.md), [a verdict without a trial](bug-new-case-inherits-a-verdict.md), [a corrupt manifest](bug-corrupt-manifest-stops-every-node.md),
+[corrupt old objects](bug-corrupt-old-object-is-in-the-way.md), [a lost identity](bug-lost-identity-goes-unnoticed.md) and [a request without an answer](bug-checkpoint-request-gets-no-answer.md).
+
+**Held, by reading:** every deletion by `init`, `doctor`, `generate`, an export or the collector goes by a name or a record that proves it the ledger's own, and each command can be repeated after any step.
+
+**Left alone as harmless:** `marks/` gains one small document for each lane that a reconfiguration deals anew, and a later deal reads them all. The S3 server of `local` deletes its unfinished uploads at every start. Those of another S3Proxy are never read.
+
+**A guard that had no test:** `a_node_asks_for_a_checkpoint_well_before_what_is_unsaved_reaches_its_bound` in the suite `outages`.
 
 ## The order log, its witnesses, and changes of layout
 
@@ -60,3 +76,56 @@ Where it was kept did not hold. Beside the two known issues, reading found three
 - A node forgot its oldest digests beyond 100,000, as in a long outage of the checkpoint store.
 
 [Receipts in the order log](bug-replay-changes-results.md) replace all of that. One thing remains as it was: `results accept-changes` concerns each node's *next* start, so it should be run while the nodes are stopped.
+## The ledger's side of Kafka
+
+**Read:** the source reader with its landmarks, trails and checks of transactions, the engine's queue and the batch format, the publisher and its link to the brokers, the audit of topics, and `topics replace`, `results release` and `skip-input`.
+
+**Found.** The guards against a damaged leader epoch each knew one shape of trail. [Five more ways](bug-high-leader-epoch-ran-an-event-twice.md) got past them, and one of those lost an event. The
+[hold on a healthy copy](bug-high-leader-epoch-held-a-healthy-copy.md) is fixed too. By reading, a replica could also order records that its sibling had passed with `skip-input`, if a later leader wrote them and its own copy was whole. The same fix covers that.
+
+**What held, by reading.** A trail survives a replay, and `topics replace` clears it. A position or a batch of the earlier release has none, and gains one with the next record. Nothing was found in the publisher or the commands.
+
+**Tests that had not been seen to fail.** Each of these now failed with its guard taken out: `a_position_alone_shows_a_restore_…` and `an_earlier_leaders_records_that_resurface_…` without the check of the trail,
+`a_reader_that_is_ahead_in_another_log_…` without the reader's comparison of trails, `the_order_log_carries_a_positions_trail_…` without the engine's, and `a_last_batch_whose_leader_epoch_is_damaged_…` without the cutter's.
+
+**Guards with no test.** The default of 12 minutes now has one. The look at the leaders after empty fetches has none, as it changes only how soon a client asks, and a test of that would assert a speed.
+Nor has sidelining's switch away from a stale broker.
+## The engine, upgrades, placements and poison events
+
+We read what had changed in `engine`, `api` and `protocol`, all of the code for poison events, and the checks of `version activate`. We compared it with command-5, build-2, stall-5, memory-1 and small-3's ledger time.
+
+Found and fixed:
+
+- [`poison reject` overlooked earlier answers](bug-answered-event-rejected-as-poison.md) in four ways. One was known, and another was reproduced on real processes.
+- [The check of placements](bug-edited-placement-hides-rows.md) left out the later keys of a huge epoch, and all keys that are only read.
+- [A build that left the earlier version out](bug-upgrade-misreads-rows.md) skipped the comparison of the rows that had come during the switch.
+- [A check of the simulation](bug-idle-checkpoint-fails-a-seed.md) failed a healthy run.
+
+What held:
+
+- **A rare key that is stored during `version activate`,** with an edited `placed_by`. On two shards of two replicas, every node stopped before the new version ran, and named the table. With the edit undone they started, the waiting command finished,
+  the row was there, and a retry got its first answer. Stopping is right, since the old configuration has ended and the new version would miss the row. `a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation` shows the same on an embedded ledger.
+- **An executor that borrows no row** waits for earlier plans. `an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last` fails if either half of that guard is taken out.
+- By reading only: the bound on hand-overs between tracks, their giving way to a serial run at a held call, the trial's control, the ledger's time in a stall, and the hold for a leader that sends its reader back.
+- **Seeds 300000 to 304999** of the engine's simulation, with the new check of placements: 2,000 plain, 750 with reconfigurations, 750 with changes of lanes, 500 with expiry, 500 for liveness, 250 with a wrong clock,
+  and 250 with liveness, lanes and expiry together. Only 303955 failed, by the wrong check above. Seeds 200000 to 200999 had passed before that change.
+
+Left as it is:
+
+- A ledger that 61cd04c made has no hash of its stored forms until its next version, so a change of a column's type under the same version is caught there only as far as the fingerprint shows it.
+- `columns/form.rs`, `trace.rs` and `read.rs` look alike only in the signatures that Serde's traits demand. Their bodies differ, and ledgers keep hashes of what the first two find, so we did not fold them.
+
+## The brokers that we start
+
+**Read:** `tools/local` with the mend, beside the decompiled controller and start of Kafka 4.2.2; the `local` and `kafka` commands; sidelining; what changed in `doctor` and `deploy/`.
+
+**Found and fixed:**
+[an empty controller's vote](bug-empty-controller-breaks-kafka.md), [`kafka lost-disk` electing a replica that is behind](bug-lost-disk-elects-a-stale-replica.md),
+and [a broker that looks ready before it leads](bug-restarted-broker-refuses-writes.md). No page said how to upgrade, so [one now does](../docs/upgrading.md).
+
+**Tried, and held:** a `local` cluster of `61cd04c`, with two shards, one broker and 12,000 events, started on the new binary, and `verify` passed. The README's embedded example and the demo work as written, on other ports and folders. So does its cluster, though a starved machine could not hold the rate.
+
+**Only reasoned:** the mended election holds if its winner fails again before the others are in sync, and for Kafka's own topics. A damaged index or a missing older segment shows to a node as a gap, which holds the partition.
+After a crash, a complete replica whose last leader epoch is damaged wins the election, and the others copy that damage, so the partition is held or stalls. No record is lost by that.
+
+**Still without a test:** that a nudge frees a stuck high watermark. Only its planning and its undoing have one.

@@ -8,7 +8,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::Decision;
 use ledgerline_publisher::{Doubt, Hold};
-use ledgerline_runtime::status::{Status, Surveyor};
+use ledgerline_runtime::status::{Status, Surveyor, listening};
 use ledgerline_support::HeldResults;
 use tokio::time::sleep;
 
@@ -52,12 +52,17 @@ impl Results {
     }
 
     async fn accept_changes(config: &Path) -> Result<()> {
-        let checkpoint_store = CheckpointStore::open(&Config::load(config)?.checkpoints)?;
+        let config = Config::load(config)?;
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
         ensure!(
             checkpoint_store.identity().await?.is_some(),
             "{} holds no ledger",
             checkpoint_store.url()
         );
+        // A node that runs on would keep writing receipts that no longer count.
+        let nodes = checkpoint_store.current_identity().await?.configure(&config).nodes;
+        let running = listening(nodes.iter().map(|it| &it.http)).await;
+        ensure!(running.is_empty(), "stop every node first; some run at {}", running.join(", "));
         checkpoint_store.accept_changed_results().await?;
         println!(
             "The next start keeps whatever the events after epoch {} do then. Clients may have had \

@@ -160,10 +160,13 @@ pub fn an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row() {
     site.restart().unwrap();
     assert_eq!(site.add(), 2);
 
-    site.kill();
-    site.edit("row");
     let mut accept = Command::new(std::env::current_exe().unwrap());
     accept.args(["results", "accept-changes", "--config"]).arg(site.path("ledger/ledgerline.toml"));
+    // It would waive the next start of a ledger that runs, however late that comes.
+    let refusal = String::from_utf8(accept.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("stop every node first"), "{refusal}");
+    site.kill();
+    site.edit("row");
     assert!(accept.output().unwrap().status.success());
     site.restart().unwrap();
     assert_eq!(site.add(), 5);

@@ -12,3 +12,5 @@ A full backlog then takes about two seconds. The same flood now delays probes an
 has the kernel drop new connections at random, which no server can prevent.
 
 **The test.** `a_probe_gets_through_a_backlog_that_is_full_of_strangers`.
+
+**The attack.** By reading only. A connection is dropped only before any of its requests has passed the check of its token, so no event is cut off. Healthy clients meet the short tenure only if the port is full and a quarter of its places have just been taken from silent connections.

@@ -12,3 +12,5 @@ The pool for large answers has a further quarter, which reads must leave free. P
 A client with the role `write`, or any client of a ledger without tokens, still keeps its place for as long as it is busy.
 
 **The tests.** `busy_readers_in_every_place_let_a_writer_in` and `reads_with_large_answers_leave_room_for_large_results`.
+
+**The attack.** By reading only. A reader's request that is under way still gets its answer, and the largest read still fits. A read that is refused holds the posts' quarter for an instant, in which a post with large results could still get 504.

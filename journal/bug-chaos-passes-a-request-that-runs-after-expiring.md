@@ -9,3 +9,5 @@
 **What it costs.** Nothing. With the default window, only a fault of over two minutes makes a request of `chaos` expire.
 
 **The test.** `a_request_that_runs_after_a_read_that_followed_its_expiry_is_caught`.
+
+**The attack.** By reading only. An id that was also sent in another way counts as a second attempt and is left out, so a healthy run is not blamed for it.

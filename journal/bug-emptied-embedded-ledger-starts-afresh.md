@@ -9,3 +9,5 @@
 **What it costs.** To start afresh in the same folder, delete all of it.
 
 **The test.** `a_ledger_that_lost_its_log_or_checkpoints_is_not_started_afresh`.
+
+**The attack.** By reading only. The file is looked for only where the ledger has no identity, and is written only after it has one, so no healthy start is refused.

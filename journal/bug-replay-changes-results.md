@@ -36,3 +36,10 @@ So nodes also recorded their runs in the store, worked out where digests might b
 and one impure executable after the loss of every disk. Receipts close both, and are about 600 lines less.
 
 Holding the answers in the runtime instead of the engine was considered, and not built. A gateway's replies for other shards would have waited for its own lanes, and the engine's simulation would not have covered it.
+
+**The attack.** A cluster of `61cd04c` was killed under load with 2,000 epochs to replay, and upgraded. It then met new rounds on one node and on all, kills, wiped nodes, changes of lanes, resizes and a final export. In two such runs it never halted or stalled, and lost nothing.
+An embedded ledger replayed 366 MB in 4.5 s without receipts, and in 2.3 s with them. The cases of a choked log, a full log, a cut embedded log and restored log disks still pass.
+A hotfix was started 67 times on a cluster that had been killed under load, with two shards and four lanes. It was refused 60 times, and the old build then always started. It passed only where it changed rare events.
+Five of those seven runs compared the balances, and no answered event had changed.
+A hotfix could still write a receipt at one lane's end before another lane stops it, though no run showed that. Going back then takes `results accept-changes` too.
+One hole was found: [that command waived a later replay](bug-waiver-outlives-its-start.md).

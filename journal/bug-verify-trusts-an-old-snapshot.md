@@ -9,3 +9,5 @@
 **What it costs.** Such a check needs a running node.
 
 **The test.** `verify_fails_if_there_is_nothing_to_check_or_the_ledger_has_lost_what_it_answered`.
+
+**The attack.** By reading only. A snapshot of the last result's own epoch counts as final, so a check beside stopped nodes still passes with one.

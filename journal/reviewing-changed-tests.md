@@ -354,3 +354,14 @@ A reader who had not written these changes checked them.
 ## `down-twice` in the independent check
 
 It now counts a process as still running only if its start time is unchanged too, since process ids are soon used again. A process that outlives `local down` keeps its start time, so a reader who had not written the change found it as strict.
+
+## Receipts, and small reads after huge ones
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `many_large_reads_of_one_row`, `reads_and_events_over_many_large_rows` | They wait until every epoch is done before they demand the small reads. | Accepted. A read may be refused after 15 s, so the old ones asserted a speed. The load, the bound on memory and the four answers are the same, and room that leaks still fails them. |
+| `held_calls.rs`, `placements.rs`, `hand_over.rs`, `outages.rs` | Their logs give receipts back. | Accepted, as the protocol has changed. |
+| `divergence/lost_disks.rs`, in place of `gaps.rs` | A changed replay must halt after the loss of any disks, and an unchanged rebuild must start. | Stricter. It was not run on the old code. |
+| the simulation | A run with a planted flaw may stop with `Changed` as well as `Diverged`. | Accepted. Other runs still fail on any stop, and no result may now leave before its receipt. |

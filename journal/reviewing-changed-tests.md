@@ -366,3 +366,26 @@ A reader who had not written these changes checked them.
 | `only_jars_of_a_known_checksum_are_mended` | It expects a third jar. | Stricter, as that jar's checksum is tested too. |
 | `up_restarts_whatever_is_down_and_down_keeps_the_data` | It also expects a refusal without the controller's folder. | Only an addition. The text that it expects comes from the new check alone. |
 | the publisher's stories | They were split into modules. | Sorted, the lines are the same but for headings, imports and visibility. |
+
+
+## Rest, spread leaders and one old lane
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the simulation's `expect_rest` | It watches once more after an idle checkpoint. | Accepted. The old check forbade what the next one demands. The excuse needs a table that expires and 30 s without an epoch, counts once, and the log must then stand still for as long as before. |
+| `more_servers_share_the_lanes_…` | Its election timeout is 2 s in place of 50 ms. | Accepted. A lane goes to its first choice only after five healthy seconds, as documented. The old test demanded that move even where heartbeats came 50 ms late, so it asserted the machine's speed. No leader fails in it, and its assertions and patience are unchanged. It no longer shows that move at the default timeout. |
+| `lose_a_lane_and_its_shards_disk` | It waited for the witness's deposition. | Undone. The old test was right, and the wait hid [a bug](bug-node-without-lanes-ran-unannounced.md). |
+| the same | It puts back only the old lane, and allowed a balance of 23 or 24. | The old one was wrong, as a transfer that got no answer may run. But the new one was looser. It now repeats that transfer and demands 24. |
+
+## Receipts, and small reads after huge ones
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `many_large_reads_of_one_row`, `reads_and_events_over_many_large_rows` | They wait until every epoch is done before they demand the small reads. | Accepted. A read may be refused after 15 s, so the old ones asserted a speed. The load, the bound on memory and the four answers are the same, and room that leaks still fails them. |
+| `held_calls.rs`, `placements.rs`, `hand_over.rs`, `outages.rs` | Their logs give receipts back. | Accepted, as the protocol has changed. |
+| `divergence/lost_disks.rs`, in place of `gaps.rs` | A changed replay must halt after the loss of any disks, and an unchanged rebuild must start. | Stricter. It was not run on the old code. |
+| the simulation | A run with a planted flaw may stop with `Changed` as well as `Diverged`. | Accepted. Other runs still fail on any stop, and no result may now leave before its receipt. |

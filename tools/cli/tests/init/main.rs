@@ -8,6 +8,7 @@ mod site;
 mod starting_over;
 mod starting_tables;
 mod stores;
+mod twins;
 
 use std::collections::BTreeSet;
 use std::fs;

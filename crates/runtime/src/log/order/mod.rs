@@ -15,6 +15,7 @@ mod servers;
 mod store_copies;
 mod store_moves;
 mod testimony;
+mod twins;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -143,7 +144,9 @@ impl OrderLog {
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
         if !setup.only_replays {
-            tasks.spawn(store_copies::announce(setup.clone()));
+            let token = watch::Sender::new(None);
+            tasks.spawn(store_copies::announce(setup.clone(), token.clone()));
+            tasks.spawn(twins::undo(witnesses.clone(), token));
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));
         let (missed, missing_marks) = watch::channel(Vec::new());

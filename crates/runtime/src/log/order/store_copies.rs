@@ -25,12 +25,13 @@ const ROUNDS_PER_READING: usize = 20;
 /// The nodes that use another copy than this one does. It is `None` until that is known.
 pub(super) type Elsewhere = Option<Vec<String>>;
 
-/// Leaves this node's token in its store, and tells the others of it for ever.
-pub(super) async fn announce(setup: Arc<Setup>) -> Result<()> {
-    let token = rand::random();
-    patiently(|| setup.checkpoint_store.leave_token(&setup.own.name, token)).await?;
+/// Leaves this node's first token in its store, and tells the others of the `latest` for ever.
+pub(super) async fn announce(setup: Arc<Setup>, latest: watch::Sender<Option<u64>>) -> Result<()> {
+    let first = rand::random();
+    patiently(|| setup.checkpoint_store.leave_token(&setup.own.name, first)).await?;
+    latest.send_replace(Some(first));
     loop {
-        setup.bulletins.send_token(token);
+        setup.bulletins.send_token(latest.borrow().unwrap_or(first));
         sleep(INTERVAL).await;
     }
 }

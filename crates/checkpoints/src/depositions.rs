@@ -87,6 +87,10 @@ impl CheckpointStore {
         }
     }
 
+    pub(super) async fn has_depositions(&self) -> Result<bool> {
+        Ok(self.objects.list(DEPOSITIONS).await?.iter().any(|it| is_number(it.stem(), 20, 10)))
+    }
+
     /// Lowest first.
     async fn deposition_numbers(&self, node: &str) -> Result<Vec<u64>> {
         let listed = self.objects.list(&format!("{DEPOSITIONS}/{node}")).await?;

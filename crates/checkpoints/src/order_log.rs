@@ -28,10 +28,12 @@ impl CheckpointStore {
         Ok(Some(servers))
     }
 
-    /// Whether this is a cluster whose nodes have run. A checkpoint shows that if the mark is lost.
+    /// Whether this is a cluster whose nodes have run. If the mark is lost, a checkpoint shows
+    /// that, or else the deposition that a node makes before it reads the order log.
     pub async fn has_used_log_servers(&self) -> Result<bool> {
         let has_checkpoint = self.checkpoints().await?.pop() > Some(Epoch(0));
         Ok(self.log_servers().await?.is_some()
+            || self.has_depositions().await?
             || has_checkpoint && self.identity_in(0).await?.is_cluster())
     }
 

@@ -104,6 +104,15 @@ fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
 }
 
 #[test]
+fn an_export_has_every_event_if_the_record_of_the_log_servers_is_lost_before_any_checkpoint() {
+    let (site, _log, node) = running_ledger();
+    drop(node);
+    fs::remove_file(site.path("old/order-log.json")).unwrap();
+    site.succeeds("snapshot export --config old.toml --out export");
+    assert_eq!(sorted_rows(&site.path("export"), "entries").len(), 1);
+}
+
+#[test]
 fn a_store_that_has_lost_its_record_of_the_log_servers_is_not_taken_for_one_that_never_ran() {
     let (site, _log, node) = running_ledger();
     site.succeeds("snapshot export --config old.toml --out export");

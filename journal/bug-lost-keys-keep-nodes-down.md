@@ -16,9 +16,14 @@ A node has no other copy of them, and replaying them needs an order log that is 
 **Keys without a spare** kept their shard down for good, as only a running lane forgets keys. A node now starts without them, and raises `stored_keys_lost`. A checkpoint counts each cohort's records, so the node knows which cohorts are incomplete.
 Until those are forgotten it orders no keyed request that it does not know in full, and says nothing of one, so that a sibling with the keys can answer. Waiting requests keep the lane's time moving.
 Letting in requests by their `Idempotency-Time` was rejected: a client that changes it between tries is safe today, and would not be.
-If a lost request goes on in batches after the checkpoint, its later pieces join the incomplete cohort that ends last. Should that be the wrong one of several, a sibling that has the keys disagrees, and the ledger halts. That was only reasoned.
 
 **The test.** `a_node_puts_back_the_keys_that_it_has_read_or_made_if_they_are_lost_or_corrupt` in the suite `checkpointing`, and `keys_and_results_that_the_checkpoint_store_loses_are_put_back_by_the_running_ledger` in `embedded`.
 Without a spare: `a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_window_has_passed` in `outages`, and `a_ledger_starts_without_keys_that_are_lost_or_corrupt_and_says_so` in `embedded`.
 
 **The attack.** A node [wrote its spares into another ledger's store](bug-spares-reach-another-history.md), which is fixed. A restart before the patrol's next step still loses the spares.
+
+**The second attack.** An idle cluster that had lost its keys, with a window of 5 s, took keyed requests again 43 s after the first one came. Requests for other lanes never waited.
+But a lost request may go on in batches after the checkpoint, and the node must then guess the cohort of its later pieces. If a sibling has the keys and the guess is wrong, their checkpoints differ, and the ledger halts.
+It took the incomplete cohort that ends last, which was wrong for every request without a client's key if keyed ones were lost too. It now takes the last that such a request could have joined.
+`they_agree_on_a_request_that_a_checkpoint_has_cut_in_two` in the engine's own tests failed before. The guess is still wrong for an older request that a retry takes up again, if a newer cohort is incomplete too.
+`they_agree_on_an_older_request_that_is_taken_up_again` is the expected failure. The cure is for a later piece to name its cohort, which changes the format of batches, and was not begun.

@@ -3,6 +3,9 @@
 //! The index holds no results, only their numbers. A key counts for as long as its cohort is in the
 //! lane's [`KeyWindow`], so forgetting many keys is one step, and their memory is freed later.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -113,10 +116,17 @@ impl KeyTable {
         KeyTable { lane, slots, sweep_from, incomplete, restored }
     }
 
-    /// Of the remembered cohorts that lack some keys, the one whose window ends last.
-    pub fn incomplete_cohort(&self, window: &KeyWindow) -> Option<u32> {
+    /// Whether a cohort that is remembered lacks some keys.
+    pub fn lacks_keys(&self, window: &KeyWindow) -> bool {
+        self.incomplete.iter().any(|&id| window.index_of(id).is_some())
+    }
+
+    /// The likeliest cohort of a lost key, whose window ends no later than `latest`. A request that
+    /// a checkpoint has cut in two is the newest in it, and so is in the last of those.
+    fn incomplete_cohort(&self, window: &KeyWindow, latest: LedgerTime) -> Option<u32> {
         let remembered = self.incomplete.iter().filter_map(|&id| window.index_of(id));
-        remembered.map(|index| &window.cohorts()[index]).max_by_key(|it| it.ends).map(|it| it.id)
+        let cohorts = remembered.map(|index| &window.cohorts()[index]);
+        cohorts.max_by_key(|it| (it.ends <= latest, it.ends)).map(|it| it.id)
     }
 
     /// Whether a lost record may have said that some lines of this request have run. One without a
@@ -125,7 +135,7 @@ impl KeyTable {
         let is_whole = |(_, known): (_, Known)| {
             known.pieces().map(|it| u32::from(it.count)).sum::<u32>() == u32::from(request.lines)
         };
-        self.incomplete_cohort(window).is_some()
+        self.lacks_keys(window)
             && (request.is_keyed || request.after < self.restored)
             && !self.find(request.key, window).is_some_and(is_whole)
     }
@@ -207,8 +217,9 @@ impl KeyTable {
                 0 => Some(state.keys.cohort_for(piece, *retention, (epoch, time))),
                 // The key may have been forgotten while this piece was on its way into the log.
                 // If it is lost instead, this piece must count once a backup brings it back.
-                _ => (self.find(key, &state.keys).map(|(entry, _)| entry.cohort))
-                    .or_else(|| self.incomplete_cohort(&state.keys)),
+                _ => (self.find(key, &state.keys).map(|(entry, _)| entry.cohort)).or_else(|| {
+                    self.incomplete_cohort(&state.keys, *retention.ends_for(piece, time).end())
+                }),
             };
             if let Some(cohort) = cohort {
                 state.keys.count(cohort, piece, *retention);

@@ -207,7 +207,7 @@ impl Posts {
 
     /// Whether the lane remembers keys that the checkpoint store had lost when this replica started.
     pub(super) fn lacks_keys(&self, head: &Head) -> bool {
-        self.keys.incomplete_cohort(&head.state.keys).is_some()
+        self.keys.lacks_keys(&head.state.keys)
     }
 
     /// Whether requests wait for keys to be forgotten. Only a batch moves the lane's time.

@@ -11,7 +11,7 @@
 //! When the lanes are [dealt anew](crate::dealing), each *inherits* the cohorts of those that had any of
 //! its slots. No key is copied: a cohort names the records in the checkpoints that hold its keys.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use ledgerline_api::erased::{LedgerTime, SLOTS};
@@ -43,6 +43,15 @@ impl Retention {
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u32::MAX);
         let (window_ms, grace_ms) = (millis(settings.key_window), millis(settings.key_grace));
         Retention { window_ms, grace_ms, most_traces: settings.most_traces }
+    }
+
+    /// When the window of this piece's key may end, if the key is new at this time.
+    pub fn ends_for(self, piece: &Piece, time: LedgerTime) -> RangeInclusive<LedgerTime> {
+        // Without a client's key, all copies come from one receipt, and need only the grace period.
+        let window_ms = if piece.is_keyed { u64::from(self.window_ms) } else { 0 };
+        let earliest = time.plus(Duration::from_millis(window_ms));
+        let slack = Duration::from_millis((window_ms + u64::from(self.grace_ms)) / COHORTS);
+        earliest..=earliest.plus(slack)
     }
 }
 
@@ -228,20 +237,16 @@ impl KeyWindow {
     pub fn cohort_for(
         &mut self,
         piece: &Piece,
-        Retention { window_ms, grace_ms, .. }: Retention,
+        retention: Retention,
         (epoch, time): (Epoch, LedgerTime),
     ) -> u32 {
-        // Without a client's key, all copies come from one receipt, and need only the grace period.
-        let window_ms = if piece.is_keyed { u64::from(window_ms) } else { 0 };
-        let earliest = time.plus(Duration::from_millis(window_ms));
-        let latest =
-            earliest.plus(Duration::from_millis((window_ms + u64::from(grace_ms)) / COHORTS));
-        let fits = |it: &&Cohort| it.ended.is_none() && (earliest..=latest).contains(&it.ends);
+        let allowed = retention.ends_for(piece, time);
+        let fits = |it: &&Cohort| it.ended.is_none() && allowed.contains(&it.ends);
         let mut own = self.cohorts.iter().rev().take_while(|it| it.inheritance.is_none());
         if let Some(cohort) = own.find(fits) {
             return cohort.id;
         }
-        let (id, first, ends) = (self.next_id, epoch, latest);
+        let (id, first, ends, grace_ms) = (self.next_id, epoch, *allowed.end(), retention.grace_ms);
         self.next_id += 1;
         let (pieces, inheritance, times, ended) = Default::default();
         self.cohorts.push(Cohort { id, first, pieces, inheritance, times, ends, grace_ms, ended });

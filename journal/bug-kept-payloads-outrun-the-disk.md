@@ -17,3 +17,7 @@ A disk that refuses writes is not waited for, since what fills it may go only af
 A node with memory to spare runs on as before. After 30 s it begins a state sync, since its own files may be what fills the disk. So a burst that fits neither disk nor memory stops its shard until one has room.
 `a_burst_waits_for_a_full_disk` in the suite `heavy` tests it. Its burst took an embedded ledger with 512 MiB to 2,002 before, and to at most 473 while it waited. The script peaked at 425.
 At a load average of 300, three of five runs that had waited past a state sync then touched 640 to 701 MiB for a moment once the disk was back. Where that was sampled, half was clean pages of mapped spill files, which the system can take back.
+
+**The second attack** found the cause of those peaks. A reader that went through spilled rows of under 128 KiB left their pages to a thread that sweeps every 4 ms, and which a busy machine starves.
+With that thread stopped, 2 of 4 such bursts took 809 MiB. Every check of spilled bytes now counts towards the reader's own sweep, and 13 of 13 stayed under 465. What that costs in speed was not measured.
+`a_reader_of_single_rows_lets_their_pages_go_by_itself` in the runtime's own tests failed before. The case in `heavy` allows 640 MiB again, which is what is promised.

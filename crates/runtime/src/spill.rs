@@ -177,9 +177,8 @@ impl SpillFile for Mapped {
                 self.spiller.inputs.fail(anyhow::anyhow!(problem.clone()));
                 panic!("{problem}");
             }
-            if range.len() >= LEAST_FILE_BYTES {
-                self.spiller.note_reading(block.len());
-            }
+            // A small row counts as little, or lookups of them would sweep all the time.
+            self.spiller.note_reading(block.len().min(range.len()));
         }
     }
 }
@@ -235,6 +234,23 @@ mod tests {
         assert!(catch_unwind(AssertUnwindSafe(|| read(&made))).is_err(), "it was read in silence");
         let error = received.try_recv().unwrap().err().unwrap();
         assert!(error.to_string().contains("spilled to kept are damaged"), "{error}");
+    }
+
+    /// On a busy machine, the thread that sweeps may not run for as long as such a reader takes.
+    #[test]
+    fn a_reader_of_single_rows_lets_their_pages_go_by_itself() {
+        let spiller = Spiller::new("kept".into(), 0, MemoryGauge::new(1 << 30), Inputs::new().0);
+        // With an entry here, that thread is never started.
+        spiller.mapped.lock().push(Weak::new());
+        let (mut file, rows) = (tempfile::tempfile().unwrap(), vec![7; 4 * SWEEP_EVERY_BYTES]);
+        let kept = Arc::new(spiller).keep_in(&mut file, &rows).unwrap();
+        kept.chunks(60_000).for_each(|row| _ = spilled::check(row));
+
+        let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let (_, own) = maps.split_once(&format!("\n{:08x}-", kept.as_ptr().addr())).unwrap();
+        let resident = own.split_whitespace().skip_while(|word| *word != "Rss:").nth(1);
+        let resident_bytes = resident.unwrap().parse::<usize>().unwrap() << 10;
+        assert!(resident_bytes <= 2 * SWEEP_EVERY_BYTES, "{resident_bytes} bytes are mapped");
     }
 
     #[test]

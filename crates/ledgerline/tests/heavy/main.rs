@@ -30,7 +30,7 @@ const CASES: &[Case] = &[
     ("the_largest_events_with_the_least_memory", 512, 640, only_its_own_size_rejects_an_event),
     ("millions_of_new_rows_in_one_epoch", 512, 640, millions_of_new_rows_in_one_epoch),
     ("large_rows_that_pass_between_tracks", 2048, 2048, large_rows_that_pass_between_tracks),
-    ("a_burst_waits_for_a_full_disk", 512, 1024, a_burst_waits_for_a_full_disk),
+    ("a_burst_waits_for_a_full_disk", 512, 640, a_burst_waits_for_a_full_disk),
 ];
 
 /// Small events first, so that batches are as large as they get when the burst comes.

@@ -11,3 +11,5 @@ A shard that finds its own unfinished part corrupt uploads it again, and the oth
 **What it costs.** A part's document also says whether it ends a configuration. Older builds ignore that, and a manifest whose parts they wrote is not made again. Deleting it has the ledger go on from the checkpoint before.
 
 **The test.** `a_corrupt_newest_manifest_is_made_again_as_it_was` and `a_corrupt_part_of_an_unfinished_checkpoint_is_uploaded_again` in the suite `checkpoint_store`. Both failed before.
+
+**The attack.** It was by reading, of a previous manifest that is only pinned, of lost parts, and of another format. None lets a wrong manifest be written.

@@ -11,4 +11,6 @@ Corrupt results hold their partition as lost ones do, until they are put back or
 **What it costs.** Such a part and its results stay until an operator deletes its document.
 
 **The test.** `a_corrupt_old_part_hides_no_other_results_and_keeps_no_other_garbage` and `a_corrupt_count_of_a_removed_shards_results_stops_no_collection` in the suite `checkpoint_store`, which failed before,
-and `a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back` in `results`, which was not run without the fix.
+and `a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back` in `results`, which fails without the fix too.
+
+**The attack.** It was by reading, and found nothing.

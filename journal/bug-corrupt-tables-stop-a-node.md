@@ -12,4 +12,4 @@
 
 **The attack.** Its script passed again. By reading, a disk that keeps corrupting tables holds only one set of them aside, and its node logs an error and is not ready during each restore.
 
-**No alert named the cause** of such a loop. A node that sets its tables aside, at its start or later, now raises `tables_corrupt` for an hour, with a count, also while it restores. The test above and `rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start` look for it.
+**No alert named the cause** of such a loop. A node that sets its tables aside, at its start or later, now raises `tables_corrupt` for an hour, with a count, also while it restores. The test above and `rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start` look for it, and both fail without it.

@@ -16,3 +16,5 @@ Applying them in stages was rejected, as it would put older rows on a disk whose
 **The test.** `deltas_that_have_piled_up_are_merged_a_bounded_number_at_a_time` in the suite `checkpoint_store`, and `deltas_that_have_piled_up_are_merged_before_they_are_restored` in `checkpointing`, which failed before.
 
 **The attack.** Three merges at once, each up to another checkpoint, worked on 680 deltas with deletions, between collections. Every kept checkpoint still restored, from nothing and from eight earlier epochs. Expiry and resizes were only read, and no fault was found.
+
+**The second attack,** on the restore, was by reading, and found nothing.

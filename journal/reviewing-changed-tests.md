@@ -354,3 +354,12 @@ A reader who had not written these changes checked them.
 ## `down-twice` in the independent check
 
 It now counts a process as still running only if its start time is unchanged too, since process ids are soon used again. A process that outlives `local down` keeps its start time, so a reader who had not written the change found it as strict.
+
+## Lost keys, and a burst on a full disk
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again` | It asks the store whether the keys are lost, and no longer expects a start to fail. | Accepted. The refusal was the bug. It still proves that the first files are gone and needed, and `a_ledger_starts_without_keys_…` covers the start. |
+| `a_burst_waits_for_a_full_disk` | Its bound was raised from 640 MiB to 1,024. | Undone. The peaks were [a bug](bug-kept-payloads-outrun-the-disk.md), which is fixed. |

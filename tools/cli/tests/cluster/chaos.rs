@@ -1,7 +1,9 @@
 //! `chaos`: every promise holds under faults, and a ledger that breaks one does not pass.
 
+use std::collections::HashSet;
 use std::fs;
-use std::process::Command;
+use std::path::Path;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use ledgerline_config::Config;
@@ -11,6 +13,31 @@ use ledgerline_trials::load::{Accounts, Load};
 use tempfile::TempDir;
 
 use crate::BINARY;
+
+const SHOWN_LOG_LINES: usize = 60;
+
+/// The trial's folder goes with the test, and its seed does not repeat its timing. So a failure
+/// shows what each process said of itself.
+fn assert_success(output: &Output, dir: &Path) {
+    if output.status.success() {
+        return;
+    }
+    let mut files =
+        Vec::from_iter(dir.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
+    files.retain(|file| file.extension().is_some_and(|it| it == "log" || it == "status"));
+    files.sort();
+    for file in files {
+        let bytes = fs::read(&file).unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        // Retries would crowd out what led to them, so only the last of each kind is shown.
+        let mut kinds = HashSet::new();
+        let is_new = |line: &&str| kinds.insert(line.replace(|it: char| it.is_ascii_digit(), ""));
+        let lines = Vec::from_iter(text.lines().rev().filter(is_new).take(SHOWN_LOG_LINES));
+        eprintln!("{}:", file.display());
+        lines.iter().rev().for_each(|line| eprintln!("{line}"));
+    }
+    panic!("{}", String::from_utf8_lossy(&output.stderr));
+}
 
 #[test]
 fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
@@ -22,7 +49,7 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
     // Only unsynced sources lose their tails with the power, which is the harder case.
     chaos.arg("--unsynced-sources");
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     let verdict = String::from_utf8_lossy(&output.stdout);
     assert!(verdict.starts_with("chaos passed"));
     let has_tried_keys = !verdict.contains(" 0 answers repeated") && !verdict.contains(" 0 reuses");
@@ -37,7 +64,7 @@ fn every_promise_holds_while_a_broker_is_slow_or_sidelined_and_others_fail() {
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 1 --wallets 2000 --rate 500 --patience 300".split(' '));
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
@@ -49,7 +76,7 @@ fn every_promise_holds_through_faults_of_log_servers() {
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
@@ -61,7 +88,7 @@ fn every_promise_holds_while_lanes_change_under_faults() {
     chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
     chaos.args(["--reconfigure", "--change-lanes", "--operations", "resize,replace-log-disks"]);
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     let verdict = String::from_utf8_lossy(&output.stdout);
     assert!(verdict.starts_with("chaos passed") && !verdict.contains(" 0 answers repeated"));
 }
@@ -165,7 +192,7 @@ fn drive(steps: &str, flags: &[&str]) {
     chaos.args("chaos --driven --shards 1 --brokers 0 --wallets 2000 --patience 300".split(' '));
     chaos.arg("--dir").arg(dir.path().join("trial")).stdin(fs::File::open(orders).unwrap());
     let output = chaos.args(flags).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, &dir.path().join("trial"));
     let reports = String::from_utf8(output.stdout).unwrap();
     let errors: Vec<_> = reports.lines().map(|line| crate::json(line)["error"].take()).collect();
     assert_eq!(errors, vec![serde_json::Value::Null; steps.lines().count() + 1]);
@@ -177,7 +204,7 @@ fn operate(operations: &str) {
     chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 500 --patience 300".split(' '));
     chaos.args(["--faults", "kill-nodes", "--operations", operations]);
     let output = chaos.arg("--dir").arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
@@ -202,7 +229,7 @@ fn treat_every_epoch_as_large(faults: &str) {
     chaos.args("chaos --shards 3 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
     chaos.args(tuning.iter().flat_map(|line| ["--tune", line]));
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
@@ -213,7 +240,7 @@ fn every_promise_holds_beside_a_steady_foreign_writer_on_the_results() {
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
@@ -224,7 +251,7 @@ fn every_promise_holds_through_floods_of_huge_reads_and_their_replay() {
     chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
     chaos.args(["--faults", "huge-reads,kill-nodes", "--rounds", "4"]);
     let output = chaos.arg("--dir").arg(dir.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_success(&output, dir.path());
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 

@@ -58,6 +58,8 @@ pub(crate) struct Outlet {
     spilling: bool,
     /// How many results were published, and since when, while more wait.
     stalled: Option<(u64, Duration)>,
+    /// Whether the last read left more to count, which may take long.
+    is_counting: bool,
 
     leading: bool,
     /// Whether this replica's hedged write was needed, and no sibling has caught up since.
@@ -185,9 +187,11 @@ impl Outlet {
 
     pub fn read(&mut self, end: &End, asked_at: Duration, now: Duration, settings: &Settings) {
         self.check_at = now + settings.check_interval;
-        let doubt = match self.survey.read(end) {
+        let finding = self.survey.read(end);
+        self.is_counting = matches!(finding, Finding::Unfinished);
+        let doubt = match finding {
             Finding::Unfinished => {
-                (self.end, self.spilling, self.check_at) = (None, true, now);
+                (self.end, self.check_at) = (None, now);
                 return;
             }
             Finding::Unproven(doubt) => Some(doubt),
@@ -468,12 +472,13 @@ impl Outlet {
         batch
     }
 
-    /// Whether results have waited for long with none published, whatever the reason is.
+    /// Whether results have waited for long with none published, whatever the reason is, or may have to.
     pub fn is_stalled(&mut self, now: Duration, settings: &Settings) -> bool {
         let published = self.published();
         self.stalled.take_if(|(count, _)| *count != published);
-        published < self.made
-            && now >= self.stalled.get_or_insert((published, now)).1 + settings.spill_after
+        let has_waited = published < self.made
+            && now >= self.stalled.get_or_insert((published, now)).1 + settings.spill_after;
+        has_waited || self.is_counting
     }
 
     /// Lets go of results that could be recalled, if they are published or must wait for long.

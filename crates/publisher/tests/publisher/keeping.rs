@@ -140,3 +140,16 @@ fn a_few_results_of_a_stalled_partition_stay_in_memory() {
     assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
     assert_eq!(story.ends(0, 0), "write 0: 0..5");
 }
+
+/// A broker that was deposed, or has just taken over, can answer a read so.
+#[test]
+fn a_read_that_ends_early_makes_only_many_results_wait_in_the_checkpoints() {
+    for (backlog_bytes, next) in [(1 << 20, "write 0: 1..50"), (100, "recall 1")] {
+        let mut story = Story::at(0, Settings { backlog_bytes, ..Settings::default() });
+        story.publish(1, 0..50, true);
+        story.handle(Input::Checkpointed(Epoch(1)));
+        assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
+        assert_eq!(story.finds(1..1, Found::Batches(Vec::new()), None), "read 0");
+        assert_eq!(story.ends(1, 1), next);
+    }
+}

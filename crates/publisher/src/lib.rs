@@ -319,14 +319,18 @@ impl Publisher {
         for (&partition, outlet) in &mut self.outlets {
             let is_stalled = outlet.is_stalled(now, &self.settings);
             // The clients of posted events do not wait for Kafka, so neither does their memory.
-            let must_spill =
-                partition.is_posted() || (is_stalled && outlet.waiting_bytes() > share_bytes);
+            let must_spill = partition.is_posted()
+                || (is_stalled && outlet.recallable_bytes(self.checkpointed) > share_bytes);
             outlet.free(self.checkpointed, must_spill);
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
             published.extend(outlet.newly_published(partition));
             flushed.extend(outlet.newly_flushed().map(|count| (partition, count)));
-            waiting_bytes += outlet.unpublished_bytes();
+            // A stalled partition's later results go with the next checkpoint, if they are many.
+            waiting_bytes += match is_stalled {
+                true => outlet.recallable_bytes(self.checkpointed),
+                false => outlet.unpublished_bytes(),
+            };
         }
         self.outputs.extend((!published.is_empty()).then_some(Output::Published(published)));
         self.outputs.extend((!flushed.is_empty()).then_some(Output::Flushed(flushed)));

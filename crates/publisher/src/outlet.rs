@@ -498,12 +498,17 @@ impl Outlet {
 
     /// The bytes that only publishing can free. The engine bounds those that a checkpoint frees.
     pub fn unpublished_bytes(&self) -> u64 {
-        if self.spilling { 0 } else { self.waiting_bytes() }
+        if self.spilling { 0 } else { self.bytes_after(|it| it.end() <= self.published()) }
     }
 
-    /// The bytes of the kept results that are not published.
-    pub fn waiting_bytes(&self) -> u64 {
-        let index = self.kept.partition_point(|kept| kept.results.end() <= self.published());
+    /// The bytes that spilling would free now. They do not grow while the checkpoint store is down.
+    pub fn recallable_bytes(&self, checkpointed: Epoch) -> u64 {
+        self.unpublished_bytes().saturating_sub(self.bytes_after(|it| it.epoch <= checkpointed))
+    }
+
+    /// The bytes of the kept results that follow the earlier ones.
+    fn bytes_after(&self, is_earlier: impl Fn(&Results) -> bool) -> u64 {
+        let index = self.kept.partition_point(|kept| is_earlier(&kept.results));
         self.kept.get(index).map_or(0, |kept| self.made_bytes - kept.bytes_before)
     }
 

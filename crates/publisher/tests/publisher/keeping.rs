@@ -153,3 +153,17 @@ fn a_read_that_ends_early_makes_only_many_results_wait_in_the_checkpoints() {
         assert_eq!(story.ends(1, 1), next);
     }
 }
+
+/// Letting go of the few would free next to nothing, and stop the partition until the store is back.
+#[test]
+fn results_that_pile_up_in_an_outage_of_the_store_push_out_no_earlier_ones() {
+    let mut story = Story::at(0, Settings { backlog_bytes: 1000, ..Settings::default() });
+    story.publish(1, 0..5, true);
+    story.handle(Input::Checkpointed(Epoch(1)));
+    story.publish(2, 5..500, true);
+    assert!(story.said(|it| matches!(it, Output::Backlog(true))));
+    story.now += Settings::default().spill_after * 2;
+    assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
+    assert!(story.said(|it| matches!(it, Output::Backlog(false))));
+    assert_eq!(story.ends(0, 0), "write 0: 0..500");
+}

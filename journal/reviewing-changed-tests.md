@@ -389,3 +389,12 @@ A reader who had not written these changes checked them.
 | `held_calls.rs`, `placements.rs`, `hand_over.rs`, `outages.rs` | Their logs give receipts back. | Accepted, as the protocol has changed. |
 | `divergence/lost_disks.rs`, in place of `gaps.rs` | A changed replay must halt after the loss of any disks, and an unchanged rebuild must start. | Stricter. It was not run on the old code. |
 | the simulation | A run with a planted flaw may stop with `Changed` as well as `Diverged`. | Accepted. Other runs still fail on any stop, and no result may now leave before its receipt. |
+
+## Lost keys, and a burst on a full disk
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again` | It asks the store whether the keys are lost, and no longer expects a start to fail. | Accepted. The refusal was the bug. It still proves that the first files are gone and needed, and `a_ledger_starts_without_keys_…` covers the start. |
+| `a_burst_waits_for_a_full_disk` | Its bound was raised from 640 MiB to 1,024. | Undone. The peaks were [a bug](bug-kept-payloads-outrun-the-disk.md), which is fixed. |

@@ -58,6 +58,8 @@ pub(crate) struct Outlet {
     spilling: bool,
     /// How many results were published, and since when, while more wait.
     stalled: Option<(u64, Duration)>,
+    /// Whether the last read left more to count, which may take long.
+    is_counting: bool,
 
     leading: bool,
     /// Whether this replica's hedged write was needed, and no sibling has caught up since.
@@ -185,9 +187,11 @@ impl Outlet {
 
     pub fn read(&mut self, end: &End, asked_at: Duration, now: Duration, settings: &Settings) {
         self.check_at = now + settings.check_interval;
-        let doubt = match self.survey.read(end) {
+        let finding = self.survey.read(end);
+        self.is_counting = matches!(finding, Finding::Unfinished);
+        let doubt = match finding {
             Finding::Unfinished => {
-                (self.end, self.spilling, self.check_at) = (None, true, now);
+                (self.end, self.check_at) = (None, now);
                 return;
             }
             Finding::Unproven(doubt) => Some(doubt),
@@ -468,12 +472,13 @@ impl Outlet {
         batch
     }
 
-    /// Whether results have waited for long with none published, whatever the reason is.
+    /// Whether results have waited for long with none published, whatever the reason is, or may have to.
     pub fn is_stalled(&mut self, now: Duration, settings: &Settings) -> bool {
         let published = self.published();
         self.stalled.take_if(|(count, _)| *count != published);
-        published < self.made
-            && now >= self.stalled.get_or_insert((published, now)).1 + settings.spill_after
+        let has_waited = published < self.made
+            && now >= self.stalled.get_or_insert((published, now)).1 + settings.spill_after;
+        has_waited || self.is_counting
     }
 
     /// Lets go of results that could be recalled, if they are published or must wait for long.
@@ -493,12 +498,17 @@ impl Outlet {
 
     /// The bytes that only publishing can free. The engine bounds those that a checkpoint frees.
     pub fn unpublished_bytes(&self) -> u64 {
-        if self.spilling { 0 } else { self.waiting_bytes() }
+        if self.spilling { 0 } else { self.bytes_after(|it| it.end() <= self.published()) }
     }
 
-    /// The bytes of the kept results that are not published.
-    pub fn waiting_bytes(&self) -> u64 {
-        let index = self.kept.partition_point(|kept| kept.results.end() <= self.published());
+    /// The bytes that spilling would free now. They do not grow while the checkpoint store is down.
+    pub fn recallable_bytes(&self, checkpointed: Epoch) -> u64 {
+        self.unpublished_bytes().saturating_sub(self.bytes_after(|it| it.epoch <= checkpointed))
+    }
+
+    /// The bytes of the kept results that follow the earlier ones.
+    fn bytes_after(&self, is_earlier: impl Fn(&Results) -> bool) -> u64 {
+        let index = self.kept.partition_point(|kept| is_earlier(&kept.results));
         self.kept.get(index).map_or(0, |kept| self.made_bytes - kept.bytes_before)
     }
 

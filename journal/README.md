@@ -132,7 +132,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Bugs
 
 Each file says how one bug showed, its cause, the fix, what that costs, and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
-[One comparison](cost-of-the-fixes.md) measures what the fixes cost together.
+[One comparison](cost-of-the-fixes.md) measures what the fixes cost together. [A fresh review](reviewing-the-fixes.md) read all of them again.
 
 ### In Kafka, and in our use of it
 
@@ -148,6 +148,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After starting over, the sources were never trimmed](bug-inherited-sources-never-trimmed.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
+- [`kafka lost-disk` could elect a replica that lacked acknowledged events](bug-lost-disk-elects-a-stale-replica.md)
 - [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
 - [A writer that raced under the ledger's producer id swallowed a batch of results](bug-racing-writer-swallowed-results.md)
@@ -185,10 +186,12 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A local cluster that was stopped while it shrank never came back](bug-local-shrink-never-returns.md)
 - [A power cut soon after a first start could empty every new log server](bug-new-folders-were-not-synced.md)
 - [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
+- [A node without lanes answered clients while the store said that no lane need wait for it](bug-node-without-lanes-ran-unannounced.md)
 - [One lane came back old, and the nodes of other shards could not prove it](bug-old-lane-without-a-witness.md)
 - [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
 - [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
 - [One log server's restart on slow disks made the ledger wait for a dead node](bug-slow-election-waits-for-a-dead-node.md)
+- [A second process under a node's name stopped all trimming](bug-twin-stops-the-trimming.md)
 - [A lane that was not in use held the ledger up](bug-unused-lanes-hold-the-ledger-up.md)
 
 ### In commands
@@ -226,14 +229,15 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An embedded order log that had lost its end started in silence](bug-embedded-log-loses-its-end.md)
 - [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
 - [A slow node called a healthy checkpoint store damaged](bug-healthy-store-called-damaged.md)
-- [`kafka lost-disk` could elect a replica that lacked acknowledged events](bug-lost-disk-elects-a-stale-replica.md)
 - [A lost `ledger.json` went unnoticed until no node could start](bug-lost-identity-goes-unnoticed.md)
 - [A lost file of idempotency keys kept every node from starting](bug-lost-keys-keep-nodes-down.md)
 - [A lost file of results raised no alert](bug-lost-results-go-unnoticed.md)
+- [A ledger that 61cd04c made let any later build misread its rows](bug-older-ledger-misreads-rows.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
 - [A forgotten node wrote its parts into a ledger that had started over](bug-spares-reach-another-history.md)
 - [A new version read old rows as other values](bug-upgrade-misreads-rows.md)
+- [`results accept-changes` on a running ledger let a later hotfix change results](bug-waiver-outlives-its-start.md)
 
 ### In the HTTP API, its clients, and other ports
 
@@ -267,6 +271,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An event that ate all memory could not be rejected](bug-poison-that-eats-memory.md)
 - [An event that ended the process was never named](bug-poison-that-ends-the-process.md)
 - [A restore of rows that compress well outgrew the node's memory](bug-restore-outgrows-memory.md)
+- [After a short stall of a broker, results waited for the checkpoint store](bug-short-stall-made-results-need-the-store.md)
 - [An event that overflowed the stack by a little passed its trial](bug-stack-overflow-passes-its-trial.md)
 - [A stall added minutes to the ledger's time, so rows expired early](bug-stall-expires-rows-early.md)
 - [Large rows in one conflict group exhausted the memory of a node with many cores](bug-tracks-exhaust-memory.md)
@@ -281,10 +286,12 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
 - [`chaos` passed a request that ran after it was said to have expired](bug-chaos-passes-a-request-that-runs-after-expiring.md)
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
+- [A copy with a damaged leader epoch won the election, and its partition took no more writes](bug-damaged-leader-epoch-wins-the-election.md)
 - [The test of `doctor` outran a slow broker](bug-doctors-test-outruns-a-slow-broker.md)
 - [The simulation took an idle checkpoint for a log that keeps growing](bug-idle-checkpoint-fails-a-seed.md)
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
+- [An event ran again after the sign of its batch's leader epoch had flipped](bug-negative-leader-epoch-ran-an-event-twice.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
 - [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)

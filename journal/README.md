@@ -139,6 +139,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Aborted events ran, and committed ones vanished, on brokers that users bring](bug-aborted-events-ran-on-users-brokers.md)
 - [A power cut just after formatting left a broker unable to start](bug-broker-cannot-start-after-formatting.md)
 - [One flipped bit, or one old disk, erased a source on all three brokers](bug-damaged-broker-erases-a-source.md)
+- [A copy with a damaged leader epoch won the election, and its partition took no more writes](bug-damaged-leader-epoch-wins-the-election.md)
 - [One empty broker disk erased a whole source](bug-empty-broker-erases-a-source.md)
 - [One empty controller disk brought all of Kafka down](bug-empty-controller-breaks-kafka.md)
 - [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](bug-fix-topics-left-transactions-unsynced.md)
@@ -150,6 +151,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
 - [`kafka lost-disk` could elect a replica that lacked acknowledged events](bug-lost-disk-elects-a-stale-replica.md)
 - [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
+- [An event ran again after the sign of its batch's leader epoch had flipped](bug-negative-leader-epoch-ran-an-event-twice.md)
 - [A power cut erased results that were over 12 minutes old](bug-power-cut-erased-old-results.md)
 - [A writer that raced under the ledger's producer id swallowed a batch of results](bug-racing-writer-swallowed-results.md)
 - [A restarted broker said that it led, and refused writes](bug-restarted-broker-refuses-writes.md)
@@ -286,12 +288,10 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
 - [`chaos` passed a request that ran after it was said to have expired](bug-chaos-passes-a-request-that-runs-after-expiring.md)
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
-- [A copy with a damaged leader epoch won the election, and its partition took no more writes](bug-damaged-leader-epoch-wins-the-election.md)
 - [The test of `doctor` outran a slow broker](bug-doctors-test-outruns-a-slow-broker.md)
 - [The simulation took an idle checkpoint for a log that keeps growing](bug-idle-checkpoint-fails-a-seed.md)
 - [A test took a key that had outlived its window for a double run](bug-key-outlives-its-window-in-a-test.md)
 - [Our tests and documents believed that librdkafka sends each event once](bug-librdkafka-repeats-events.md)
-- [An event ran again after the sign of its batch's leader epoch had flipped](bug-negative-leader-epoch-ran-an-event-twice.md)
 - [A seed of real nodes did not replay, though its digests were equal](bug-simulator-confuses-inodes.md)
 - [`verify` condemned a correct `too_large`](bug-verify-condemns-too-large.md)
 - [`verify` passed ledgers that had lost results, or everything](bug-verify-passes-wrong-ledgers.md)

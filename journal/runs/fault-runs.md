@@ -42,12 +42,12 @@ and the mended Kafka 4.2.2. Four runs at a time shared a 32-core VM with other w
 | `embedded.py`; the promises that need a quiet cluster, and A4 to A6, by hand | | | held |
 | full and failing disks of an embedded ledger (D85) | | | **did not start**, twice, for a wrong import path |
 
-- **A shard without a lane has no witness.** All log disks came back old, and all nodes were wiped but one, which had run and answered the lost epochs. It read no lane, so nothing waited for it, and it proved nothing.
+- **[A shard without a lane has no witness.](../bug-old-lane-without-a-witness.md)** All log disks came back old, and all nodes were wiped but one, which had run and answered the lost epochs. It read no lane, so nothing waited for it, and it proved nothing.
   If it had been killed, ten answered events vanished and their epochs were given out again, with no halt. If it had been paused, a client got an answer from the second history before the halt, which said "replicas disagree".
-- **31036.** The twin replaced a running node's token in the checkpoint store, and that node never wrote its own again. Nodes that restarted later took it for one on another copy of the store, and trimmed nothing.
+- **31036.** The twin [replaced a running node's token](../bug-twin-stops-the-trimming.md) in the checkpoint store, and that node never wrote its own again. Nodes that restarted later took it for one on another copy of the store, and trimmed nothing.
   A script of 22 s shows the same false `split_store`, which ends when the twinned node restarts.
-- **Folders.** A log server and a node each make their own folder, and never sync its parent. ext4 hides that, so only the trace shows it. Of the other names that a synced file depends on, 1,777 were synced, and the rest belong to caches and temporary files.
-- **Upgrading.** No page said how to upgrade from 61cd04c. Every process must be stopped first. `unsafe_topic` is then right, since the results topics lack `flush.messages=100`, and `init --fix-topics` ends it.
+- **Folders.** A log server and a node each make their own folder, and [never sync its parent](../bug-new-folders-were-not-synced.md). ext4 hides that, so only the trace shows it. Of the other names that a synced file depends on, 1,777 were synced, and the rest belong to caches and temporary files.
+- **Upgrading.** No page said how to upgrade from 61cd04c, as [one now does](../../docs/upgrading.md). Every process must be stopped first. `unsafe_topic` is then right, since the results topics lack `flush.messages=100`, and `init --fix-topics` ends it.
 - **31027.** Without Kafka the judge knows only the events that were answered. One request was in doubt when its ledger ended, and had run, which is allowed. Its row was the only objection.
 - **The count.** Of the 115 promises, 90 held within the limits that their lines state, 24 were broken and one, D85, was not checked. These runs broke B1, B2, B11, B12, D1, D10, D16, D26, D66 and D90.
   The open bugs of that commit, whose scripts were not run again, also break B6 to B9, D6, D11, D12, D15, D41, D46, D53, D58, D77 and D80. D94 held only as far as it can without containers.

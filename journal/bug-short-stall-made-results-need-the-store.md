@@ -18,7 +18,7 @@ The engine bounds the later ones, and stalled partitions still hold back no even
 for theirs. With the first version of the fix the trial passed, and reading found the read that ends early. But at a load of 600 the brokers starved for minutes. That version counted all waiting results,
 so a minute into the outage partitions passed their shares, dropped their few checkpointed results, and waited for the store after all. Another such run ran out of its 60 s of patience with no result asked of the store, as brokers
 were short of replicas in sync. So starved brokers alone can give the same symptom.
-A failed `chaos` test now prints each process's status and log.
+With the whole fix the staged trial passed at a load of 400, and no partition of results waited for the store. A failed `chaos` test now prints each process's status and log.
 
 These are the other ways in which a ledger that serves can come to need the store. They were read, and not staged.
 

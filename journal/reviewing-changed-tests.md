@@ -354,3 +354,47 @@ A reader who had not written these changes checked them.
 ## `down-twice` in the independent check
 
 It now counts a process as still running only if its start time is unchanged too, since process ids are soon used again. A process that outlives `local down` keeps its start time, so a reader who had not written the change found it as strict.
+
+## Rewinding a reader, and the third mended jar
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the harness of `replaced_topics.rs` | It takes `Rewind` for `Follow`. | It had become weaker, since a reader no longer goes back for `Follow` there. The three tests of damaged epochs now require `Rewind`. |
+| `a_last_batch_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` | Its second reader gets `Rewind`. | Accepted, as the engine now sends that. No assertion changed. |
+| `only_jars_of_a_known_checksum_are_mended` | It expects a third jar. | Stricter, as that jar's checksum is tested too. |
+| `up_restarts_whatever_is_down_and_down_keeps_the_data` | It also expects a refusal without the controller's folder. | Only an addition. The text that it expects comes from the new check alone. |
+| the publisher's stories | They were split into modules. | Sorted, the lines are the same but for headings, imports and visibility. |
+
+
+## Rest, spread leaders and one old lane
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the simulation's `expect_rest` | It watches once more after an idle checkpoint. | Accepted. The old check forbade what the next one demands. The excuse needs a table that expires and 30 s without an epoch, counts once, and the log must then stand still for as long as before. |
+| `more_servers_share_the_lanes_…` | Its election timeout is 2 s in place of 50 ms. | Accepted. A lane goes to its first choice only after five healthy seconds, as documented. The old test demanded that move even where heartbeats came 50 ms late, so it asserted the machine's speed. No leader fails in it, and its assertions and patience are unchanged. It no longer shows that move at the default timeout. |
+| `lose_a_lane_and_its_shards_disk` | It waited for the witness's deposition. | Undone. The old test was right, and the wait hid [a bug](bug-node-without-lanes-ran-unannounced.md). |
+| the same | It puts back only the old lane, and allowed a balance of 23 or 24. | The old one was wrong, as a transfer that got no answer may run. But the new one was looser. It now repeats that transfer and demands 24. |
+
+## Receipts, and small reads after huge ones
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `many_large_reads_of_one_row`, `reads_and_events_over_many_large_rows` | They wait until every epoch is done before they demand the small reads. | Accepted. A read may be refused after 15 s, so the old ones asserted a speed. The load, the bound on memory and the four answers are the same, and room that leaks still fails them. |
+| `held_calls.rs`, `placements.rs`, `hand_over.rs`, `outages.rs` | Their logs give receipts back. | Accepted, as the protocol has changed. |
+| `divergence/lost_disks.rs`, in place of `gaps.rs` | A changed replay must halt after the loss of any disks, and an unchanged rebuild must start. | Stricter. It was not run on the old code. |
+| the simulation | A run with a planted flaw may stop with `Changed` as well as `Diverged`. | Accepted. Other runs still fail on any stop, and no result may now leave before its receipt. |
+
+## Lost keys, and a burst on a full disk
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again` | It asks the store whether the keys are lost, and no longer expects a start to fail. | Accepted. The refusal was the bug. It still proves that the first files are gone and needed, and `a_ledger_starts_without_keys_…` covers the start. |
+| `a_burst_waits_for_a_full_disk` | Its bound was raised from 640 MiB to 1,024. | Undone. The peaks were [a bug](bug-kept-payloads-outrun-the-disk.md), which is fixed. |

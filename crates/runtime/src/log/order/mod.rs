@@ -15,6 +15,7 @@ mod servers;
 mod store_copies;
 mod store_moves;
 mod testimony;
+mod twins;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -114,6 +115,11 @@ impl OrderLog {
             judged: watch::Sender::default(),
             awaited: watch::Sender::default(),
         });
+        // The check of its lanes holds any other replica back until it has deposed. This one would
+        // run epochs at once, while the store still says that no lane need wait for it.
+        if identity.layout.lanes_of(*shard).next().is_none() {
+            witnesses.depose(&[]).await?;
+        }
         tasks.spawn(last_read.keep((provenance.clone(), witnesses.ran.subscribe())));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
         tasks.spawn(witnesses.clone().testify_on_other_lanes());
@@ -143,7 +149,9 @@ impl OrderLog {
         let (compared, elsewhere) = watch::channel(None);
         // A replay borrows the nodes' names, and must leave their tokens alone.
         if !setup.only_replays {
-            tasks.spawn(store_copies::announce(setup.clone()));
+            let token = watch::Sender::new(None);
+            tasks.spawn(store_copies::announce(setup.clone(), token.clone()));
+            tasks.spawn(twins::undo(witnesses.clone(), token));
         }
         tasks.spawn(store_copies::compare(setup.clone(), compared));
         let (missed, missing_marks) = watch::channel(Vec::new());

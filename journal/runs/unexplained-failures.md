@@ -40,3 +40,18 @@ These were written down before 61cd04c and never diagnosed. This is what is know
 | [Some ten tests](../failures-under-load.md) failed under load, and so did [a run of the heavy suite](../kafka-edges-review.md), with no output kept. | **Unknown.** Three causes were found then, and [a clash of inodes](../bug-simulator-confuses-inodes.md) since. The heavy suite came within 6 MiB of its bound on memory, so its failure may have been a real one. |
 | `bench` stalled for 5 to 9 s under backpressure. | Explained and fixed in 89797f3: checkpoints ran at a low priority. |
 | A p99 of 8.2 s [during the first merge of layers](../inserted-tables.md), and some stalls of about a second. | Real, and only half explained. It is a matter of speed, as those runs passed `verify`. It was not tried again. |
+
+## A flood of huge reads on a starved machine
+
+At a load of 500, `every_promise_holds_through_floods_of_huge_reads_and_their_replay` failed with seed 2425858830792396: 32 partitions gave no result for 300 s during its second flood. Its logs were not kept.
+The first of them was `transfers-4`, which fits exactly the partitions of shard 1. The producer had sent 633,000 events in 241 s at a rate of 1,000, so its requests to the only broker were mostly failing.
+
+Alone, that seed passed in 60 s. It was then run with every process on one core of a busy machine, once with a build from before receipts. Both runs were stopped early.
+
+| build | first recovery | second | median of the epochs logged as slow |
+| --- | --- | --- | --- |
+| before receipts | 58 s | 25 s | 2.4 s |
+| with receipts | 61 s | 43 s | 3.4 s |
+
+So the later build is slower when starved, and its longest waits were mostly for receipts. It did not stall, and reading found no way for receipts or a full disk's wait to stop that run.
+One guess is left, which was not tried. A publisher writes only upon an end that it asked for in the last 3 s, so a broker that always takes longer to answer stops all of a shard's results.

@@ -65,26 +65,46 @@ impl Init {
         if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
             kafka::fix(brokers, &application).await?.iter().for_each(|it| println!("Set {it}"));
         }
-        if checkpoint_store.identity().await?.is_some() {
-            let identity = checkpoint_store.current_identity().await?;
-            identity.check(&application, &config)?;
-            identity.check_not_ended()?;
-            identity.check_layout(&application, &config)?;
-            self.check_tables_were_loaded(&application, &config, &checkpoint_store).await?;
-            if let Some(brokers) = &config.kafka {
-                let lost =
-                    kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
-                lost.iter().for_each(|message| println!("Warning: {message}"));
+        if checkpoint_store.identity().await?.is_none() {
+            let made = self.make(&application, &config, &checkpoint_store).await;
+            // The last request of an `init` that was killed may have reached the store only now.
+            if made.is_ok() || !matches!(checkpoint_store.identity().await, Ok(Some(_))) {
+                return made;
             }
-            let has_source = self.from.is_some() || self.from_store.is_some();
-            let tables = if has_source { " No tables were loaded." } else { "" };
-            println!(
-                "{} holds this ledger already, and the topics that it has are in order.{tables}",
-                checkpoint_store.url()
-            );
-            return Ok(());
         }
+        self.check_existing(&application, &config, &checkpoint_store).await
+    }
 
+    async fn check_existing(
+        &self,
+        application: &Arc<Application>,
+        config: &Config,
+        checkpoint_store: &CheckpointStore,
+    ) -> anyhow::Result<()> {
+        let identity = checkpoint_store.current_identity().await?;
+        identity.check(application, config)?;
+        identity.check_not_ended()?;
+        identity.check_layout(application, config)?;
+        self.check_tables_were_loaded(application, config, checkpoint_store).await?;
+        if let Some(brokers) = &config.kafka {
+            let lost = kafka::check(brokers, identity.version_in(application)?, &identity).await?;
+            lost.iter().for_each(|message| println!("Warning: {message}"));
+        }
+        let has_source = self.from.is_some() || self.from_store.is_some();
+        let tables = if has_source { " No tables were loaded." } else { "" };
+        println!(
+            "{} holds this ledger already, and the topics that it has are in order.{tables}",
+            checkpoint_store.url()
+        );
+        Ok(())
+    }
+
+    async fn make(
+        &self,
+        application: &Arc<Application>,
+        config: &Config,
+        checkpoint_store: &CheckpointStore,
+    ) -> anyhow::Result<()> {
         checkpoint_store.claim().await?;
         let origin = match &self.from_store {
             Some(named) => {
@@ -95,30 +115,26 @@ impl Init {
                         "name the old ledger's configuration file and no --epoch, and the copy \
                          will hold every event. {MAY_LACK_EVENTS}"
                     );
-                    snapshot::open_up_to_date(
-                        &application,
-                        &Config::load(Path::new(named))?,
-                        false,
-                    )
-                    .await?;
+                    snapshot::open_up_to_date(application, &Config::load(Path::new(named))?, false)
+                        .await?;
                 }
                 Origin::Store(old, self.epoch)
             }
             None => Origin::Folder(self.from.clone()),
         };
-        let exported = origin.past(&application).await?;
+        let exported = origin.past(application).await?;
         let Some(brokers) = &config.kafka else {
             self.check_nothing_is_missing(&exported, None)?;
-            let identity = Identity::draw(&application, &config, None);
-            let loaded = origin.load(&application, &identity.layout, &checkpoint_store).await?;
-            self.create(&config, &checkpoint_store, &identity, Vec::new(), loaded).await?;
+            let identity = Identity::draw(application, config, None);
+            let loaded = origin.load(application, &identity.layout, checkpoint_store).await?;
+            self.create(config, checkpoint_store, &identity, Vec::new(), loaded).await?;
             println!(
                 "Created the ledger in {}. It takes only posted events.",
                 checkpoint_store.url()
             );
             return Ok(());
         };
-        let mut prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
+        let mut prepared = kafka::prepare(brokers, application, checkpoint_store).await?;
         // The records that `latest` passes over have not run, so they are not ours to delete.
         if self.start != Some(Start::Latest) {
             exported.bequeath_sources(&mut prepared.identity);
@@ -126,21 +142,19 @@ impl Init {
         self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
         let trimmed = &prepared.identity.created_sources;
         let starts_at = async |positions| {
-            prepared
-                .starts_at(brokers, &application, self.start, positions, &checkpoint_store)
-                .await
+            prepared.starts_at(brokers, application, self.start, positions, checkpoint_store).await
         };
         let mut starts = starts_at(&exported.positions).await?;
-        let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
-        let loaded = origin.load(&application, &identity.layout, &checkpoint_store).await?;
+        let identity = Identity::draw(application, config, Some(prepared.identity.clone()));
+        let loaded = origin.load(application, &identity.layout, checkpoint_store).await?;
         let positions = loaded.1.positions.clone();
         if positions != exported.positions && self.start != Some(Start::Latest) {
             starts = starts_at(&positions).await?;
         }
-        self.create(&config, &checkpoint_store, &identity, starts, loaded).await?;
+        self.create(config, checkpoint_store, &identity, starts, loaded).await?;
 
         println!("Created the ledger in {}", checkpoint_store.url());
-        let names = TopicNames::new(brokers, &application);
+        let names = TopicNames::new(brokers, application);
         for stream in names.streams() {
             println!("  events: {}, results: {}", names.source(stream), names.results(stream));
             if !trimmed.contains(names.source(stream)) {

@@ -51,6 +51,19 @@ fn an_init_that_failed_can_be_repeated_with_corrected_locations() {
     site.succeeds("snapshot export --config new.toml --out out");
 }
 
+/// An earlier `init` that was killed can win such a race too, by a request that reaches the store late.
+#[test]
+fn an_init_that_loses_the_race_to_one_with_the_same_tables_counts_as_a_repeat() {
+    let site = Site::new();
+    site.describe("new", &["store"]);
+    let outputs = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(|| site.succeeds(INIT))).map(|it| it.join().unwrap())
+    });
+    assert_eq!(outputs.iter().filter(|it| it.contains("Created the ledger")).count(), 1);
+    site.succeeds("snapshot export --config new.toml --out out");
+    assert!(fs::read_to_string(site.path("out/wallets.csv")).unwrap().contains("1,USD,1000000"));
+}
+
 #[test]
 fn objects_of_others_that_come_to_lie_in_a_store_are_never_deleted() {
     let site = Site::new();

@@ -210,6 +210,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Exports from a backup of the checkpoint store ruined the real one](bug-exports-from-a-backup-trim-the-log.md)
 - [`--from` a folder without tables made an empty ledger](bug-from-folder-without-tables.md)
 - [A failed `init` with several locations could not be repeated](bug-init-with-locations-not-repeatable.md)
+- [A repeated `init` failed with "already holds a ledger"](bug-late-request-fails-a-repeated-init.md)
 - [A ledger was made in a location that held other data](bug-ledger-made-in-a-used-location.md)
 - [`local down` on a moved folder reported success, and stopped nothing](bug-local-down-misses-a-moved-folder.md)
 - [A node on an abandoned copy of the checkpoint store ruined the real one](bug-node-on-old-copy-of-store.md)

@@ -55,3 +55,11 @@ Alone, that seed passed in 60 s. It was then run with every process on one core 
 
 So the later build is slower when starved, and its longest waits were mostly for receipts. It did not stall, and reading found no way for receipts or a full disk's wait to stop that run.
 One guess is left, which was not tried. A publisher writes only upon an end that it asked for in the last 3 s, so a broker that always takes longer to answer stops all of a shard's results.
+
+Three more chaos tests failed in that same check, which shared a slow machine with other work. In each, a request to Kafka timed out or was refused, which starved brokers would explain. None was changed.
+
+| test | seed | what happened |
+| --- | --- | --- |
+| `…when_every_epoch_is_treated_as_large` | 7867539769217525 | Kafka answered `NotLeaderOrFollower` to the trial, before any fault. |
+| `…while_a_broker_is_slow_or_sidelined_and_others_fail` | 4498154878712609 | `kafka restore` was not done after 60 s, as the broker kept gaining and losing the lead. |
+| `…follows_the_runbooks_for_topics_and_clocks` | 139047165913101 | `topics replace` got no answer from Kafka in time. |

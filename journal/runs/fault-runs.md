@@ -3,6 +3,41 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## The check repeated on b3a0765
+
+Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) once more, with new seeds and with steps that aim at receipts, witnesses, leader epochs and a damaged store.
+The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2. Rows marked * ran on 1143edc, a little earlier. The runs shared a 32-core VM with the full test suite, at load averages of 60 to 480, and had to make room for it, so this check is narrower than the last.
+**No run lost an event or got a wrong answer. One failed over a node that took 116 s to start.**
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts with Kafka and transactions: 128 wrong leader epochs in two turns, each on one broker's disk, beside a change of leader or where the nodes would read on; 21 disks cut | 33011 | 79,000 | passed. The second turn held partitions, until that disk was replaced. The first held none |
+| power cuts with three controllers: an empty one starts beside one that is behind; an empty broker; 24 disks cut | 33032 | 23,000 | passed |
+| power cuts with Kafka: lost files of keys, a corrupt manifest, and old log disks; 55 disks cut | 33013 | 47,000 | **failed** `progress`, as the step wanted new keys answered during the documented hold for lost keys; no other judge objected |
+| lost keys again, with a step that waits for that hold | 33033 | | the hold ended after 75 s, with a window of 30 s. **Stopped** unjudged in a later step, to free the machine |
+| * old log disks with one witness, once in a shard without a lane; exports of the halted ledger, killed and repeated; the newer disks put back; new rounds of receipts on empty nodes; 173 disks cut | 33001, 33004 | 16,000 | both passed |
+| the same, and then a change of lanes; 41 disks cut | 33034 | 1,600 | **failed** `progress` in step 3 of 4, by an error in the check, which finds no other count of lanes if it began with one; no other judge objected |
+| * corrupt manifests after cuts; `ledger.json` and keys damaged under running nodes; full log disks through a cut; 45 disks cut | 33002 | 4,700 | passed |
+| power cuts with S3: a resize beside a dead node, and a node that is given up; 9 disks cut | 33017 | 105,000 | **failed** `progress` in step 2 of 5; see below. No other judge objected |
+| power cuts with the crowd: a shard's disks full, and images; the embedded ledger, 8 drawn steps | 33018, 33024 | 125,000 | both passed |
+| a ledger of 61cd04c, upgraded after a cut in a change of lanes, then resized and exported; 30 disks cut | 33019 | 9,900 | passed |
+| `--brokers 0`: garbage, a twin, a flood, a pause, restarts, collection and a split, much as in 31036 | 33022 | 87,000 | passed |
+| `tools/fuzz`: three poison events beside changes of lanes or shards | 33020 | | passed |
+| `edges.py` | 33014 | | passed |
+| by hand: the power goes as a withdrawal is answered, and empty nodes replay it with a fee, 8 times, 3 of them after a new round | 33023 | | held. Each replay halted, and the right logic then started with every answer standing |
+| * its first form, 10 times | 33003 | | held, but proves less, as an earlier withdrawal could give the fee away |
+| by hand: full and failing disks of an embedded ledger (D85), on both commits | | | held |
+| the last check's three findings: a witness without a lane (paused *, and killed), the twin, and unsynced folders * | | | none showed again. The trace still lists caches, temporary files and `order-log.end`, which is written again if it is lost |
+| more controllers' faults; more old log disks; `embedded.py` | 33012, 33015 | | **stopped** unjudged within their first minute, to free the machine |
+
+- **33017.** At a load average of about 480, a node that had been down restored its small tables ten times in a row, at 6 to 15 s each but for the last, and ran after 116 s. Its sibling served meanwhile.
+  `layout apply` waited for it, and was approved just as the check's two minutes ended. The nodes then finished the change. By reading, the loop that reads keys repeats the loop that restores tables, each for as long as its rounds get shorter,
+  and restores have a low priority. It was seen once, and not run again.
+- **33011.** The broker with the second turn's damage was not back in sync for every partition after 45 s. The step does not record which partitions it led in the first turn, so that turn may have proved little.
+- **The count.** Of the 115 promises, 54 held within the limits of these runs, 14 were broken and 47 were not checked. These runs broke none, unless 33017 counts against B9.
+  The README's open bugs, whose scripts were not run again, break B2, B6, B8, B9, B11, B12, D3, D6, D11, D12, D15, D41, D46 and D77.
+  Not checked were D14, D20, D22, D24, D25, D28, D35, D37, D38, D42 to D45, D48 to D56, D60, D62, D63, D67, D69 to D72, D76, D80, D81, D86, D88, D90 to D94, and A3 to A9. So no run judged the change to sidelining.
+
 ## The check repeated on 9a852df
 
 Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) again, with new seeds and with steps that had never run. The ledger had the prebuilt RocksDB

@@ -132,7 +132,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Bugs
 
 Each file says how one bug showed, its cause, the fix, what that costs, and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
-[One comparison](cost-of-the-fixes.md) measures what the fixes cost together. [A fresh review](reviewing-the-fixes.md) read all of them again.
+[Two comparisons](cost-of-the-fixes.md) measure what the fixes cost together. [A fresh review](reviewing-the-fixes.md) read all of them again.
 
 ### In Kafka, and in our use of it
 

@@ -14,3 +14,5 @@ A client with the role `write`, or any client of a ledger without tokens, still 
 **The tests.** `busy_readers_in_every_place_let_a_writer_in` and `reads_with_large_answers_leave_room_for_large_results`.
 
 **The attack.** By reading only. A reader's request that is under way still gets its answer, and the largest read still fits. A read that is refused holds the posts' quarter for an instant, in which a post with large results could still get 504.
+
+**A bug of the fix.** The larger pool also let one post's answer grow a quarter past its limit, which `answers_that_outgrow_their_share_are_refused_and_give_their_room_back` caught. Each answer is now capped at that limit again.

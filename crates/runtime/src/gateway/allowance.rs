@@ -11,14 +11,24 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// What one answer may take. It holds its share of the pool until it is dropped.
 pub struct Allowance {
     typical_bytes: usize,
+    most_extra_bytes: usize,
     extra: Mutex<OwnedSemaphorePermit>,
 }
 
 impl Allowance {
     /// An answer may take `typical_bytes`, and draws on `pool` for any more.
     pub fn new(typical_bytes: usize, pool: &Arc<Semaphore>) -> Arc<Allowance> {
+        Allowance::capped(typical_bytes, pool, usize::MAX)
+    }
+
+    /// The same, but it draws at most `most_extra_bytes`, however much the pool has.
+    pub fn capped(
+        typical_bytes: usize,
+        pool: &Arc<Semaphore>,
+        most_extra_bytes: usize,
+    ) -> Arc<Allowance> {
         let nothing = pool.clone().try_acquire_many_owned(0).expect("the pool is never closed");
-        Arc::new(Allowance { typical_bytes, extra: Mutex::new(nothing) })
+        Arc::new(Allowance { typical_bytes, most_extra_bytes, extra: Mutex::new(nothing) })
     }
 
     /// Makes room for an answer of this size in all, if there is any.
@@ -34,6 +44,9 @@ impl Allowance {
     }
 
     fn grow_to(&self, extra_bytes: usize, left_bytes: usize) -> bool {
+        if extra_bytes > self.most_extra_bytes {
+            return false;
+        }
         let mut extra = self.extra.lock();
         let missing = u32::try_from(extra_bytes.saturating_sub(extra.num_permits()));
         let more = extra.semaphore().clone().try_acquire_many_owned(missing.unwrap_or(u32::MAX));

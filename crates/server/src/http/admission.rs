@@ -64,7 +64,8 @@ impl Admission {
 
     /// Lets the answer in `room` be about `typical_bytes` for certain, and more while there is room.
     pub fn allow(&self, room: &mut Room, typical_bytes: usize) -> Arc<Allowance> {
-        let allowance = Allowance::new(REQUEST_BYTES + typical_bytes, &self.large_answers);
+        let allowance =
+            Allowance::capped(REQUEST_BYTES + typical_bytes, &self.large_answers, self.pool_bytes);
         room.allowance.insert(allowance).clone()
     }
 

@@ -287,6 +287,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After `full-disk`, the checks excused an exit however much later it came](bug-a-full-disk-excuses-any-later-exit.md)
 - [`bench` ran out of files with the `--clients` that the documents advise](bug-bench-runs-out-of-files.md)
 - [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
+- [`chaos` failed when Kafka fenced a broker during its last look](bug-chaos-fails-on-a-fenced-broker.md)
 - [`chaos` passed a request that ran after it was said to have expired](bug-chaos-passes-a-request-that-runs-after-expiring.md)
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
 - [The test of `doctor` outran a slow broker](bug-doctors-test-outruns-a-slow-broker.md)

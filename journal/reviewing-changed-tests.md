@@ -398,3 +398,11 @@ A reader who had not written these changes checked them.
 | --- | --- | --- |
 | `keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again` | It asks the store whether the keys are lost, and no longer expects a start to fail. | Accepted. The refusal was the bug. It still proves that the first files are gone and needed, and `a_ledger_starts_without_keys_…` covers the start. |
 | `a_burst_waits_for_a_full_disk` | Its bound was raised from 640 MiB to 1,024. | Undone. The peaks were [a bug](bug-kept-payloads-outrun-the-disk.md), which is fixed. |
+
+## Two tests that failed on a busy machine
+
+Someone who wrote neither change read both.
+
+- **`chaos`'s last look at the brokers** [now bears a passing error](bug-chaos-fails-on-a-fenced-broker.md). The first form retried with a patience of its own, which the reader found looser. It now uses the wait that was there, as the reader proposed.
+- **`unmended_kafka_elects_a_bad_disk empty`** once gave no verdict. In one staging of each order, published Kafka left the partition without a leader if the empty broker returned last, and lost the events if that returned first or second.
+  The script now starts it first, with the same workload and verdict, which the reader found as strict. With `mended`, the order is still left to chance.

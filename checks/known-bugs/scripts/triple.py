@@ -65,8 +65,8 @@ class Triple(Rig):
         where = ["--dir", self.dir / name, "--host", "127.0.0.1", "--port", port, "--controllers", f"127.0.0.1:{PORT + 9}"]
         self.spawn(name, "local", role, *where, *settings, *more)
 
-    def start_brokers(self):
-        for n in range(3):
+    def start_brokers(self, brokers=range(3)):
+        for n in brokers:
             self.server(f"broker{n}", "broker", PORT + n, "--id", n, "--brokers", 3)
 
     def metadata(self, broker):

@@ -22,7 +22,13 @@ with Triple() as rig:
         damaged = bytearray(segment(2).read_bytes())
         damaged[100] ^= 1
         segment(2).write_bytes(damaged)
-    rig.start_brokers()
+    if "empty" in sys.argv and "mended" not in sys.argv:
+        # If the empty broker returns last, Kafka leaves the partition without a leader, which hides the loss.
+        rig.start_brokers([2])
+        eventually(lambda: 2 in rig.metadata(2)[0], "the empty broker is back")
+        rig.start_brokers([0, 1])
+    else:
+        rig.start_brokers()
     # Only once this is acknowledged have the brokers been through an election, whatever old metadata they show.
     eventually(lambda: rig.produce(transfer("last", 1, 2, 1)), "the partition takes events again")
     rig.await_in_sync(0, 1, 2)

@@ -20,12 +20,10 @@ A first fix covered only that very case. A review then staged five more, with th
 
 **What it costs.** Two or three more requests after a lost tail. A replica that has read past a lost tail before its sibling's batch comes reads those records once more.
 A tail that really is lost holds its partition if a batch with the cleaner's mark, or a gap, has taken the place of the last record. The way out of that is `topics replace`.
-A position of the earlier release still cannot know its own last batch under another epoch, until the ledger has read one more.
 
 **The test.** In the engine, `records_that_a_sibling_has_ordered_are_not_ordered_again_under_a_later_leader_epoch` and `a_record_that_sorts_before_a_siblings_damaged_batch_is_not_passed_over`.
 On a broker, `a_last_batch_but_one_whose_leader_epoch_is_damaged_after_it_was_read_does_not_run_again` and the tests of `believed_epochs.rs`. Each failed without the fix.
 The engine's simulation loses tails, so it now sends readers back too. The races were not staged with whole nodes.
 
 **The attack.** By reading, no change of leader, failover or lost tail makes this repeat or drop a record, and a rewind cannot loop, as a chunk that begins at the tail is always taken.
-One flipped bit still [ran an event twice](bug-negative-leader-epoch-ran-an-event-twice.md). So do two adjacent batches that claim the same later epoch, which is open as `two_damaged_leader_epochs_repeat_events`.
-A producer that repeats a lost tail leaves the same log, so holding that would strike a healthy ledger. The same goes for a position without a trail.
+One flipped bit still [ran an event twice](bug-negative-leader-epoch-ran-an-event-twice.md). So did [two adjacent batches](bug-two-damaged-leader-epochs-ran-events-twice.md) that claim the same later epoch.

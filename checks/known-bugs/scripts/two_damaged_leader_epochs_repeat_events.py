@@ -1,8 +1,8 @@
-"""The last two batches of a leader epoch have run, and both are then damaged to claim the next epoch.
+"""In an unsynced source, the last two batches of a leader epoch have run, and both are then damaged to claim the next epoch.
 A broker that has crashed believes that. It looks just like a lost tail that the producer has sent again, so both run again."""
 from brokers import *
 with Ledger() as rig:
-    rig.begin(1)
+    rig.begin(1, kafka="allow_event_loss_on_power_cut = true")
     path, places = rig.dir / f"broker0/data/transfers-0/{0:020}.log", []
     def send(id): places.append(path.stat().st_size + 12), produce(0, batch([transfer(id, 1, 2, 1)], producer=(1000 + ord(id), 0, 0)))
     def results():

@@ -141,16 +141,18 @@ impl Connection {
     /// Whether this leader may be wrong to say that a record which was read under `leader_epoch` is
     /// lost. It says so too if it believes a damaged leader epoch at or before that `offset`.
     ///
-    /// If the offset may have been passed without a record, `is_record` is false.
+    /// If the offset may have been passed without a record, `is_record` is false. `may_be_read` says
+    /// whether a batch there may be the one that was read, though it has a later epoch.
     pub async fn may_have_kept(
         &self,
         (partition, topic_id): (&TopicPartition, TopicId),
         (leader_epoch, offset): (i32, i64),
         is_record: bool,
+        may_be_read: impl Fn(Landmark) -> bool,
     ) -> Result<bool> {
         let log_end = self.end_of_epoch(partition, self.leader_epoch(partition)?).await?;
         Ok(match self.look_at((partition, topic_id), offset).await? {
-            Sight::Batch(it) => it.leader_epoch <= leader_epoch,
+            Sight::Batch(it) => it.leader_epoch <= leader_epoch || may_be_read(it),
             Sight::Rewritten => true,
             Sight::Gap => is_record,
             // It is above a new leader's high watermark for a moment.

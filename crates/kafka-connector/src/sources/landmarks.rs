@@ -144,8 +144,13 @@ impl Landmarks {
         // The newest landmark may lie beyond the position.
         let newest = trail.last().map_or(-1, |newest| newest.1);
         let (partition, last) = ((name, self.topics.id(&name.topic)), newest.max(offset - 1));
+        // A producer that repeats a lost tail leaves such a batch too, but a synced source loses none.
+        let may_be_read = |it: Landmark| {
+            let is_same = |read: &(_, _, _)| (read.1, read.2) == (it.offset, it.checksum);
+            self.is_synced && trail.last().is_none_or(|read| end < read.1 && is_same(read))
+        };
         let leader = self.leader_of(name).await?;
-        leader.may_have_kept(partition, (leader_epoch, last), newest >= end).await
+        leader.may_have_kept(partition, (leader_epoch, last), newest >= end, may_be_read).await
     }
 
     async fn check(

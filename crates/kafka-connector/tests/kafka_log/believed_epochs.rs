@@ -143,6 +143,28 @@ async fn a_batch_with_a_damaged_leader_epoch_does_not_run_again_whatever_is_left
     source.assert_held_from(Position::new(after_f.leader_epoch, 3)).await;
 }
 
+/// It looks like a lost tail that a producer has sent again, but the source is synced.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_batches_do_not_run_again_though_all_of_them_claim_a_later_leader_epoch() {
+    let source = Source::new().await;
+    let (mut batches, after_f) = (source.damaged(), source.after_f);
+    batches[3][FORMAT_AT - 1] = batches[4][FORMAT_AT - 1];
+    source.crash_with(&batches);
+    let mut held = Vec::new();
+    // A ledger that an earlier release has made has no trail.
+    for at in [after_f, Position::new(after_f.leader_epoch, after_f.offset)] {
+        let node = source.ledger.start().await;
+        node.follow(0, at);
+        node.assert_held_by_a_leader_epoch();
+        held.push((node, at));
+    }
+
+    source.crash_with(&source.healthy);
+    for (node, mut at) in held {
+        assert_eq!(node.values_until(&mut at, "g"), ["g"]);
+    }
+}
+
 /// The reader has long trusted its connection when it hears what its sibling has read elsewhere.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_is_overtaken_does_not_go_back_for_a_batch_with_a_damaged_leader_epoch() {

@@ -11,4 +11,7 @@ The complete replica then cut its log to match.
 
 **The test.** `the_command_does_not_elect_a_replica_that_is_behind_but_ends_in_a_later_leader_epoch`, in `tools/cli/tests/sidelining/lost_disk.rs`.
 
-**The attack.** It was only read. Among complete replicas the command still goes by the epochs, so a lost disk together with a flipped epoch can bring [the stall of that election](bug-damaged-leader-epoch-wins-the-election.md).
+**The attack.** Among complete replicas the command still went by the epochs. So beside a lost disk, a copy with a flipped epoch and a torn end was elected, though the third had every record.
+The command now has [the controller's rule](bug-damaged-leader-epoch-wins-the-election.md) too: a log that ends in an epoch that has not begun loses to any sound, complete one that is at least as long.
+Where Kafka lists no survivor as complete, any sound one counts. That costs one more request for a damaged log, and none for others.
+The test is `a_copy_that_has_lost_records_is_not_elected_for_a_leader_epoch_that_has_not_begun` in `kafka_log`, which failed without it. Unmended brokers were not staged.

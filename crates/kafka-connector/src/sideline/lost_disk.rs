@@ -4,11 +4,13 @@
 //! nothing. The others then cut their logs to match. So the partition must get another leader first.
 
 use std::collections::BTreeSet;
+use std::slice;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ledgerline_kafka::{
-    BrokerId, Client, Partition, ReplicaOrders, TRANSACTION_STATE_TOPIC, TopicId, TopicPartition,
+    BrokerId, Client, Connection, Partition, ReplicaOrders, TRANSACTION_STATE_TOPIC, TopicId,
+    TopicPartition,
 };
 use tokio::time::{Instant, sleep};
 
@@ -152,6 +154,20 @@ async fn best_copy(
     }
     ranked.sort_by(|a, b| b.cmp(a));
     let complete = link.ask_reader(async |it| it.last_complete(name).await).await?;
+    // No checksum covers a leader epoch. A log that ends in one that has not begun is damaged, and
+    // counts only for its length.
+    let tips = || ranked.iter().filter_map(|&(tip, _, broker)| Some((tip?, broker)));
+    let is_unknown = !survivors.iter().any(|it| complete.contains(it));
+    let sound = tips().filter(|(tip, it)| tip.0 < epoch && (is_unknown || complete.contains(it)));
+    if let Some(sound_end) = sound.map(|(tip, _)| tip.1).max() {
+        let damaged = Vec::from_iter(tips().filter(|(tip, _)| tip.0 >= epoch).map(|it| it.1));
+        let ask = |broker: Connection| async move { broker.log_ends(slice::from_ref(name)).await };
+        for (broker, ends) in link.ask_each(damaged, ask).await {
+            if ends?.get(name).is_some_and(|end| *end <= sound_end) {
+                ranked.retain(|it| it.2 != broker);
+            }
+        }
+    }
     let known = ranked.iter().find(|(.., broker)| complete.contains(broker));
     let Some(&(Some(known_tip), _, known)) = known else { return Ok(ranked[0].2) };
     for &(.., broker) in ranked.iter().take_while(|it| it.2 != known) {

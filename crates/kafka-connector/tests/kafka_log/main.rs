@@ -1,6 +1,7 @@
 //! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
 
 mod believed_epochs;
+mod lost_disk;
 mod odd_sources;
 mod restores;
 mod retention;

@@ -34,6 +34,7 @@ The test is `a_transaction_is_held_if_its_producer_goes_on_under_a_later_epoch_w
 
 **What is still open.** One epoch, and no node running meanwhile. The source then holds the same bytes as after one healthy transaction. `__transaction_state` has the abort only until it is compacted, names no offsets,
 and cannot tell a skipped marker from a transaction that added the partition and wrote nothing there. So reading it would miss some cases and hold healthy producers.
+The only other sign is that a broker has restarted while no node ran. Holding on that would stop every transactional producer after each power cut or planned stop. Neither was built.
 
 **The attack on that look ahead.** Six Java producers with transactions v2 committed, aborted and crashed for three minutes, while brokers were killed, stopped and paused, and nodes were killed.
 Nothing was held in 11,000 transactions, each of 54,724 committed events had one result, and no aborted one ran.

@@ -17,6 +17,9 @@ We did not have `local broker` run `kafka lost-disk`. It knows neither the ledge
 If the third stays down it waits 20 s more, and a partition that has lost all its records on both waits for the third or for an operator. Kafka 3.9 keeps no such list, so there `local up` and the script guard a broker,
 and `local broker` refuses an empty folder unless it is told `--empty-disk-is-safe`. It cannot tell a new cluster by itself, so a first start needs that too. An old or damaged disk is not guarded on 3.9.
 
+**Why unmended brokers stay a known issue.** Their controller elects the bad disk as soon as it registers, and the good copies are cut a moment later. No client takes part in that, and no node need be running.
+Only whoever starts the broker can step in, as the script does for an empty disk. An old or damaged one looks sound to a launcher that sees only its own machine. The expected failure is `unmended_kafka_elects_a_bad_disk`.
+
 **The test.** `an_empty_broker_is_not_elected_and_neither_is_one_that_was_behind` in `crates/kafka/tests/brokers/bad_disks.rs`,
 `mended_brokers_lose_no_acknowledged_event_though_the_empty_one_is_simply_started` in `tools/cli/tests/sidelining/lost_disk.rs`, `tools/cli/tests/deployment/guard.rs`,
 and `a_lone_broker_of_kafka_3_9_does_not_start_on_an_empty_disk_unless_told_that_it_may`.

@@ -62,6 +62,10 @@ between the two for a whole term could record an offset from before a truncation
 **What it costs.** A dead or paused broker now stalls its partitions for about 3 s, where it was 0.4 to 0.9 s, and a slow follower for up to 3 s, where it was 0.3 s. Taking a broker to the sideline stalls its triple for as long. Those
 figures follow from the settings, and were not measured. A returned broker gets its leaderships back within 300 s, where it was 30 s. Unmended brokers can still lose records, and no client can tell whether a broker is mended.
 
+**Why unmended brokers stay a known issue.** The ledger is only a consumer there. A record that vanishes before a node has fetched it is known to nobody but its producer, and the log that is left is a valid one, with no gap.
+Fetching above the high watermark would narrow that window while a node runs, but would run events that were never acknowledged. Refusing such brokers would stop every ledger on a stock or managed Kafka, even if a client could tell them apart.
+The expected failure is `unmended_leader_loses_records`.
+
 **The test.** `a_mended_leader_commits_no_record_that_an_in_sync_replica_lacks` in `tools/local/tests/servers.rs` runs that program on the mended and on the published jars.
 `only_jars_of_a_known_checksum_are_mended` and `a_busy_moment_changes_no_leader_and_no_in_sync_replica_of_a_full_size_cluster` are beside it.
 

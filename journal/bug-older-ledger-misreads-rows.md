@@ -7,7 +7,8 @@
 **The fix.** The first node that runs such a ledger leaves its hash in `forms/VERSION.json`, by a conditional create. Nodes, exports and `init --from-store` refuse a build with another. A corrupt document is written anew, so that it stops nobody.
 
 **What is left.** The first build is trusted. The old ledger recorded nothing of the forms, and its bytes can be valid in both, so nothing can tell that build from the right one. The README lists that.
-If it was wrong, the right build is refused, and its error names the document to delete.
+Reading every row at the first start would catch only bytes that the new type rejects, and not the case that showed the bug. Asking the operator to vouch for the build would refuse every healthy upgrade, and check nothing. Neither was built.
+If the first build was wrong, the right build is refused, and its error names the document to delete.
 
 **What it costs.** Two small reads at each start of a replica, in such ledgers only.
 

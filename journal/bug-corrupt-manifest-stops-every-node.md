@@ -13,3 +13,7 @@ A shard that finds its own unfinished part corrupt uploads it again, and the oth
 **The test.** `a_corrupt_newest_manifest_is_made_again_as_it_was` and `a_corrupt_part_of_an_unfinished_checkpoint_is_uploaded_again` in the suite `checkpoint_store`. Both failed before.
 
 **The attack.** It was by reading, of a previous manifest that is only pinned, of lost parts, and of another format. None lets a wrong manifest be written.
+
+**The second attack.** Bits were flipped in manifests, in a part's document and in the identity, under keyed load on two shards, with and without a kill of every node. One kind still kept all nodes from starting:
+a flip in the digit of an older manifest's or a part's format, which no checksum covers. That passed for another release's store, and so got past everything that copes with damage.
+Now only the identity says what format a store has, and any other document that claims another is corrupt. The test is `a_document_that_claims_another_format_than_its_ledgers_counts_as_damaged`, which failed before.

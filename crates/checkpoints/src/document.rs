@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Objects;
-use super::{CheckpointStoreError, Result};
+use super::{CheckpointStoreError, IDENTITY, Result};
 
 const VERSION: u32 = 2;
 
@@ -31,6 +31,10 @@ impl Objects {
     pub fn decode<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
         let Envelope { version, checksum, content } =
             serde_json::from_slice(bytes).map_err(|error| self.corrupt(path, error))?;
+        // No checksum covers the version, and all of a ledger's documents have that of its identity.
+        if version != VERSION && path != IDENTITY {
+            return Err(self.corrupt(path, format!("it claims format {version}, not {VERSION}")));
+        }
         if version != VERSION {
             return Err(CheckpointStoreError::Refused(format!(
                 "{} is in format {version}, but this binary reads format {VERSION}; \

@@ -57,18 +57,15 @@ impl CheckpointStore {
                 Err(CheckpointStoreError::Missing { .. }) if collected < Some(newest) => {
                     collected = Some(newest);
                 }
-                // One flipped bit can also pass for another format.
-                Err(
-                    error @ (CheckpointStoreError::Corrupt { .. }
-                    | CheckpointStoreError::Refused(_)),
-                ) => {
+                Err(error @ CheckpointStoreError::Corrupt { .. }) => {
                     return match self.make_manifest_again(newest, kept.pop()).await {
                         Ok(Some(manifest)) => {
                             tracing::warn!("a manifest was made again from its parts: {error}");
                             Ok(manifest)
                         }
                         Err(outage) if outage.is_retryable() => Err(outage),
-                        Ok(None) | Err(_) => Err(error),
+                        // The whole store may be in another format, which the identity tells.
+                        Ok(None) | Err(_) => self.identity().await.and(Err(error)),
                     };
                 }
                 found => return found,

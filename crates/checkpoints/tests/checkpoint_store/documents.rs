@@ -69,6 +69,17 @@ fn a_corrupt_part_of_an_unfinished_checkpoint_is_uploaded_again() {
     ledger.assert_kept_checkpoints_restore();
 }
 
+/// Nodes go on past damage, and stop at a refusal.
+#[test]
+fn a_document_that_claims_another_format_than_its_ledgers_counts_as_damaged() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    ledger.run(2);
+    damage(&files_under(&ledger.folder().join("manifests"))[0], DAMAGES[3]);
+    let oldest = wait(ledger.checkpoint_store.checkpoints()).unwrap()[0];
+    let error = wait(ledger.checkpoint_store.manifest(oldest)).unwrap_err();
+    assert!(error.is_damage(), "{error}");
+}
+
 #[test]
 fn a_corrupt_old_part_hides_no_other_results_and_keeps_no_other_garbage() {
     let mut ledger = Ledger::in_folder(1, 3);

@@ -406,3 +406,16 @@ Someone who wrote neither change read both.
 - **`chaos`'s last look at the brokers** [now bears a passing error](bug-chaos-fails-on-a-fenced-broker.md). The first form retried with a patience of its own, which the reader found looser. It now uses the wait that was there, as the reader proposed.
 - **`unmended_kafka_elects_a_bad_disk empty`** once gave no verdict. In one staging of each order, published Kafka left the partition without a leader if the empty broker returned last, and lost the events if that returned first or second.
   The script now starts it first, with the same workload and verdict, which the reader found as strict. With `mended`, the order is still left to chance.
+
+## The lost file of keys, and tests that had not been seen to fail
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `lost_file_needs_a_backup keys` | This expected failure was dropped. | Accepted. Its bug was a ledger that did not start, which is fixed. The script would now wait for a retry's answer, which is withheld on purpose until the key's window has passed, and would call that the bug. `a_ledger_starts_without_keys_…` demands the start, the alert, the balance, and the first answer once the file is back. `a_lane_that_has_lost_keys_…` demands that no retry runs within the window. The case `results` is as strict as before. |
+| both tests of `divergence/lost_disks.rs` | none | With the comparison of receipts switched off, one found no halt, and the other read the changed row. |
+| `a_sidelined_broker_is_last_in_line_…` | none | With that step switched off, the broker stayed second, and the test failed. |
+| `up_restarts_whatever_is_down_…` | none | With the check of controllers switched off, `local up` succeeded, and the test failed. |
+
+All four passed on the same build with those guards on.

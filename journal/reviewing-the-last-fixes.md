@@ -1,0 +1,19 @@
+# Reviewing the last fixes
+
+## Sources, brokers, checkpoints, memory, `init` and HTTP
+
+**Read.** All that changed from `9a852df` to `8a69512` in the reader of sources and its rewinding, the mend, `kafka lost-disk`, sidelining's line, manifests, parts, spares and piled-up deltas, spills, `init`, the embedded folder, and the HTTP server's places and pools.
+
+**Found and fixed.**
+
+- [Two damaged leader epochs ran events twice](bug-two-damaged-leader-epochs-ran-events-twice.md). That was thought incurable, but is so only for unsynced sources.
+- [`kafka lost-disk` elected a shorter copy](bug-lost-disk-elects-a-stale-replica.md) by a leader epoch that had not begun. The controller had been mended against that, and the command had not.
+- [A flipped digit of a document's format](bug-corrupt-manifest-stops-every-node.md) kept every node from starting.
+
+**Held on real processes.** Two shards of two nodes went on under keyed load after a flipped bit in the newest, the middle or the oldest manifest, and put a corrupt identity back within 20 s.
+
+**Held by reading only.** An `init` that loses a race deletes nothing of the winner's, and checks what a repeat checks. A healthy log always ends in an epoch before that of a leaderless partition, so the election passes over none.
+No healthy batch has an epoch below -1. Readers of spilled rows hold no lock while they let pages go. `order-log.end` is never there before the identity. Only a connection that has shown no valid token is dropped in a flood.
+
+**The other open losses.** No fix is left that would spare a healthy ledger, as the files on [unmended leaders](bug-kafka-loses-acknowledged-records.md), [unmended elections](bug-empty-broker-erases-a-source.md),
+[the skipped marker](bug-aborted-events-ran-on-users-brokers.md) and [an older ledger's first start](bug-older-ledger-misreads-rows.md) now say.

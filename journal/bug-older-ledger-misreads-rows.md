@@ -13,3 +13,6 @@ If it was wrong, the right build is refused, and its error names the document to
 
 **The test.** `an_older_ledger_refuses_another_form_once_it_has_run`, in `tests/divergence/upgrades.rs`, which failed without the fix. It takes the hash out of a new ledger's identity, and does not try `init --from-store`.
 `an_older_ledger_refuses_another_form_at_its_first_start` is the expected failure.
+
+**The attack.** A cluster that the binary of 61cd04c had made was upgraded and resized, and kept its hash. A node wrote the document anew after it was garbled, emptied or deleted, and the error's advice worked.
+But commands looked at the hash only once they read rows. So [a refused build could still end the ledger](bug-refused-build-ends-an-older-ledger.md).

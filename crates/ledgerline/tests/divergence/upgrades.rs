@@ -129,12 +129,19 @@ pub fn an_older_ledger_refuses_another_form_once_it_has_run() {
     site.restart().unwrap();
     let refusal = restart_as(&mut site, RETYPED).unwrap_err();
     assert!(refusal.contains(OTHER_FORM), "{refusal}");
-    let mut export = Command::new(&site.binary);
-    export.args(["snapshot", "export", "--accept-missing-events", "--out"]).arg(site.path("out"));
-    let export = export.arg("--config").arg(site.path("ledger/ledgerline.toml")).output().unwrap();
-    let refusal = String::from_utf8_lossy(&export.stderr);
-    assert!(refusal.contains(OTHER_FORM), "{refusal}");
+    let retyped = site.binary.clone();
+    let assert_export_is_refused = |site: &Embedded, flag| {
+        let mut export = Command::new(&retyped);
+        export.args(["snapshot", "export", flag, "--out"]).arg(site.path("out"));
+        let export = export.arg("--config").arg(site.path("ledger/ledgerline.toml"));
+        let refusal = String::from_utf8(export.output().unwrap().stderr).unwrap();
+        assert!(refusal.contains(OTHER_FORM), "{refusal}");
+    };
+    assert_export_is_refused(&site, "--accept-missing-events");
     restart_as(&mut site, FIRST).unwrap();
+    // It must be refused before it has had the node end the ledger.
+    assert_export_is_refused(&site, "--final");
+    site.restart().unwrap();
     assert!(swap(&site, "b").contains("0.1.2.3"));
 }
 

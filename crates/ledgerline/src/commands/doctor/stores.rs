@@ -32,9 +32,12 @@ pub(super) async fn identity(
         return Ok(None);
     }
     let identity = store.current_identity().await?;
+    let holds_version = async {
+        anyhow::Ok(store.check_forms(&identity, identity.version_in(application)?).await?)
+    };
     let checks = [
         identity.check(application, config),
-        identity.version_in(application).map(drop),
+        holds_version.await,
         identity.check_not_ended(),
         store.check_not_halted().await.map_err(Into::into),
     ];

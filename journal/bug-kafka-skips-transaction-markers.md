@@ -16,8 +16,6 @@ test with a transactional producer fails if the pin is moved there.
 
 **A side effect.** The Zstandard library of Kafka 4.2.2 lets a forged batch in a format from before 1.0 into a log, which 4.4's does not. Its partition is held, as docs/kafka.md has always said, and nothing is lost.
 The comparison of our batch reader with Java's found that, and still runs on 4.4. The bug is open, as the expected failure `early_zstandard_holds_a_partition`.
-The `zstd` crate's feature `legacy` should read those frames, but that was not tried. It links seven old decoders into every use of the library, and their windows would escape the reader's count of its memory.
-Rejecting the batch as malformed would match Java on 4.4, but not on the release that we recommend.
-Our library reads those formats only with all its old decoders switched on, back to 0.1, and any producer could then feed that C code.
+[Reading those frames was tried](bug-early-zstandard-holds-a-partition.md), and is worse than the hold.
 
 **The attack.** The first trial passes on the merged code. A folder of the earlier release starts on mended 4.4, and keeps its records through a broker's empty disk.

@@ -40,3 +40,7 @@ is only out of its reach, and two processes may run under one name. The one that
 | the same for 15 s, and a node is killed and restarted at the end | | 0 of 40 |
 | a shard is paused for 15 s | | 0 of 40 |
 | for 90 s, log servers, shards and nodes are paused or killed at random | 122 of 688 | 0 of 659 |
+
+**A last check that the bug is cured, and not hidden.** The gateway turns an expiry into `expired` in one place only, after its seal is done, and every keyed request passes there. The first script was staged anew with a timer that resumed the log servers after 27 s.
+All 40 clients were told `expired` by both builds, so the answer has not just gone away. At 61cd04c, 25 requests ran after a read had found no trace of them. At 8a69512, 32 were not found, and none of those ran later.
+Two stagings that paused the first copy's node showed nothing on either build, as every request had run before it expired.

@@ -15,3 +15,16 @@ and then answered the slices before the event. The replay did not get as far, so
 `tracks_get_as_far_before_a_held_event_as_a_serial_run` failed without each half of that.
 
 **The second attack** only read that change, and found nothing. Jobs take the tracks' locks in one order, and only one of them can take the slices for the serial run.
+
+**Sometimes only the first event is named, and that is right.** The script of this bug ends without a verdict unless two events hang at once, and now and then they do not. Its first event writes the row that all others read.
+If that event's thread loses its core for a moment, the other tracks' jobs wait in vain and end, as they should. The last job then hangs in the second event, and nothing has begun the later two.
+The code of tracks and of the watchdog is the same as at 9a852df. We counted the threads that slept in the application beside the events that `status` named, on three cores of a busy machine. They matched in every run.
+
+| the batch | runs | events that hung, and were named |
+| --- | --- | --- |
+| as in the script | 53 | three in 52 runs, and one in 1 |
+| the first event takes 200 ms | 20 | one in every run |
+| the shared row is written last, so no track waits at its start | 40 | two in every run, as the third is behind one of them on its track |
+
+We followed one run with a single name to its end. Rejecting that event named the other two, the later of those was rejected first, and the ledger went on with the right rows.
+To make all three hang every time, idle jobs would have to stay for as long as any event runs, so we left that alone.

@@ -15,3 +15,4 @@ What held:
 - [Hung events on tracks](bug-poison-on-several-tracks.md) were all named, and [an expired request](bug-expired-request-runs-later.md) never ran later.
 
 Left open after an attempt: [early Zstandard formats](bug-early-zstandard-holds-a-partition.md).
+Two new seeds of the random programs, 8841 and 8842, ran 1.3 million events on two shards of two replicas, through five poison events, kills, wipes and a resize. The judge found no wrong answer.

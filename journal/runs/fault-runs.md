@@ -32,7 +32,7 @@ The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2. Rows marked * ra
 
 - **33017.** At a load average of about 480, a node that had been down restored its small tables ten times in a row, at 6 to 15 s each but for the last, and ran after 116 s. Its sibling served meanwhile.
   `layout apply` waited for it, and was approved just as the check's two minutes ended. The nodes then finished the change. By reading, the loop that reads keys repeats the loop that restores tables, each for as long as its rounds get shorter,
-  and restores have a low priority. It was seen once, and not run again.
+  and restores have a low priority. It was seen once, and not run again. Both are [changed now](../bug-slow-restore-goes-round.md).
 - **33011.** The broker with the second turn's damage was not back in sync for every partition after 45 s. The step does not record which partitions it led in the first turn, so that turn may have proved little.
 - **The count.** Of the 115 promises, 54 held within the limits of these runs, 14 were broken and 47 were not checked. These runs broke none, unless 33017 counts against B9.
   The README's open bugs, whose scripts were not run again, break B2, B6, B8, B9, B11, B12, D3, D6, D11, D12, D15, D41, D46 and D77.

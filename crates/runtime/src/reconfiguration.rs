@@ -233,7 +233,7 @@ impl Watch<'_> {
     /// Returns the checkpoint that the state store then holds, or `None` if the configuration has
     /// ended.
     async fn preload(&self, state_store: &Arc<StateStore>) -> Result<Option<Epoch>> {
-        let reached = checkpoint::restore(
+        let reached = checkpoint::preload(
             state_store,
             self.checkpoint_store,
             self.identity.configuration.number,

@@ -17,5 +17,5 @@ mod restore;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
 pub use self::compaction::{DAMAGE_ALERT, Retire, damage_alert};
-pub(crate) use self::restore::lost_keys_alert;
+pub(crate) use self::restore::{lost_keys_alert, preload};
 pub use self::restore::{restore, restore_with_keys};

@@ -23,9 +23,6 @@ const LOST_KEYS: &str = "the checkpoint store has lost some idempotency keys. So
     twice, this node takes no request with a key that it does not know, until their window has \
     passed. To end that sooner, put the file back from a backup and restart the node";
 
-/// If reading keys took this long, their checkpoint may no longer be the newest. Peers drop what a
-/// replay from it needs, so the replica would only state-sync and read them all again.
-const LONG_ROUND_OF_KEYS: Duration = Duration::from_millis(100);
 /// If a round of restoring took this long, the ledger may be several checkpoints further on.
 /// Restoring again is then far cheaper than replaying the order log.
 const LONG_ROUND: Duration = Duration::from_secs(5);
@@ -52,61 +49,99 @@ pub async fn restore(
     checkpoint_store: &CheckpointStore,
     configuration: u32,
 ) -> anyhow::Result<Option<Checkpoint>> {
-    let writer = background::run("restore", {
-        let state_store = state_store.clone();
-        move || state_store.writer()
-    });
-    let writer = writer.await;
-    let mut last_round = Duration::MAX;
+    restore_in_rounds(state_store, checkpoint_store, configuration, Priority::Usual).await
+}
+
+/// As [`restore`], for slots that this node is to have next. It yields to the events that the node
+/// runs meanwhile.
+pub(crate) async fn preload(
+    state_store: &Arc<StateStore>,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
+) -> anyhow::Result<Option<Checkpoint>> {
+    restore_in_rounds(state_store, checkpoint_store, configuration, Priority::Low).await
+}
+
+/// Of the threads that load rows. With a low one on busy cores, they fall behind the checkpoints.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    Usual,
+    Low,
+}
+
+async fn restore_in_rounds(
+    state_store: &Arc<StateStore>,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
+    priority: Priority,
+) -> anyhow::Result<Option<Checkpoint>> {
+    let (writer, mut last_round) = (only_writer(state_store).await, Duration::MAX);
     loop {
-        let (from, start) = (state_store.epoch(), Instant::now());
-        let reached = reach_newest(&writer, checkpoint_store, configuration)
-            .await
-            .map_err(Failure::into_cause);
-        let Some(reached) = reached.context("cannot restore the tables")? else { return Ok(None) };
+        let start = Instant::now();
+        let reached = restore_once(&writer, checkpoint_store, configuration, priority).await?;
         let round = start.elapsed();
-        if from != Some(reached.epoch()) {
-            tracing::info!(epoch = %reached.epoch(), took = ?round, "restored the tables");
-        }
-        if round < LONG_ROUND || round >= last_round {
-            return Ok(Some(reached.checkpoint));
+        if reached.is_none() || round < LONG_ROUND || round >= last_round {
+            return Ok(reached);
         }
         last_round = round;
     }
 }
 
+async fn only_writer(state_store: &Arc<StateStore>) -> Writer {
+    let state_store = state_store.clone();
+    background::run("restore", move || state_store.writer()).await
+}
+
+async fn restore_once(
+    writer: &Writer,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
+    priority: Priority,
+) -> anyhow::Result<Option<Checkpoint>> {
+    let (from, start) = (writer.store().epoch(), Instant::now());
+    let reached = reach_newest(writer, checkpoint_store, configuration, priority).await;
+    let reached = reached.map_err(Failure::into_cause).context("cannot restore the tables")?;
+    let Some(reached) = reached else { return Ok(None) };
+    if from != Some(reached.epoch()) {
+        tracing::info!(epoch = %reached.epoch(), took = ?start.elapsed(), "restored the tables");
+    }
+    Ok(Some(reached.checkpoint))
+}
+
 /// As [`restore`], and also returns the keys that `shard`'s lanes remember at that checkpoint.
 ///
 /// The keys are spread over every checkpoint of the window, so reading them can outlast several
-/// new ones. Each further round reads only what those have added.
+/// new ones. Peers drop what a replay from an older one needs, so the replica would only state-sync
+/// and read them all again. Each further round therefore adds the newer rows and keys, until the
+/// checkpoint is still the newest, or the rounds get no shorter.
 pub async fn restore_with_keys(
     state_store: &Arc<StateStore>,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
     (layout, shard): (&Layout, ShardId),
 ) -> anyhow::Result<Option<(Checkpoint, RestoredKeys)>> {
+    let writer = only_writer(state_store).await;
     let (mut earlier, mut last_round) = (None, Duration::MAX);
     loop {
-        let Some(checkpoint) = restore(state_store, checkpoint_store, configuration).await? else {
-            return Ok(None);
-        };
         let start = Instant::now();
+        let reached = restore_once(&writer, checkpoint_store, configuration, Priority::Usual);
+        let Some(checkpoint) = reached.await? else { return Ok(None) };
         let read = || {
             let keys = RestoredKeys::new(&checkpoint, layout, shard);
             let keys = earlier.take().into_iter().fold(keys, RestoredKeys::going_on_from);
             checkpoint_store.read_keys(keys, layout)
         };
         let keys = persist(KEYS_STEP, read).await.map_err(Failure::into_cause).context(NO_KEYS)?;
-        let round = start.elapsed();
+        let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await;
+        let (kept, round) = (kept.map_err(Failure::into_cause).context(NO_KEYS)?, start.elapsed());
         if !keys.is_complete() {
-            let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await;
-            if kept.map_err(Failure::into_cause).context(NO_KEYS)?.contains(&checkpoint.epoch) {
+            if kept.contains(&checkpoint.epoch) {
                 // Garbage collection does not explain the gap. Only reading them all proves a loss.
                 drop(keys);
                 let keys = restore_keys(checkpoint_store, &checkpoint, layout, shard).await?;
                 return Ok(keys.map(|keys| (checkpoint, keys)));
             }
-        } else if round < LONG_ROUND_OF_KEYS || round >= last_round {
+        } else if kept.last() == Some(&checkpoint.epoch) || round >= last_round {
             return Ok(Some((checkpoint, keys)));
         }
         (earlier, last_round) = (Some(keys), round);
@@ -147,6 +182,7 @@ async fn reach_newest(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     configuration: u32,
+    priority: Priority,
 ) -> Result<Option<Manifest>, Failure> {
     persist(STEP, || checkpoint_store.check_not_halted()).await?;
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
@@ -156,7 +192,7 @@ async fn reach_newest(
             return Ok(None);
         }
         tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
-        match reach(writer, checkpoint_store, &newest).await {
+        match reach(writer, checkpoint_store, &newest, priority).await {
             Err(failure @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. }))
                 if tries < TRIES_WITH_FILES_MISSING =>
             {
@@ -172,6 +208,7 @@ async fn reach(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     target: &Manifest,
+    priority: Priority,
 ) -> Result<(), Failure> {
     let (state_store, epoch) = (writer.store(), target.epoch());
     let stamp = target.lineage.stamp(epoch);
@@ -203,8 +240,9 @@ async fn reach(
             resources.cores.min((resources.memory_bytes / MEMORY_PARTS / thread_bytes) as usize);
         let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
         let load_all = move || {
-            // The node may be running events meanwhile, on the slots that it has had so far.
-            background::lower_priority();
+            if priority == Priority::Low {
+                background::lower_priority();
+            }
             let plan = plan;
             let load = |piece| load_patiently(&writer, &checkpoint_store, piece, &cancelled);
             background::share(threads.min(plan.pieces.len()), &plan.pieces, load)

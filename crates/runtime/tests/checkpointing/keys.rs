@@ -77,6 +77,26 @@ async fn a_replica_starts_from_the_checkpoint_that_is_newest_once_it_has_read_th
     check_holds(&state_store, 6);
 }
 
+/// After a long read of keys, the tables have several checkpoints to make up for.
+#[tokio::test]
+async fn a_replica_does_not_start_from_a_checkpoint_that_was_replaced_while_its_tables_loaded() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let (ledger, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
+    upload(&ledger, window, 1..=3).await;
+    let (state_store, own) = (ledger.store("own"), folder.path().join("own"));
+    let obstacle = Obstacle::at(own.join("staging"));
+    let go_on = async {
+        warnings.wait_on_any_thread_for(&format!("a checkpoint in {}", own.display())).await;
+        upload(&ledger, window, 4..=4).await;
+        drop(obstacle);
+    };
+    let place = (&ledger.identity.layout, ShardId(0));
+    let restore = restore_with_keys(&state_store, &ledger.checkpoint_store, 0, place);
+    let (checkpoint, keys) = tokio::join!(restore, go_on).0.unwrap().unwrap();
+    assert_eq!((checkpoint.epoch, keys.is_complete()), (Epoch(4), true));
+    check_holds(&state_store, 4);
+}
+
 #[tokio::test]
 async fn keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again() {
     let folder = tempdir().unwrap();

@@ -168,13 +168,19 @@ thread_local! {
     static LINES: (Sender<String>, Receiver<String>) = crossbeam_channel::unbounded();
 }
 
-static ALL_LINES: parking_lot::Mutex<String> = parking_lot::Mutex::new(String::new());
+/// Each with the niceness of the thread that logged it.
+static ALL_LINES: parking_lot::Mutex<Vec<(String, i32)>> = parking_lot::Mutex::new(Vec::new());
+
+/// This thread's. A higher one gets less of a busy core.
+pub fn niceness() -> i32 {
+    rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap()
+}
 
 struct ToThisThread;
 
 impl Write for ToThisThread {
     fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
-        ALL_LINES.lock().push_str(&String::from_utf8_lossy(line));
+        ALL_LINES.lock().push((String::from_utf8_lossy(line).into(), niceness()));
         let _ = LINES.try_with(|lines| lines.0.send(String::from_utf8_lossy(line).into()));
         Ok(line.len())
     }
@@ -193,7 +199,12 @@ impl Warnings {
 
     /// `text` must be unique to one test.
     pub async fn wait_on_any_thread_for(&self, text: &str) {
-        wait_until(|| ALL_LINES.lock().contains(text)).await;
+        wait_until(|| self.niceness_of(text).is_some()).await;
+    }
+
+    /// The niceness of the thread that first logged `text`, if one has.
+    pub fn niceness_of(&self, text: &str) -> Option<i32> {
+        ALL_LINES.lock().iter().find(|(line, _)| line.contains(text)).map(|&(_, nice)| nice)
     }
 
     pub async fn wait_for(&self, text: &str) {

@@ -127,6 +127,23 @@ async fn a_restore_waits_out_an_outage_of_the_checkpoint_store() {
     check_holds(&state_store, 2);
 }
 
+/// With a tenth of a busy core, it might never catch up with the checkpoints.
+#[tokio::test]
+async fn a_restore_that_a_replica_waits_for_keeps_the_usual_priority() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=2).await;
+    let (state_store, own) = (ledger.store("own"), folder.path().join("own"));
+    let (obstacle, usual) = (Obstacle::at(own.join("staging")), niceness());
+    let warning = format!("a checkpoint in {}", own.display());
+    let mend = async {
+        warnings.wait_on_any_thread_for(&warning).await;
+        drop(obstacle);
+    };
+    tokio::join!(ledger.restore(&state_store), mend);
+    assert_eq!(warnings.niceness_of(&warning), Some(usual));
+}
+
 /// Set in the process that the test below starts, so that no other test adds to its memory.
 const MEASURED_FOLDER: &str = "LEDGERLINE_TEST_MEASURED_FOLDER";
 

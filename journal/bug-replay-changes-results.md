@@ -41,5 +41,11 @@ Holding the answers in the runtime instead of the engine was considered, and not
 An embedded ledger replayed 366 MB in 4.5 s without receipts, and in 2.3 s with them. The cases of a choked log, a full log, a cut embedded log and restored log disks still pass.
 A hotfix was started 67 times on a cluster that had been killed under load, with two shards and four lanes. It was refused 60 times, and the old build then always started. It passed only where it changed rare events.
 Five of those seven runs compared the balances, and no answered event had changed.
-A hotfix could still write a receipt at one lane's end before another lane stops it, though no run showed that. Going back then takes `results accept-changes` too.
 One hole was found: [that command waived a later replay](bug-waiver-outlives-its-start.md).
+
+**What is left.** Each lane checks only its own receipts. If the nodes were killed with a batch that has none yet, a hotfix can write it and answer, before another lane finds a changed result. The earlier build then halts on that receipt,
+and needs `results accept-changes`. No run on real processes showed this. `a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another` in `outages` stages it, by delaying one lane's reader, and is an expected failure. These cures were weighed, and none was built:
+
+- Passing over the receipts of a build that was refused. The test shows that their answers may have left, so they would change in silence.
+- Holding a receipt until all shards have done the epoch before. The test's second order gets past that, as the changed result is in a later epoch than the batch without a receipt.
+- Holding all new receipts until every lane has matched those of other builds. That would be right. But only a lane's sequencer reads its receipts, so it takes a new message between nodes, and a new wait in every start.

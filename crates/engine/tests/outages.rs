@@ -46,17 +46,23 @@ impl Event for Note {
 enum Away {
     Shard(u16),
     Log,
+    /// The lane's reader gets as far as the first receipt.
+    Receipts(LaneId),
 }
 
-/// One replica of each shard, and one lane. No checkpoint completes, and nothing is published.
+/// One replica of each shard. No checkpoint completes, and nothing is published.
 #[derive(Default)]
 struct Ledger {
     replicas: Vec<(Replica, VecDeque<Input>)>,
     now: Duration,
     away: Option<Away>,
+    layout: Layout,
+    /// The lanes share it, as each passes over the others' records.
     log: Vec<Bytes>,
-    wanted_offset: Option<i64>,
+    wanted_offsets: BTreeMap<LaneId, usize>,
     loses_receipts: bool,
+    /// The lane that orders the next request.
+    lane: u16,
     stop: Option<Stop>,
     /// The ledger's time in the last epoch that the sequencer has done.
     time_s: u64,
@@ -80,14 +86,19 @@ impl Ledger {
         Ledger::replaying((window, Vec::new()), settings, Issuer::default())
     }
 
-    fn replaying(
+    fn replaying(start: (KeyWindow, Vec<Bytes>), settings: Settings, issuer: Issuer) -> Ledger {
+        Ledger::with_lanes(1, start, settings, issuer)
+    }
+
+    fn with_lanes(
+        lanes: u16,
         (window, log): (KeyWindow, Vec<Bytes>),
         settings: Settings,
         issuer: Issuer,
     ) -> Ledger {
         let application = Application::builder("desk", 1).stream::<Note>("notes", 1);
         let application = Arc::new(application.build().unwrap());
-        let layout = Layout::new(&application, SHARDS, 1, 1);
+        let layout = Layout::new(&application, SHARDS, 1, lanes);
         let mut checkpoint = Checkpoint::genesis(&layout, []);
         checkpoint.lanes[0].keys = window;
         let start = |shard| {
@@ -107,16 +118,23 @@ impl Ledger {
             keys.give_up_missing();
             (Replica::resume(setup, &checkpoint, keys, Duration::ZERO), VecDeque::new())
         };
-        let mut ledger = Ledger { replicas: (0..SHARDS).map(start).collect(), ..Ledger::default() };
-        let end = Input::Log { lane: LaneId(0), records: Vec::new(), at_end: log.is_empty() };
+        let replicas = (0..SHARDS).map(start).collect();
+        let mut ledger = Ledger { replicas, layout, ..Ledger::default() };
         ledger.run_for(TICK);
-        (ledger.wanted_offset, ledger.log) = (None, log);
-        ledger.give(0, end);
+        for lane in (0..lanes).map(LaneId) {
+            ledger.give_records(lane, Vec::new(), log.is_empty());
+        }
+        ledger.log = log;
         ledger
     }
 
     fn give(&mut self, shard: u16, input: Input) {
         self.replicas[usize::from(shard)].1.push_back(input);
+    }
+
+    fn give_records(&mut self, lane: LaneId, records: Vec<(i64, Bytes)>, at_end: bool) {
+        self.wanted_offsets.remove(&lane);
+        self.give(self.layout.sequencer_of(lane).0, Input::Log { lane, records, at_end });
     }
 
     fn post(&mut self, gateway: u16, lines: u16) {
@@ -126,9 +144,10 @@ impl Ledger {
     fn post_as(&mut self, gateway: u16, lines: u16, is_keyed: bool) {
         let number = self.outcomes.len() as u64;
         self.outcomes.insert(number, None);
+        let first_slot = self.layout.key_slots_of(LaneId(self.lane)).start;
         let request = Request {
             ticket: Ticket { node: node(gateway), number },
-            key: RequestKey([number, number]),
+            key: RequestKey([u64::from(first_slot) + number, number]),
             is_keyed,
             fingerprint: 0,
             stream: StreamId(0),
@@ -149,11 +168,18 @@ impl Ledger {
     }
 
     fn read_log(&mut self) -> bool {
-        let is_there = |at: &mut i64| self.away != Some(Away::Log) && *at < self.log.len() as i64;
-        let Some(offset) = self.wanted_offset.take_if(is_there) else { return false };
-        let records = (0..).zip(self.log.clone()).skip(offset as usize).take(RECORDS_PER_READ);
-        let at_end = offset as usize + RECORDS_PER_READ >= self.log.len();
-        self.give(0, Input::Log { lane: LaneId(0), records: records.collect(), at_end });
+        let end_for = |lane| match self.away {
+            Some(Away::Log) => 0,
+            Some(Away::Receipts(slow)) if slow == lane => {
+                self.log.iter().take_while(|record| !Receipt::are_in(record)).count()
+            }
+            _ => self.log.len(),
+        };
+        let wanted = self.wanted_offsets.iter().find(|&(&lane, &offset)| offset < end_for(lane));
+        let Some((&lane, &offset)) = wanted else { return false };
+        let end = end_for(lane).min(offset + RECORDS_PER_READ);
+        let records = (offset as i64..).zip(self.log[offset..end].to_vec()).collect();
+        self.give_records(lane, records, end == self.log.len());
         true
     }
 
@@ -169,7 +195,9 @@ impl Ledger {
             Output::Log(LogCommand::Append { batch, .. })
                 if self.loses_receipts && Receipt::are_in(&batch) => {}
             Output::Log(LogCommand::Append { batch, .. }) => self.log.push(batch),
-            Output::Log(LogCommand::ReadLog { offset, .. }) => self.wanted_offset = Some(offset),
+            Output::Log(LogCommand::ReadLog { lane, offset, .. }) => {
+                self.wanted_offsets.insert(lane, offset as usize);
+            }
             Output::Mesh(MeshCommand::Send(to, message)) => {
                 self.give(to.shard.0, Input::Peer(node(shard), message));
             }
@@ -180,8 +208,10 @@ impl Ledger {
             Output::Posted(replies) => {
                 self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
             }
-            Output::Stop(stop @ Stop::Changed(_)) => self.stop = Some(stop),
-            Output::Stop(_) if self.stop.is_some() => {}
+            // Its peers stop with the words of the replica that has found that.
+            Output::Stop(stop) if stop.to_string().contains("gives other results") => {
+                self.stop = Some(stop);
+            }
             Output::Stop(stop) => panic!("{stop}"),
             _ => {}
         }
@@ -349,4 +379,44 @@ fn a_fenced_replay_that_stands_still_finds_the_last_receipt_of_the_log() {
     ledger.run_for(Duration::from_secs(1));
     let told = ledger.replicas[0].0.report().answered_earlier;
     assert!(matches!(told[..], [(_, epoch)] if epoch >= Epoch(epochs)), "{told:?}");
+}
+
+/// An expected failure: see the README's known issues.
+#[test]
+#[should_panic(expected = "its answers, and whether going back halts: [(1, true), (1, true)]")]
+fn a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another() {
+    let start = |log, fee, waivers| {
+        FEE.set(fee);
+        let issuer = Issuer { build: fee.into(), waivers, ..Issuer::default() };
+        Ledger::with_lanes(2, (KeyWindow::default(), log), settings_that_never_refuse(), issuer)
+    };
+    let is_refused = |ledger: &mut Ledger| {
+        ledger.run_for(Duration::from_secs(1));
+        ledger.stop.is_some()
+    };
+    let traces = [[0, 1], [1, 0]].map(|lanes| {
+        let mut first = start(Vec::new(), 0, 0);
+        for lane in lanes {
+            first.lane = lane;
+            first.post(0, 1);
+            assert!(!is_refused(&mut first));
+        }
+        // The nodes are killed when both batches are in the log, and only lane 0's receipt.
+        first.log.retain(|record| Receipt::decode(1, LaneId(1), record).unwrap().is_empty());
+        // That may lie any distance behind its batch, and the new run is slow to read it.
+        first.log.sort_by_key(|record| Receipt::are_in(record));
+
+        let mut hotfix = Ledger { away: Some(Away::Receipts(LaneId(0))), ..start(first.log, 1, 0) };
+        assert!(!is_refused(&mut hotfix));
+        // Lane 1's client tries again, under the key with that request's number.
+        (hotfix.lane, hotfix.outcomes) = (1, (0..lanes[1].into()).map(|it| (it, None)).collect());
+        hotfix.post(3, 1);
+        assert!(!is_refused(&mut hotfix));
+        hotfix.away = None;
+        assert!(is_refused(&mut hotfix));
+
+        assert!(!is_refused(&mut start(hotfix.log.clone(), 0, 1)), "accepting changes fails");
+        (hotfix.ran_and_refused().0, is_refused(&mut start(hotfix.log, 0, 0)))
+    });
+    assert!(traces == [(0, false); 2], "its answers, and whether going back halts: {traces:?}");
 }

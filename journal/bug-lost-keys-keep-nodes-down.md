@@ -23,7 +23,4 @@ Without a spare: `a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_wi
 **The attack.** A node [wrote its spares into another ledger's store](bug-spares-reach-another-history.md), which is fixed. A restart before the patrol's next step still loses the spares.
 
 **The second attack.** An idle cluster that had lost its keys, with a window of 5 s, took keyed requests again 43 s after the first one came. Requests for other lanes never waited.
-But a lost request may go on in batches after the checkpoint, and the node must then guess the cohort of its later pieces. If a sibling has the keys and the guess is wrong, their checkpoints differ, and the ledger halts.
-It took the incomplete cohort that ends last, which was wrong for every request without a client's key if keyed ones were lost too. It now takes the last that such a request could have joined.
-`they_agree_on_a_request_that_a_checkpoint_has_cut_in_two` in the engine's own tests failed before. The guess is still wrong for an older request that a retry takes up again, if a newer cohort is incomplete too.
-`they_agree_on_an_older_request_that_is_taken_up_again` is the expected failure. The cure is for a later piece to name its cohort, which changes the format of batches, and was not begun.
+But a node without keys [could disagree with its sibling](bug-lost-keys-halt-the-ledger.md), which is fixed too.

@@ -54,7 +54,8 @@ Alone, that seed passed in 60 s. It was then run with every process on one core 
 | with receipts | 61 s | 43 s | 3.4 s |
 
 So the later build is slower when starved, and its longest waits were mostly for receipts. It did not stall, and reading found no way for receipts or a full disk's wait to stop that run.
-One guess is left, which was not tried. A publisher writes only upon an end that it asked for in the last 3 s, so a broker that always takes longer to answer stops all of a shard's results.
+One guess was left: a publisher wrote only upon an end that it had asked for in the last 3 s, so a broker that always took longer to answer stopped all of a shard's results.
+That was [a real bug, which is fixed](../bug-slow-broker-gets-no-results.md). Without the logs, that it struck this run is only likely.
 
 Three more chaos tests failed in that same check, which shared a slow machine with other work. In each, a request to Kafka timed out or was refused, which starved brokers would explain. None was changed.
 

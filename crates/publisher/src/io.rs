@@ -294,6 +294,7 @@ pub struct Settings {
     /// The least time between two writes of the results of posted events, unless they are behind.
     pub posted_linger: Duration,
     /// How long a partition's end is trusted. Far less than a broker takes to forget a producer.
+    /// While ends keep coming late, their delay is added, up to `remembered_for` in all.
     pub fresh_for: Duration,
     /// How long a broker is sure to remember a batch, so that sending it again cannot double it.
     pub remembered_for: Duration,

@@ -75,6 +75,10 @@ pub(crate) struct Outlet {
     survey: Survey,
     /// The end. Any error, and any new leader or connection, voids it.
     end: Option<Sighting>,
+    /// When the newest end was asked for, and how old it was when it was learnt.
+    learnt: (Duration, Duration),
+    /// The lesser of the last two such ages. One late answer may be due to a pause of this node.
+    slowness: Duration,
     /// The leader's log end offset, and when it was asked for, while waiting for the high watermark
     /// to reach it. With another writer active, the high watermark may never reach the current log
     /// end, but it does reach an earlier one.
@@ -201,7 +205,7 @@ impl Outlet {
             }
             Finding::Counted(mark) => {
                 self.counted(mark, (end.appended, asked_at), now, settings);
-                self.repeat_if_stuck(mark, end, asked_at, settings);
+                self.repeat_if_stuck(mark, end, (asked_at, now), settings);
                 None
             }
         };
@@ -235,7 +239,13 @@ impl Outlet {
     /// A leader also waits for a replica that is about to rejoin. If that one stops fetching, the
     /// leader looks at its high watermark again only when it is sent a batch. So the ledger's batch
     /// above it is sent again, which the broker knows by its sequence and does not append.
-    fn repeat_if_stuck(&mut self, mark: Mark, end: &End, asked_at: Duration, settings: &Settings) {
+    fn repeat_if_stuck(
+        &mut self,
+        mark: Mark,
+        end: &End,
+        (asked_at, now): (Duration, Duration),
+        settings: &Settings,
+    ) {
         self.is_stuck = false;
         let awaited = self.awaited.filter(|&(offset, _)| offset > mark.place.offset);
         let Some((_, since)) = awaited else { return };
@@ -245,7 +255,7 @@ impl Outlet {
         self.is_stuck = asked_at >= since + patience.max(settings.repeat_after);
         // A replica that did not see the batch come, or saw it long ago, goes by the broker's word.
         let until = match end.is_producer_young {
-            true => asked_at + settings.fresh_for,
+            true => asked_at + settings.remembered_for,
             false => self.sighted_at.map_or(Duration::ZERO, |at| at + settings.remembered_for),
         };
         let may_repeat = self.is_stuck && asked_at < until;
@@ -254,8 +264,8 @@ impl Outlet {
         };
         let count = next.number.wrapping_sub(mark.next.number) & i32::MAX;
         if count > 0 && mark.count + count as u64 <= self.made {
-            self.end =
-                Some(Sighting { mark, since: asked_at, stuck: Some((count as usize, until)) });
+            let stuck = Some((count as usize, until));
+            self.learn(Sighting { mark, since: asked_at, stuck }, now);
         }
     }
 
@@ -291,8 +301,17 @@ impl Outlet {
         self.sighted(Sighting { mark, since: sent_at, stuck: None }, now, settings);
     }
 
+    fn learn(&mut self, end: Sighting, now: Duration) {
+        self.end = Some(end);
+        let ((asked_before, age_before), age) = (self.learnt, now.saturating_sub(end.since));
+        if end.since > asked_before {
+            (self.learnt, self.slowness) = ((end.since, age), age.min(age_before));
+        }
+    }
+
     fn sighted(&mut self, end: Sighting, now: Duration, settings: &Settings) {
-        (self.end, self.sighted_at, self.is_stuck) = (Some(end), Some(end.since), false);
+        self.learn(end, now);
+        (self.sighted_at, self.is_stuck) = (Some(end.since), false);
         if self.settled.is_none() {
             self.settle(end.mark);
         }
@@ -423,7 +442,9 @@ impl Outlet {
 
     pub fn fresh_until(&self, settings: &Settings) -> Duration {
         let Some(end) = self.usable_end(settings) else { return Duration::ZERO };
-        (end.since + settings.fresh_for).min(end.stuck.map_or(Duration::MAX, |(_, until)| until))
+        // Without that slack, every end from a slow broker would be stale on arrival.
+        let trusted_for = (settings.fresh_for + self.slowness).min(settings.remembered_for);
+        (end.since + trusted_for).min(end.stuck.map_or(Duration::MAX, |(_, until)| until))
     }
 
     pub fn need(&self, now: Duration, settings: &Settings) -> Need {

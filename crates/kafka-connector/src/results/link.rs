@@ -21,7 +21,7 @@ use super::Provenance;
 use super::alerts::Troubles;
 use super::seal::{POSITION_HEADER, SEAL_HEADER, damaged};
 use super::topics::ResultsTopics;
-use crate::topics::producer_expiry_ms;
+use crate::topics::{producer_expiry_ms, young_below_ms};
 
 /// How long a partition with a stalled follower may hold up the others of its request. After that
 /// the publisher leaves it out until its high watermark has moved.
@@ -173,7 +173,7 @@ impl Link {
         Ok(End { committed, appended, found, producer, is_producer_young })
     }
 
-    /// Whether a batch with this append time has at least half of the broker's expiry before it.
+    /// Whether a batch with this append time has over half of the broker's expiry before it.
     /// The broker has just said that it remembers the batch. So this machine's clock only keeps a
     /// repeat away from the one moment at which that ends.
     async fn is_young(&mut self, time_ms: i64) -> ledgerline_kafka::Result<bool> {
@@ -182,7 +182,7 @@ impl Link {
             None => *self.expiry_ms.insert(producer_expiry_ms(&self.connection).await?),
         };
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-        Ok(now_ms.abs_diff(time_ms) < expiry_ms as u64 / 2)
+        Ok(now_ms.abs_diff(time_ms) < young_below_ms(expiry_ms) as u64)
     }
 
     /// A new leader cannot tell whether it lost the records before `from` once its log begins

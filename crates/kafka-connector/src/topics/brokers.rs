@@ -17,7 +17,9 @@ const IDLE: &str = "connections.max.idle.ms";
 /// Kafka's default producer id expiry, and the least that is accepted of a broker that never closes
 /// idle connections.
 const DAY_MS: i64 = 86_400_000;
-/// A publisher may send a batch again for nearly this long, and may then be paused.
+/// A publisher may write on what a broker told it for this long, and may then be paused.
+const TRUSTED_MS: i64 = 50_000;
+/// The same, with some slack.
 const REPEATS_MS: i64 = 60_000;
 /// A paused broker must not hold up a node's start. It is checked at a later one.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -45,6 +47,13 @@ pub async fn producer_expiry_ms(broker: &Connection) -> ledgerline_kafka::Result
     }
 }
 
+/// The age below which a batch is far enough from this expiry to be sent again, even by a publisher
+/// that is as late as it may be and then pauses until its connection is nearly closed.
+pub fn young_below_ms(expiry_ms: i64) -> i64 {
+    let half_ms = expiry_ms / 2;
+    half_ms.min(half_ms.max(REPEATS_MS) - TRUSTED_MS)
+}
+
 pub(super) fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Option<String> {
     let number = |name| settings.get(name)?.parse::<i64>().ok();
     let (expiry_ms, idle_ms) = (number(EXPIRY)?, number(IDLE)?);
@@ -56,4 +65,21 @@ pub(super) fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Optio
              write a result twice. Fix: set {EXPIRY}={DAY_MS} on every broker"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broker_that_passes_the_check_remembers_a_young_batch_until_its_latest_repeat() {
+        let trusted_ms = ledgerline_publisher::Settings::default().remembered_for.as_millis();
+        assert_eq!(trusted_ms as i64, TRUSTED_MS);
+        for (expiry_ms, idle_ms) in [(61_000, 1000), (120_000, 60_000), (1_200_000, 600_000)] {
+            let settings = [(EXPIRY, expiry_ms), (IDLE, idle_ms)];
+            let settings = settings.map(|(name, ms)| (name.to_owned(), ms.to_string()));
+            assert_eq!(problem(0, &settings.into()), None);
+            assert_eq!(young_below_ms(expiry_ms) + TRUSTED_MS + idle_ms, expiry_ms);
+        }
+    }
 }

@@ -34,7 +34,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::audit::Audit;
 pub use self::audit::fix;
-pub(super) use self::brokers::producer_expiry_ms;
+pub(super) use self::brokers::{producer_expiry_ms, young_below_ms};
 pub use self::checkup::{Checkup, create_scratch_topic};
 use self::claims::{check_unused, claim};
 use self::placement::Wanted;

@@ -315,12 +315,17 @@ impl Publisher {
     fn report(&mut self, now: Duration) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
         // Results that are too few to hold back any event need not depend on the checkpoint store.
-        let share_bytes = self.settings.backlog_bytes / 4 / self.outlets.len().max(1) as u64;
+        // All partitions count, so that one which stalls during an outage of it changes nothing.
+        let room_bytes = self.settings.backlog_bytes / 4;
+        let recallable = self.outlets.values().map(|it| it.recallable_bytes(self.checkpointed));
+        let share_bytes = match recallable.sum::<u64>() > room_bytes {
+            true => room_bytes / self.outlets.len() as u64,
+            false => room_bytes,
+        };
         for (&partition, outlet) in &mut self.outlets {
-            let is_stalled = outlet.is_stalled(now, &self.settings);
             // The clients of posted events do not wait for Kafka, so neither does their memory.
-            let must_spill = partition.is_posted()
-                || (is_stalled && outlet.recallable_bytes(self.checkpointed) > share_bytes);
+            let is_stalled = partition.is_posted() || outlet.is_stalled(now, &self.settings);
+            let must_spill = is_stalled && outlet.recallable_bytes(self.checkpointed) > share_bytes;
             outlet.free(self.checkpointed, must_spill);
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));

@@ -167,3 +167,49 @@ fn results_that_pile_up_in_an_outage_of_the_store_push_out_no_earlier_ones() {
     assert!(story.said(|it| matches!(it, Output::Backlog(false))));
     assert_eq!(story.ends(0, 0), "write 0: 0..500");
 }
+
+/// What is asked for when `partition` comes out of a long stall with 500 checkpointed results, which
+/// take a few thousand bytes. Eight partitions share the bound.
+fn after_a_stall(partition: Partition, backlog_bytes: u64) -> String {
+    let mut story = Story::at(0, Settings { backlog_bytes, ..Settings::default() });
+    for index in 2..8 {
+        story.leader(Partition { index, ..FIRST }, OTHER_BROKER, 0);
+    }
+    story.handle(Input::Publish { results: vec![results(partition, 1, 0..500)], leading: true });
+    story.handle(Input::Checkpointed(Epoch(1)));
+    story.now += Settings::default().spill_after * 2;
+    story.poll();
+    assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
+    assert_eq!(story.leader(partition, Broker(2), 0), "read 2");
+    story.ends_at(Broker(2), &[partition], 0, 0)
+}
+
+#[test]
+fn a_stalled_partition_may_use_the_memory_that_the_others_leave() {
+    assert_eq!(after_a_stall(SECOND, 16_000), "write 2: 0..500");
+    assert_eq!(after_a_stall(SECOND, 4_000), "recall 0");
+}
+
+#[test]
+fn a_few_results_of_posted_events_stay_in_memory_too() {
+    let posted = Partition::posted(StreamId(0), LaneId(0));
+    assert_eq!(after_a_stall(posted, 1 << 20), "write 2: 0..500");
+    assert_eq!(after_a_stall(posted, 4_000), "recall 0");
+}
+
+#[test]
+fn the_results_of_posted_events_hold_no_event_back_even_for_a_moment() {
+    let posted = Partition::posted(StreamId(0), LaneId(0));
+    let mut story = Story::at(0, Settings { backlog_bytes: 100, ..Settings::default() });
+    story.handle(Input::Publish { results: vec![results(posted, 1, 0..500)], leading: true });
+    assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
+    story.handle(Input::Checkpointed(Epoch(1)));
+    assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
+}
+
+/// An expected failure: see the README's known issues.
+#[test]
+#[should_panic(expected = "it waits for the store")]
+fn a_partition_that_is_far_behind_goes_on_without_the_store() {
+    assert_eq!(after_a_stall(SECOND, 4_000), "write 2: 0..500", "it waits for the store");
+}

@@ -111,11 +111,13 @@ impl Ledger {
 
     /// A replica that starts from the newest checkpoint.
     pub fn replica(&self) -> Replica {
-        self.replica_on(&self.runtime)
+        self.replica_with(&self.runtime, Settings::default())
     }
 
-    pub fn replica_on(&self, runtime: &Runtime) -> Replica {
-        self.replica_with(runtime, Settings::default())
+    /// A replica for a broker that forgets producers within seconds, which no node would accept.
+    pub fn wary_replica_on(&self, runtime: &Runtime) -> Replica {
+        let usual = Settings::default();
+        self.replica_with(runtime, Settings { remembered_for: usual.fresh_for, ..usual })
     }
 
     /// A replica for which results are old as soon as they are published.

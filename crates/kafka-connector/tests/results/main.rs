@@ -211,7 +211,8 @@ fn a_publisher_that_wakes_after_the_broker_forgot_the_producer_writes_no_duplica
     let ledger = Ledger::create(kafka.start());
     let own_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let (mut sleeper, mut sibling) = (ledger.replica_on(&own_runtime), ledger.replica());
+    let (mut sleeper, mut sibling) =
+        (ledger.wary_replica_on(&own_runtime), ledger.wary_replica_on(&ledger.runtime));
     sleeper.publish(1..3, true);
     sleeper.await_published(2);
 
@@ -237,7 +238,7 @@ fn replicas_that_race_on_a_partition_whose_producer_expired_while_idle_write_eac
         .setting("producer.id.expiration.ms", &EXPIRY.as_millis().to_string())
         .setting("producer.id.expiration.check.interval.ms", "100");
     let ledger = Ledger::create(kafka.start());
-    let mut replicas = [ledger.replica(), ledger.replica()];
+    let mut replicas = [(); 2].map(|()| ledger.wary_replica_on(&ledger.runtime));
     for first in [1, 4, 7] {
         replicas.iter().for_each(|replica| replica.publish(first..first + 3, true));
         replicas.iter_mut().for_each(|replica| replica.await_published(first + 2));

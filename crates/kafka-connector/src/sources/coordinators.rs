@@ -70,6 +70,13 @@ struct View {
     synced: Option<Result<(), Doubt>>,
 }
 
+impl View {
+    /// Whether transactions wait for a description of Kafka's log of them.
+    fn lacks_state(&self) -> bool {
+        known(&self.replicas).and(known(&self.synced)).is_err()
+    }
+}
+
 impl Coordinators {
     pub fn new(client: &Client, config: &KafkaConfig, topics: Arc<Topics>) -> Coordinators {
         let (client, config, (is_needed, hurry, view)) =
@@ -171,8 +178,14 @@ impl Coordinators {
                 connections.extend(self.client.connect(broker).ok().map(|it| (broker, it)));
             }
         }
-        let answers = connections.values().cloned().map(|connection| async move {
-            (connection.broker(), timeout(PATIENCE, connection.may_skip_markers()).await)
+        // A broker that is late here loses its connection, and so is not asked about that log.
+        let lacks_state = self.is_needed.load(Ordering::Relaxed) && view.lacks_state();
+        let is_cleared =
+            |broker| view.answered.contains(broker) && !view.seen.suspect.contains(broker);
+        let answers = connections.iter().map(|(broker, connection)| {
+            let patience = patience(lacks_state || !is_cleared(broker));
+            let (broker, connection) = (*broker, connection.clone());
+            async move { (broker, timeout(patience, connection.may_skip_markers()).await) }
         });
         let mut sound = BTreeSet::new();
         for (broker, answer) in join_all(Vec::from_iter(answers)).await {
@@ -207,7 +220,8 @@ impl Coordinators {
             let settings = connection.topic_settings(&[TOPIC], &[]).await?.remove(TOPIC);
             Ok(unsynced_transactions(&self.config, &settings.transpose()?.unwrap_or_default()))
         };
-        let Ok((replicas, problems)) = timeout(PATIENCE, join(replicas, problems)).await else {
+        let patience = patience(view.lacks_state());
+        let Ok((replicas, problems)) = timeout(patience, join(replicas, problems)).await else {
             return;
         };
         learn(&mut view.replicas, replicas.map(Ok));
@@ -233,7 +247,7 @@ impl Coordinators {
             if is_lost(&metadata, source, self.topics.id(source)) {
                 continue;
             }
-            let offsets = timeout(PATIENCE, self.client.offsets(source, OffsetOf::End)).await;
+            let offsets = timeout(patience(true), self.client.offsets(source, OffsetOf::End)).await;
             let Ok(Ok(offsets)) = offsets else { return };
             let keys = (0..).map(|index| self.key(&TopicPartition::new(source, index)));
             ends.doubted_before.extend(keys.zip(offsets));
@@ -243,9 +257,13 @@ impl Coordinators {
     }
 }
 
+/// An answer that transactions wait for is needed, however slow its giver is.
+fn patience(is_awaited: bool) -> Duration {
+    if is_awaited { TRUSTED_FOR } else { PATIENCE }
+}
+
 async fn recall(store: &CheckpointStore, view: &mut View) -> Option<(u64, SeenCoordinators)> {
-    // The first reading is needed, however long it takes.
-    let patience = if matches!(view.recalled, Some(Ok(()))) { PATIENCE } else { TRUSTED_FOR };
+    let patience = patience(!matches!(view.recalled, Some(Ok(()))));
     match timeout(patience, store.seen_coordinators()).await.ok()? {
         Ok((count, newest)) => {
             view.seen.merge(&newest);

@@ -2,6 +2,7 @@
 
 use ledgerline_checkpoints::SeenCoordinators;
 use ledgerline_kafka::{BatchWriter, Compression, NewTopic, TRANSACTION_STATE_TOPIC};
+use ledgerline_local::Slowness;
 use rdkafka::producer::Producer as _;
 
 use super::retention::{SAFE_SOURCE, eventually};
@@ -170,6 +171,20 @@ async fn a_coordinator_that_is_down_holds_transactions_only_if_no_node_has_seen_
     eventually("the broker is noted", is_noted).await;
     ledger.kill_and_fence(1).await;
     let node = ledger.reader(START).await;
+    assert_eq!(node.values_until(&mut { START }, "committed"), ["committed"]);
+}
+
+/// Each answer takes longer than a node waits for one that it has had before.
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_are_read_from_a_broker_that_is_always_slow() {
+    let kafka = TestCluster::builder().steady_broker().slowable().start();
+    let ledger = Ledger::on(Arc::new(kafka), 1).await;
+    ledger.sync_transactions().await;
+    ledger.commit("committed");
+    let node = ledger.start().await;
+    ledger.kafka.slow_broker(0, Slowness::Network(Duration::from_millis(1_010)));
+    node.catch_up();
+    node.follow(0, START);
     assert_eq!(node.values_until(&mut { START }, "committed"), ["committed"]);
 }
 

@@ -34,13 +34,18 @@ impl Allowance {
     /// Makes room for an answer of this size in all, if there is any.
     #[inline]
     pub fn covers(&self, bytes: usize) -> bool {
-        self.covers_leaving(bytes, 0)
+        bytes <= self.typical_bytes || self.grow_to(bytes - self.typical_bytes, 0)
     }
 
-    /// The same, but it never takes the last `left_bytes` of the pool.
+    /// The same, but it never takes the last `left_bytes` of the pool. All who must leave those
+    /// share that lock, so that no two of them count on the same free bytes.
     #[inline]
-    pub fn covers_leaving(&self, bytes: usize, left_bytes: usize) -> bool {
-        bytes <= self.typical_bytes || self.grow_to(bytes - self.typical_bytes, left_bytes)
+    pub fn covers_leaving(&self, bytes: usize, left_bytes: &Mutex<usize>) -> bool {
+        if bytes <= self.typical_bytes {
+            return true;
+        }
+        let left_bytes = left_bytes.lock();
+        self.grow_to(bytes - self.typical_bytes, *left_bytes)
     }
 
     fn grow_to(&self, extra_bytes: usize, left_bytes: usize) -> bool {
@@ -48,9 +53,13 @@ impl Allowance {
             return false;
         }
         let mut extra = self.extra.lock();
-        let missing = u32::try_from(extra_bytes.saturating_sub(extra.num_permits()));
-        let more = extra.semaphore().clone().try_acquire_many_owned(missing.unwrap_or(u32::MAX));
-        let leaves_enough = missing == Ok(0) || extra.semaphore().available_permits() >= left_bytes;
-        more.ok().filter(|_| leaves_enough).map(|more| extra.merge(more)).is_some()
+        let missing = extra_bytes.saturating_sub(extra.num_permits());
+        // Taking them first and giving them back would turn away whoever asks in between.
+        if missing > extra.semaphore().available_permits().saturating_sub(left_bytes) {
+            return false;
+        }
+        let missing = u32::try_from(missing).unwrap_or(u32::MAX);
+        let more = extra.semaphore().clone().try_acquire_many_owned(missing);
+        more.map(|more| extra.merge(more)).is_ok()
     }
 }

@@ -10,6 +10,7 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
 use ledgerline_runtime::gateway::Allowance;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -24,12 +25,13 @@ const UNDECLARED_BODY_BYTES: usize = 128 << 10;
 /// A client that sends slowly must not hold room for long.
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
 pub(super) struct Admission {
     requests: Arc<Semaphore>,
     /// For what answers take beyond their typical size.
     large_answers: Arc<Semaphore>,
     /// What the answers to reads must leave of that.
-    posts_share_bytes: usize,
+    posts_share_bytes: Arc<Mutex<usize>>,
     pool_bytes: usize,
 }
 
@@ -52,6 +54,7 @@ impl Admission {
         let posts_share_bytes = pool_bytes / 4;
         let [requests, large_answers] =
             [pool_bytes, pool_bytes + posts_share_bytes].map(|it| Arc::new(Semaphore::new(it)));
+        let posts_share_bytes = Arc::new(Mutex::new(posts_share_bytes));
         Admission { requests, large_answers, posts_share_bytes, pool_bytes }
     }
 
@@ -59,7 +62,7 @@ impl Admission {
     /// it holds the largest read.
     pub fn for_reads(&self) -> Admission {
         let requests = Arc::new(Semaphore::new(self.pool_bytes / 8 * 5));
-        Admission { requests, large_answers: self.large_answers.clone(), ..*self }
+        Admission { requests, ..self.clone() }
     }
 
     /// Lets the answer in `room` be about `typical_bytes` for certain, and more while there is room.
@@ -76,7 +79,10 @@ impl Admission {
             let advice = format!("an answer may have {most_bytes} bytes; ask for fewer rows");
             return Err(Kind::TooLarge.because(advice));
         }
-        allowance.covers_leaving(bytes, self.posts_share_bytes).then_some(()).ok_or_else(overloaded)
+        allowance
+            .covers_leaving(bytes, &self.posts_share_bytes)
+            .then_some(())
+            .ok_or_else(overloaded)
     }
 
     /// Makes room for a request that has no body.
@@ -208,5 +214,21 @@ mod tests {
         let largest = read(POOL_BYTES).expect("the largest answer fits");
         let _held = (largest, Vec::from_iter((0..100).map(|_| read(1 << 20))));
         assert!(allowance(&posts).covers(POOL_BYTES / 4));
+    }
+
+    /// Either read fits alone, and the two together would reach into the posts' share.
+    #[test]
+    fn reads_that_are_refused_do_not_take_the_posts_share_even_for_a_moment() {
+        const POOL_BYTES: usize = 32 << 20;
+        let posts = Admission::new(POOL_BYTES);
+        let reads = posts.for_reads();
+        let allowance = |of: &Admission| of.allow(&mut of.enter().ok().unwrap(), 0);
+        let read = || _ = reads.check(&allowance(&reads), POOL_BYTES / 8 * 5);
+        std::thread::scope(|scope| {
+            let readers = [(); 2].map(|()| scope.spawn(|| (0..300_000).for_each(|_| read())));
+            while !readers.iter().all(|it| it.is_finished()) {
+                assert!(allowance(&posts).covers(POOL_BYTES / 4));
+            }
+        });
     }
 }

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::DropGuard;
 
+use crate::error::{NOT_LIVE, TIMED_OUT};
 use crate::metadata::topic_name;
 use crate::security::{Handshake, Security};
 use crate::transport::Transport;
@@ -143,7 +144,7 @@ impl Client {
     pub fn connect(&self, broker: BrokerId) -> Result<Connection> {
         let address = self.metadata().brokers.get(&broker).cloned().ok_or_else(|| {
             self.refresh_soon();
-            let reason = "it is not among the cluster's live brokers".to_owned();
+            let reason = NOT_LIVE.to_owned();
             Error::Unreachable { address: format!("broker {broker}"), reason }
         })?;
         Ok(Connection::open(self.clone(), broker, self.shared.open(address)))
@@ -199,7 +200,7 @@ impl Client {
 
     fn unreachable(&self) -> Error {
         let reason = self.shared.last_failure.lock().clone();
-        let reason = reason.unwrap_or_else(|| "the request timed out".to_owned());
+        let reason = reason.unwrap_or_else(|| TIMED_OUT.to_owned());
         Error::Unreachable { address: self.shared.bootstrap.join(","), reason }
     }
 }

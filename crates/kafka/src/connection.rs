@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use crate::error::{FENCED, TIMED_OUT};
 use crate::transport::{Api, Transport};
 use crate::{BrokerId, Client, Result};
 
@@ -67,8 +68,8 @@ impl Connection {
         sleep(wait + OVERDUE).await;
         let fenced = async { while self.client.refreshed().await.is_alive(self.broker) {} };
         match timeout(GIVE_UP, fenced).await {
-            Ok(()) => "the cluster has fenced this broker",
-            Err(_) => "the request timed out",
+            Ok(()) => FENCED,
+            Err(_) => TIMED_OUT,
         }
     }
 }

@@ -3,6 +3,11 @@
 use crate::ErrorCode;
 use crate::transport::TOO_LARGE;
 
+/// Why no answer came from a broker that has neither refused nor broken a connection.
+pub(crate) const TIMED_OUT: &str = "the request timed out";
+pub(crate) const FENCED: &str = "the cluster has fenced this broker";
+pub(crate) const NOT_LIVE: &str = "it is not among the cluster's live brokers";
+
 /// The result of anything in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -62,6 +67,13 @@ impl Error {
     /// Whether the connection broke because the response was larger than this client takes.
     pub fn is_too_large(&self) -> bool {
         matches!(self, Error::Unreachable { reason, .. } if reason == TOO_LARGE)
+    }
+
+    /// Whether a broker was silent or fenced, as a busy one can be for a while. A wrong address
+    /// seldom looks like that.
+    pub fn is_silence(&self) -> bool {
+        let reasons = [TIMED_OUT, FENCED, NOT_LIVE];
+        matches!(self, Error::Unreachable { reason, .. } if reasons.contains(&reason.as_str()))
     }
 
     pub(crate) fn refused(subject: impl ToString, code: ErrorCode) -> Self {

@@ -159,10 +159,19 @@ pub async fn prepare(
     checkpoint_store: &CheckpointStore,
 ) -> anyhow::Result<Prepared> {
     let mark = checkpoint_store.creator_mark().await?;
+    patiently(|| try_prepare(config, application, mark)).await
+}
+
+/// Repeats a step of a command while a broker is silent or fenced, or a partition has no leader.
+/// Brokers that refuse connections fail it at once.
+pub async fn patiently<T, F>(mut step: impl FnMut() -> F) -> anyhow::Result<T>
+where
+    F: Future<Output = anyhow::Result<T>>,
+{
     let deadline = Instant::now() + LEADERLESS_PATIENCE;
     loop {
-        match try_prepare(config, application, mark).await {
-            Err(error) if lacks_a_leader(&error) && Instant::now() < deadline => {
+        match step().await {
+            Err(error) if lacks_a_broker(&error) && Instant::now() < deadline => {
                 tracing::warn!("waiting for a broker: {error:#}");
                 sleep(LEADERLESS_RETRY).await;
             }
@@ -171,10 +180,12 @@ pub async fn prepare(
     }
 }
 
-fn lacks_a_leader(error: &anyhow::Error) -> bool {
+fn lacks_a_broker(error: &anyhow::Error) -> bool {
     use ErrorCode::{InvalidReplicaAssignment, LeaderNotAvailable, NotLeaderOrFollower};
-    let code = error.downcast_ref().and_then(ledgerline_kafka::Error::code);
-    matches!(code, Some(InvalidReplicaAssignment | LeaderNotAvailable | NotLeaderOrFollower))
+    error.downcast_ref().is_some_and(|error: &ledgerline_kafka::Error| {
+        let codes = [InvalidReplicaAssignment, LeaderNotAvailable, NotLeaderOrFollower];
+        error.is_silence() || error.code().is_some_and(|code| codes.contains(&code))
+    })
 }
 
 async fn try_prepare(

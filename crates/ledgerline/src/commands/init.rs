@@ -63,7 +63,8 @@ impl Init {
         }
         let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
         if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
-            kafka::fix(brokers, &application).await?.iter().for_each(|it| println!("Set {it}"));
+            let changed = kafka::patiently(|| kafka::fix(brokers, &application)).await?;
+            changed.iter().for_each(|it| println!("Set {it}"));
         }
         if checkpoint_store.identity().await?.is_none() {
             let made = self.make(&application, &config, &checkpoint_store).await;
@@ -87,7 +88,8 @@ impl Init {
         identity.check_layout(application, config)?;
         self.check_tables_were_loaded(application, config, checkpoint_store).await?;
         if let Some(brokers) = &config.kafka {
-            let lost = kafka::check(brokers, identity.version_in(application)?, &identity).await?;
+            let version = identity.version_in(application)?;
+            let lost = kafka::patiently(|| kafka::check(brokers, version, &identity)).await?;
             lost.iter().for_each(|message| println!("Warning: {message}"));
         }
         let has_source = self.from.is_some() || self.from_store.is_some();
@@ -142,7 +144,9 @@ impl Init {
         self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
         let trimmed = &prepared.identity.created_sources;
         let starts_at = async |positions| {
-            prepared.starts_at(brokers, application, self.start, positions, checkpoint_store).await
+            let (start, store) = (self.start, checkpoint_store);
+            kafka::patiently(|| prepared.starts_at(brokers, application, start, positions, store))
+                .await
         };
         let mut starts = starts_at(&exported.positions).await?;
         let identity = Identity::draw(application, config, Some(prepared.identity.clone()));

@@ -8,7 +8,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::{Decision, Partition};
 use ledgerline_kafka::{OffsetOf, TopicPartition};
-use ledgerline_kafka_connector::{TopicNames, skip_arguments};
+use ledgerline_kafka_connector::{TopicNames, patiently, skip_arguments};
 use ledgerline_runtime::status::Surveyor;
 
 use crate::{Application, decisions};
@@ -44,7 +44,8 @@ impl SkipInput {
             stream.with_context(|| format!("`{}` is not a source of this ledger", name.topic))?;
 
         let client = kafka.client()?;
-        let obstacle = client.obstacle(name, offsets.start).await;
+        let obstacle =
+            patiently(|| async { Ok(client.obstacle(name, offsets.start).await?) }).await;
         let obstacle =
             obstacle.with_context(|| format!("cannot check {name}; nothing is skipped"))?;
         let Some(obstacle) = obstacle else {

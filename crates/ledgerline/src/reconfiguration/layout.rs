@@ -67,7 +67,7 @@ pub async fn apply_layout(
         progress("creating the new lanes");
         order::add_lanes(config, store, running, &next.layout).await?;
         if let Some(brokers) = &config.kafka {
-            kafka::prepare_lanes(brokers, version, &next).await?;
+            kafka::patiently(|| kafka::prepare_lanes(brokers, version, &next)).await?;
         }
     }
     reconfiguration.carry_out(proposal(next, version), progress).await.map(|()| true)

@@ -81,9 +81,9 @@ pub async fn activate_version(
     };
     let mut proposal = proposal(identity, next);
     if let Some(brokers) = &config.kafka {
+        let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
         let prepared =
-            kafka::prepare_version(brokers, next, running, &reconfiguration.checkpoint_store)
-                .await?;
+            kafka::patiently(|| kafka::prepare_version(brokers, next, running, store)).await?;
         // A resumed reconfiguration keeps the start positions of its proposal, since producers may
         // have begun to write since.
         if let Some(resumed) =
@@ -93,8 +93,8 @@ pub async fn activate_version(
             reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
             return Ok(Some(version));
         }
-        let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
-        proposal.starts = prepared.starts_at(brokers, next, start, &exported, store).await?;
+        let starts = || prepared.starts_at(brokers, next, start, &exported, store);
+        proposal.starts = kafka::patiently(starts).await?;
         proposal.identity.kafka = Some(prepared.identity);
     }
     reconfiguration.carry_out(proposal, &mut progress).await?;
@@ -130,7 +130,8 @@ pub async fn replace_topics(
         }
         // This shows that the ledger runs, and brings the list of its partitions up to date.
         snapshot::take_checkpoint(running, config).await?;
-        let new = NewTopics::prepare(brokers, version, running, checkpoint_store, topics).await?;
+        let prepare = || NewTopics::prepare(brokers, version, running, checkpoint_store, topics);
+        let new = kafka::patiently(prepare).await?;
         if new.replacements.is_empty() {
             return Ok(());
         }

@@ -215,6 +215,16 @@ fn a_detour_through_other_brokers_runs_no_source_twice() {
     assert!(ledger.run(&["verify", "--from", "."]).unwrap_err().contains("has been replaced"));
 }
 
+#[test]
+fn commands_wait_for_a_broker_that_is_silent_for_a_while() {
+    let ledger = start(1, 1, "");
+    for command in
+        [&["topics", "replace", "--topic", SOURCE][..], &["init"], &["init", "--fix-topics"]]
+    {
+        crate::with_silent_broker(&ledger, || drop(ledger.succeeds(command)));
+    }
+}
+
 /// The commands of "Starting over", without their `--config`.
 fn runbook() -> Vec<Vec<String>> {
     let (_, text) =

@@ -16,6 +16,8 @@ mod stock;
 
 use std::time::{Duration, Instant};
 
+use ledgerline_local::TestLedger;
+
 use self::stock::PATIENCE;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
@@ -26,6 +28,19 @@ fn eventually(what: &str, holds: impl Fn() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+/// Begins some work while the only broker is frozen, and wakes that once a first request has timed out.
+fn with_silent_broker(ledger: &TestLedger, work: impl FnOnce()) {
+    ledger.kafka.pause_broker(0);
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            // The work must succeed whenever the broker wakes.
+            std::thread::sleep(Duration::from_secs(8));
+            ledger.kafka.resume_broker(0);
+        });
+        work();
+    });
 }
 
 fn json(text: &str) -> serde_json::Value {

@@ -125,15 +125,31 @@ fn a_ledger_that_answers_nothing_over_http_does_not_pass() {
     assert!(error.contains("(Progress): no node answered a new"), "{error}");
 }
 
+#[test]
+fn a_trial_waits_for_a_broker_that_is_silent_at_its_start() {
+    let tables = TempDir::new().unwrap();
+    Accounts::new(100).unwrap().write_tables(tables.path()).unwrap();
+    let ledger = TestLedger::create(BINARY, 1, 1, tables.path());
+    ledger.start();
+    let chaos = "chaos --dir trial --wallets 100 --rate 100 --seconds 2 --patience 300 --from";
+    let chaos = Vec::from_iter(chaos.split(' ').chain(tables.path().to_str()));
+    crate::with_silent_broker(&ledger, || {
+        assert!(ledger.succeeds(&chaos).starts_with("chaos passed"));
+    });
+}
+
 /// The binary is a script that refuses the first sideline, as the command does if a broker has just dropped out.
+/// Its first restore runs out of time, as the command does while busy brokers keep dropping out.
 #[test]
 fn a_sideline_that_is_refused_for_want_of_a_copy_is_given_again() {
     let scratch = TempDir::new().unwrap();
-    let [binary, dir, tables, refused] =
-        ["ledgerline", "trial", "tables", "refused"].map(|name| scratch.path().join(name));
+    let [binary, dir, tables, refused, late] =
+        ["ledgerline", "trial", "tables", "refused", "late"].map(|name| scratch.path().join(name));
     let script = format!(
         "#!/bin/sh\ncase \"$*\" in *'kafka sideline'*) mkdir {refused:?} &&\n\
-         echo 'transfers-0 already lacks a copy, as broker 1 is out of sync' && exit 1;; esac\n\
+         echo 'transfers-0 already lacks a copy, as broker 1 is out of sync' && exit 1;;\n\
+         *'kafka restore'*) mkdir {late:?} &&\n\
+         echo 'it is not done after 60s. It is safe to repeat the command' && exit 1;; esac\n\
          exec {BINARY:?} \"$@\"\n"
     );
     // A file that this process has open for writing could not be run, as others fork meanwhile.
@@ -166,7 +182,7 @@ fn a_sideline_that_is_refused_for_want_of_a_copy_is_given_again() {
     let (runtime, mut reports) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
     trial.drive(&shape, runtime.handle(), &b"strike sideline-broker\n"[..], &mut reports).unwrap();
     let report = crate::json(str::from_utf8(&reports).unwrap().lines().last().unwrap());
-    assert!(refused.exists() && report["error"].is_null(), "{}", report["error"]);
+    assert!(refused.exists() && late.exists() && report["error"].is_null(), "{}", report["error"]);
 }
 
 /// A fault of links fails if it finds a connection that it cannot break.

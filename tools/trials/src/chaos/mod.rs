@@ -18,10 +18,10 @@ mod topics;
 
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ledgerline_kafka::{Security, TopicPartition};
+use ledgerline_kafka::{Error as KafkaError, Security, TopicPartition};
 use tokio::runtime::Handle;
 
 pub use self::check::{Sources, Verdict, check};
@@ -39,6 +39,7 @@ use crate::load::{Accounts, Load};
 use crate::model::Model;
 
 const NEWS_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The load of a trial, and its bounds. Its methods block, and tell their progress to `news`.
 #[derive(Clone, Debug)]
@@ -104,7 +105,8 @@ impl Trial {
     ) -> Result<Verdict> {
         let mut clients = Clients::start(self, ledger, runtime)?;
         news(format!("Recording for {time:?}. Faults may begin."));
-        while let Some(left) = time.checked_sub(clients.elapsed()) {
+        let end = clients.elapsed() + time;
+        while let Some(left) = end.checked_sub(clients.elapsed()) {
             std::thread::sleep(left.min(NEWS_INTERVAL));
             clients.check()?;
             news(format!("{:6.1} s  {clients}", clients.elapsed().as_secs_f64()));
@@ -140,6 +142,20 @@ impl Trial {
         stage.supervise().and(verdict)
     }
 
+    /// Makes a request of the trial's own, and repeats it while Kafka fails it in a way that may
+    /// pass. On a busy machine, Kafka can fence a healthy broker at any moment.
+    fn patiently<T>(&self, mut ask: impl FnMut() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + self.patience;
+        loop {
+            match ask() {
+                Err(error) if may_pass(&error) && Instant::now() < deadline => {
+                    std::thread::sleep(RETRY_INTERVAL);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn snapshots_dir(&self) -> PathBuf {
         self.dir.join("snapshots")
     }
@@ -166,4 +182,8 @@ impl Trial {
         let partitions = topics::read(ledger, self, &record, has_stranger)?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)
     }
+}
+
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(KafkaError::is_retriable)
 }

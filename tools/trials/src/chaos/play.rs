@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ledgerline_kafka::Error as KafkaError;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -28,7 +27,8 @@ pub(super) struct Play<'a> {
 
 impl Play<'_> {
     pub fn all(&mut self, steps: &[Step]) -> Result<()> {
-        let at_first = self.stage.sidelining_traces()?;
+        let at_first = self.stage.trial.patiently(|| self.stage.sidelining_traces());
+        let at_first = at_first.context("cannot read Kafka's settings")?;
         self.wait(WARMUP)?;
         let (mut recovered, mut number) = (true, 0);
         for step in steps {
@@ -67,13 +67,7 @@ impl Play<'_> {
         // A topic that has been replaced is placed anew.
         let may_move = steps.iter().any(|it| matches!(it, Step::Operation(..)));
         self.stage.wait_while(|stage| {
-            let now = match stage.sidelining_traces() {
-                // On a busy machine, Kafka can fence a healthy broker for a moment.
-                Err(error) if error.downcast_ref().is_some_and(KafkaError::is_retriable) => {
-                    return Ok(Some(format!("Kafka's settings cannot be read: {error}")));
-                }
-                traces => traces.context("cannot read what sidelining has left")?,
-            };
+            let now = stage.sidelining_traces().context("cannot read what sidelining has left")?;
             let left = now.difference(&at_first).find(|it| !(may_move && it.ends_with(']')));
             Ok(left.map(|trace| format!("sidelining has left {trace}")))
         })

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_kafka::{Security, TopicPartition};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::message::Headers;
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
@@ -177,24 +177,29 @@ impl Topics {
         let mut ends = Vec::new();
         for stream in Stream::ALL {
             let topic = format!("{}{}", self.prefix, topic_of(stream));
-            let metadata = consumer.fetch_metadata(Some(&topic), self.broker_patience)?;
+            let metadata =
+                self.patiently(|| consumer.fetch_metadata(Some(&topic), self.broker_patience))?;
             let count = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
             ensure!(count > 0, "there is no topic `{topic}`; run `init` first");
             for partition in 0..count as i32 {
-                ends.push((stream, partition, self.end_of(&consumer, &topic, partition)?));
+                let ask = || consumer.fetch_watermarks(&topic, partition, Duration::from_secs(2));
+                let (_, end) =
+                    self.patiently(ask).with_context(|| format!("{topic} {partition}"))?;
+                ends.push((stream, partition, end));
             }
         }
         Ok(ends)
     }
 
-    /// Waits out an election.
-    fn end_of(&self, consumer: &QuietConsumer, topic: &str, partition: i32) -> Result<i64> {
+    /// Waits out an election, or a broken connection.
+    fn patiently<T>(&self, ask: impl Fn() -> KafkaResult<T>) -> KafkaResult<T> {
         let deadline = Instant::now() + self.broker_patience;
         loop {
-            match consumer.fetch_watermarks(topic, partition, Duration::from_secs(2)) {
-                Ok((_, end)) => return Ok(end),
-                Err(error) if Instant::now() > deadline => bail!("{topic} {partition}: {error}"),
-                Err(_) => std::thread::sleep(Duration::from_millis(100)),
+            match ask() {
+                Err(_) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(100))
+                }
+                outcome => return outcome,
             }
         }
     }

@@ -176,14 +176,17 @@ impl Clients {
         start: impl Fn(&str, (Stream, u32)) -> Option<i64>,
     ) -> Result<()> {
         let (shared, ledger) = (&self.shared, &self.shared.ledger);
-        self.runtime.block_on(async {
+        let connect = async || {
             let client = Client::secured([&ledger.brokers], &ledger.security)?;
-            let consumer = kafka::ResultsConsumer::connect(&client, ledger, start).await;
-            let consumer = consumer.with_context(|| format!("cannot use {}", ledger.brokers))?;
-            self.kafka.spawn(consumer.run(shared.clone(), self.kafka_closed.clone()));
-            self.kafka.spawn(kafka::produce(client, shared.clone(), self.kafka_closed.clone()));
-            Ok(())
-        })
+            Ok((kafka::ResultsConsumer::connect(&client, ledger, &start).await?, client))
+        };
+        let connected = shared.trial.patiently(|| self.runtime.block_on(connect()));
+        let (consumer, client) =
+            connected.with_context(|| format!("cannot use {}", ledger.brokers))?;
+        let closed = &self.kafka_closed;
+        self.kafka.spawn_on(consumer.run(shared.clone(), closed.clone()), &self.runtime);
+        self.kafka.spawn_on(kafka::produce(client, shared.clone(), closed.clone()), &self.runtime);
+        Ok(())
     }
 
     fn close_kafka(&mut self) -> Result<()> {

@@ -183,7 +183,8 @@ impl Operator<'_> {
         let mut config = ClientConfig::new();
         config.set("bootstrap.servers", self.stage.servers.bootstrap());
         let admin: AdminClient<DefaultClientContext> = config.create()?;
-        let options = AdminOptions::new().operation_timeout(Some(self.stage.trial.patience));
+        let patience = Some(self.stage.trial.patience);
+        let options = AdminOptions::new().request_timeout(patience).operation_timeout(patience);
         self.stage.runtime.block_on(async {
             let mut answers = admin.delete_topics(&[topic], &options).await?;
             if let Some(count) = new_partitions {
@@ -207,11 +208,12 @@ impl Operator<'_> {
         Client::new([self.stage.servers.bootstrap()])
     }
 
+    /// What it asks must be safe to repeat.
     fn with_kafka<T>(
         &self,
-        ask: impl AsyncFnOnce(&Client) -> ledgerline_kafka::Result<T>,
+        ask: impl AsyncFn(&Client) -> ledgerline_kafka::Result<T>,
     ) -> Result<T> {
-        Ok(self.stage.runtime.block_on(ask(&self.kafka()))?)
+        self.stage.trial.patiently(|| Ok(self.stage.runtime.block_on(ask(&self.kafka()))?))
     }
 }
 

@@ -64,7 +64,7 @@ impl Stage {
         let deadline = Instant::now() + self.trial.patience;
         loop {
             // The nodes may have found another broker slow by themselves.
-            self.command(&["kafka", "restore"])?;
+            self.restore(&["kafka", "restore"])?;
             self.await_partitions(is_whole)?;
             match self.command(&["kafka", "sideline", &id.to_string()]) {
                 Err(error) if is_short_of_a_copy(&error) && Instant::now() < deadline => {}
@@ -86,15 +86,28 @@ impl Stage {
             return Ok(());
         };
         if was_sidelined_by_command {
-            return self.command(&["kafka", "restore", &id.to_string()]).map(drop);
+            return self.restore(&["kafka", "restore", &id.to_string()]);
         }
         self.brakes.iter().try_for_each(|brakes| brakes.release(id))?;
         // The nodes wait twice as long each time before they try a broker again.
         if std::mem::replace(&mut self.has_had_a_slow_broker, true) {
             std::thread::sleep(VERDICT_LASTS);
-            self.command(&["kafka", "restore"])?;
+            self.restore(&["kafka", "restore"])?;
         }
         Ok(())
+    }
+
+    /// The command waits only a minute for a broker to catch up, and then says to repeat it.
+    fn restore(&mut self, words: &[&str]) -> Result<()> {
+        let deadline = Instant::now() + self.trial.patience;
+        let is_unfinished =
+            |error: &anyhow::Error| error.to_string().contains("it is not done after");
+        loop {
+            match self.command(words) {
+                Err(error) if is_unfinished(&error) && Instant::now() < deadline => {}
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 
     /// Waits until every broker that is not slow or sidelined on purpose holds all that it should.

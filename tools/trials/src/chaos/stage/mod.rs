@@ -30,7 +30,7 @@ use self::commands::{Launcher, Running};
 pub(super) use self::network::Condition;
 pub(super) use self::orders::Act;
 pub(super) use self::process::Process;
-use super::{Ledger, Trial};
+use super::{Ledger, Trial, may_pass};
 use crate::verify::Promise;
 
 /// The ledger's first number of lanes, and those that follow in turn if they [change](Shape::change_lanes).
@@ -192,13 +192,15 @@ impl Stage {
     }
 
     /// Supervises the processes for as long as `problem` names one, which must end within the
-    /// trial's patience.
+    /// trial's patience. An error of Kafka's that may pass counts as such a problem.
     pub fn wait_while(
         &mut self,
         mut problem: impl FnMut(&mut Stage) -> Result<Option<String>>,
     ) -> Result<()> {
         let (patience, started) = (self.trial.patience, Instant::now());
-        while let Some(problem) = problem(self)? {
+        let excuse =
+            |error| if may_pass(&error) { Ok(Some(format!("{error:#}"))) } else { Err(error) };
+        while let Some(problem) = problem(self).or_else(excuse)? {
             if started.elapsed() > patience {
                 return Promise::Progress.broken(format!("after {patience:?}, {problem}"));
             }

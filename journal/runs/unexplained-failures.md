@@ -20,7 +20,7 @@ These failed at load averages of 300 to 490, and passed in the full checks. Star
 | test | what happened |
 | --- | --- |
 | `more_servers_share_the_lanes_…` | In 5 of 10 runs, elections went on, so the leaders were never spread evenly. It has since been [explained and changed](../reviewing-the-fixes.md#the-order-log-its-witnesses-and-changes-of-layout). |
-| `reads_and_events_over_many_large_rows` | Four small reads were refused after forty huge ones, while fetches from the state store took 9 to 12 s. The test asserted a speed: a gateway gives a read 15 s, and the small ones waited behind huge ones that their clients had given up. With a tenth of a core, those epochs took up to 26 s, though that run passed. The test now waits for them to end. |
+| `reads_and_events_over_many_large_rows` | Four small reads were refused after forty huge ones, while fetches from the state store took 9 to 12 s. The test asserted a speed: a gateway gives a read 15 s, and the small ones waited behind huge ones that their clients had given up. With a tenth of a core, those epochs took up to 26 s, though that run passed. The test now waits until a later read is answered, and then until every node has ended its epochs. |
 | `…30000_foreign_batches` and `a_writer_that_never_pauses_…` | The tests' own flood of batches timed out. |
 | `javas_client_sends_each_event_once_while_brokers_fail` | The first result came so late that the load ended before the faults. |
 
@@ -56,7 +56,8 @@ Alone, that seed passed in 60 s. It was then run with every process on one core 
 So the later build is slower when starved, and its longest waits were mostly for receipts. It did not stall, and reading found no way for receipts or a full disk's wait to stop that run.
 One guess is left, which was not tried. A publisher writes only upon an end that it asked for in the last 3 s, so a broker that always takes longer to answer stops all of a shard's results.
 
-Three more chaos tests failed in that same check, which shared a slow machine with other work. In each, a request to Kafka timed out or was refused, which starved brokers would explain. None was changed.
+Three more chaos tests failed in that same check, which shared a slow machine with other work. In each, a request to Kafka timed out or was refused, which starved brokers would explain.
+Since then `chaos` [repeats its own requests](../bug-chaos-fails-on-a-fenced-broker.md), and `topics replace` [waits for a silent broker](../bug-commands-give-up-on-a-busy-broker.md).
 
 | test | seed | what happened |
 | --- | --- | --- |

@@ -144,12 +144,22 @@ impl Site {
     /// Reads that were refused may still be in the ledger. A new one waits behind them, which on a
     /// slow machine takes longer than a gateway does.
     pub fn wait_until_idle(&self) {
-        let url = format!("http://127.0.0.1:{}/v1/status", self.port());
-        self.eventually("every epoch is done", || {
-            let status = self.client.get(&url).send().ok()?.text().ok()?;
-            let engine = &serde_json::from_str::<Value>(&status).ok()?["engine"];
-            (engine["backpressure"] == false && engine["begun"] == engine["done"]).then_some(())
+        // Those that wait for a batch are in no epoch yet. They get one along with a later read.
+        let request = json!({"rows": [{"table": "marks", "key": 0}]}).to_string();
+        self.eventually("a later read is answered", || {
+            (self.poster()("/v1/reads", request.clone()).0 == 200).then_some(())
         });
+        let ports = match &self.servers {
+            Servers::Cluster(ledger, _) => ledger.nodes.iter().map(|it| it.ports()[0]).collect(),
+            Servers::Embedded(_) => vec![self.port()],
+        };
+        for url in ports.iter().map(|port| format!("http://127.0.0.1:{port}/v1/status")) {
+            self.eventually("every epoch is done", || {
+                let status = self.client.get(&url).send().ok()?.text().ok()?;
+                let engine = &serde_json::from_str::<Value>(&status).ok()?["engine"];
+                (engine["backpressure"] == false && engine["begun"] == engine["done"]).then_some(())
+            });
+        }
     }
 
     fn port(&self) -> u16 {

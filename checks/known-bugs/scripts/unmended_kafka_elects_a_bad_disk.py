@@ -22,8 +22,8 @@ with Triple() as rig:
         damaged = bytearray(segment(2).read_bytes())
         damaged[100] ^= 1
         segment(2).write_bytes(damaged)
-    if "empty" in sys.argv and "mended" not in sys.argv:
-        # If the empty broker returns last, Kafka leaves the partition without a leader, which hides the loss.
+    if "empty" in sys.argv:
+        # If the empty broker returns last, published Kafka leaves the partition without a leader, which hides the loss.
         rig.start_brokers([2])
         eventually(lambda: 2 in rig.metadata(2)[0], "the empty broker is back")
         rig.start_brokers([0, 1])

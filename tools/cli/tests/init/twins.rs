@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::site::Site;
 
 #[track_caller]
-fn wait_until(what: &str, holds: impl Fn() -> bool) {
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < Duration::from_secs(120), "gave up waiting until {what}");
@@ -53,4 +53,12 @@ fn a_node_writes_again_what_a_twin_has_replaced_in_the_store() {
     });
     wait_until("it has a token again", has_own_token);
     wait_until("its own build is named again", || last_build() == build);
+
+    // A twin that is killed as it starts has named no timeline, and a damaged deposition reads alike.
+    let silent = (Deposition::Reading(Vec::new()), Epoch(0));
+    runtime.block_on(store.depose("node", 0, &silent)).unwrap();
+    wait_until("no lane would wait for it", || {
+        let (said, _) = runtime.block_on(store.deposition("node", 0)).unwrap();
+        matches!(said, Deposition::Reading(named) if !named.is_empty())
+    });
 }

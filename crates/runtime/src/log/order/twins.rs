@@ -72,7 +72,8 @@ async fn lacks_deposition(witnesses: &Witnesses) -> Result<bool> {
     let deposed = witnesses.deposed.lock().await.clone();
     let accepted = witnesses.accepted_losses.load(Relaxed);
     let (stored, _) = checkpoint_store.deposition(&own.name, accepted).await?;
-    if matches!(stored, Deposition::Reading(_)) {
+    // One that names fewer timelines, as a damaged one does, would have lanes wait for this node.
+    if matches!(stored, Deposition::Reading(it) if deposed.values().all(|own| it.contains(own))) {
         return Ok(false);
     }
     let is_current = |lane: LaneId| {

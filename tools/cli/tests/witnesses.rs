@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ledgerline_checkpoints::{CheckpointStore, Deposition, block_on};
 use ledgerline_config::Config;
+use ledgerline_engine::{Epoch, LaneId, LogPosition};
 use ledgerline_local::{Ports, Process, Reaper};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use serde_json::Value;
@@ -567,6 +568,31 @@ fn a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly() {
     cluster.kill(&LOGS);
     cluster.launch(&LOGS);
     cluster.transfer(node, "second");
+}
+
+/// The log comes back old and the nodes empty. Only what one has `said` to the store is left, given
+/// its last record and epoch.
+fn lose_all_but_a_deposition(said: fn(LogPosition, Epoch) -> (Deposition, Epoch)) {
+    let (cluster, [witness, sibling]) = (Cluster::start(0), NODES);
+    cluster.run_past_a_backup();
+    let epoch = Epoch(epoch_of(&cluster.answer(witness, "lost-last")));
+    let offset = cluster.copies(0, "committed").into_iter().max().unwrap() as i64 - 1;
+    let record = LogPosition { lane: LaneId(0), timeline: 0, leader: 0, offset };
+    cluster.restore("old");
+    cluster.wipe(&NODES);
+    block_on(cluster.store().depose(witness, 0, &said(record, epoch))).unwrap();
+    cluster.succeeds(&format!("order-log recover {CONFIG} --without {sibling}"));
+    assert_says(&cluster.start_and_halt(witness), &format!("which node {witness} shows"));
+}
+
+#[test]
+fn the_record_that_a_stopped_node_has_named_in_the_store_outlives_its_disk() {
+    lose_all_but_a_deposition(|record, _| (Deposition::Idle(vec![record]), Epoch(0)));
+}
+
+#[test]
+fn the_epoch_that_a_node_has_named_in_the_store_outlives_its_disk() {
+    lose_all_but_a_deposition(|_, epoch| (Deposition::Reading(Vec::new()), epoch));
 }
 
 #[test]

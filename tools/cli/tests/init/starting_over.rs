@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ledgerline_local::sorted_rows;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::site::{Running, Site};
+use crate::twins::wait_until;
 
 const END: &str = "snapshot export --config old.toml --final --out export";
 const INIT: &str = "init --config new.toml --from export";
@@ -101,6 +103,23 @@ fn no_retry_of_a_request_to_the_old_ledger_runs_on_the_new_one() {
     let _running = ["log", "node"].map(|process| site.start("new", process));
     assert!(site.transfer("timed", sent_ms).contains("expired"));
     assert!(site.transfer("new", now_ms()).contains("applied"));
+}
+
+#[test]
+fn a_node_that_stops_leaves_its_notes_in_no_other_ledgers_store() {
+    let (site, log, mut node) = running_ledger();
+    site.succeeds("init --config new.toml --from tables");
+    drop(log);
+    let pid = Pid::from_child(&node.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    fs::rename(site.path("old"), site.path("gone")).unwrap();
+    fs::rename(site.path("new"), site.path("old")).unwrap();
+    [Signal::TERM, Signal::CONT].into_iter().for_each(|it| kill_process(pid, it).unwrap());
+    wait_until("it has stopped", || node.0.try_wait().unwrap().is_some());
+    // The new ledger's node of that name would take them for its own, and halt.
+    let said =
+        site.contents("old").into_values().map(|it| String::from_utf8_lossy(&it).into_owned());
+    assert_eq!(said.into_iter().find(|it| it.contains("Idle")), None);
 }
 
 #[test]

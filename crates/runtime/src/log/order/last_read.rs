@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ledgerline_checkpoints::Deposition;
 use ledgerline_engine::{Epoch, LaneId, LogPosition};
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_security::resources::read_unless_lost;
@@ -38,6 +39,20 @@ type News = (watch::Receiver<Provenance>, watch::Receiver<Epoch>);
 pub(super) struct Notes {
     pub read: Vec<LogPosition>,
     pub ran: Epoch,
+}
+
+impl Notes {
+    /// Adds what the node has told the store, as this disk may be emptier than the one it had then.
+    pub fn and_deposed(mut self, (said, ran): &(Deposition, Epoch)) -> Notes {
+        if let Deposition::Idle(read) = said {
+            let is_covered = |old: &LogPosition| {
+                self.read.iter().any(|it| it.lane == old.lane && it.offset >= old.offset)
+            };
+            let later = Vec::from_iter(read.iter().copied().filter(|it| !is_covered(it)));
+            self.read.extend(later);
+        }
+        Notes { ran: self.ran.max(*ran), ..self }
+    }
 }
 
 #[derive(Clone)]

@@ -90,15 +90,15 @@ impl OrderLog {
                 |servers: Option<Vec<_>>| servers.iter().for_each(|it| follower.configure(it));
             match follow_servers(&listed, &store, configure).await {}
         });
+        let accepted = patiently(|| checkpoint_store.log_losses()).await?.accepted;
+        let deposed = patiently(|| checkpoint_store.deposition(&own.name, accepted)).await?;
         let last_read = LastRead {
             path: own.dir.join(LAST_READ_FILE),
             ledger: identity.ledger,
-            accepted_losses: Arc::new(
-                patiently(|| checkpoint_store.log_losses()).await?.accepted.into(),
-            ),
+            accepted_losses: Arc::new(accepted.into()),
         };
         last_read.create().await?;
-        let Notes { read: on_disk, ran } = last_read.load().await?;
+        let Notes { read: on_disk, ran } = last_read.load().await?.and_deposed(&deposed);
         let read = on_disk.iter().map(|&position| (position.lane, position)).collect();
         let (noted, provenance) =
             watch::channel(Provenance { read, is_listing: true, ..Provenance::default() });

@@ -119,9 +119,11 @@ pub(crate) async fn stand_down(
     let accepted_losses = store.log_losses().await?.accepted;
     let path = own.dir.join(LAST_READ_FILE);
     let last_read = LastRead { path, ledger, accepted_losses: Arc::new(accepted_losses.into()) };
-    let Notes { read, ran } = last_read.load().await?;
+    let deposed = store.deposition(&own.name, accepted_losses).await?;
+    let Notes { read, ran } = last_read.load().await?.and_deposed(&deposed);
     let idle = (Deposition::Idle(read), ran);
-    if store.deposition(&own.name, accepted_losses).await? != idle {
+    // Another ledger's node of this name would take these notes for its own.
+    if deposed != idle && store.identity().await?.is_some_and(|it| it.ledger == ledger) {
         store.depose(&own.name, accepted_losses, &idle).await?;
     }
     Ok(())

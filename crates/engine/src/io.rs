@@ -73,6 +73,9 @@ pub enum Input {
     Backlog(bool),
     /// Whether the order log is full. Events and reads then wait, and checkpoints make room.
     LogIsFull(bool),
+    /// The order log has lost its end. This epoch ends in a checkpoint, and no later batch counts.
+    /// It must come before any record, and to every replica.
+    LogEndsAt(Epoch),
     /// The shell has found a reason to stop. Peers hear of it as if the replica had found it.
     Stop(Stop),
 }

@@ -51,7 +51,6 @@ pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::schedule::MOST_TRACKS;
 pub use jobs::{Finished, Job};
-pub use ledgerline_protocol::batch::ending_in_checkpoint;
 pub use ledgerline_protocol::chain::{Chain, LogPosition};
 pub use ledgerline_protocol::checkpoint::{Checkpoint, LaneState, SourceState};
 pub use ledgerline_protocol::codec::Malformed;

@@ -201,20 +201,3 @@ impl Batch {
         self.runs.iter().map(|run| run.count as usize).sum()
     }
 }
-
-/// If the record is lane 0's batch of this epoch, makes that end in a checkpoint. That changes no
-/// result, but it does change the digest, so none of the lane's later batches follow it.
-pub fn ending_in_checkpoint(ledger: u64, epoch: Epoch, record: Bytes) -> Result<Bytes, Malformed> {
-    let Some(Batch { header, .. }) = Batch::decode(ledger, &record)? else { return Ok(record) };
-    if (header.lane, header.epoch, header.boundary) != (LaneId(0), epoch, Boundary::None) {
-        return Ok(record);
-    }
-    let mut rest = Reader(&record[CONTENT_AT..]);
-    let _before_boundary: (u32, u16, u64, _, _) =
-        (rest.number()?, rest.number()?, rest.number()?, rest.fixed()?, rest.byte()?);
-    let mut marked = record.to_vec();
-    marked[record.len() - rest.0.len()] = Boundary::Checkpoint as u8;
-    let digest = xxh3_64(&marked[CONTENT_AT..]);
-    marked[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
-    Ok(marked.into())
-}

@@ -51,6 +51,8 @@ pub(crate) struct Lane {
     read_to_end: bool,
     /// Whether it has been read to its end at least once.
     pub reached_end: bool,
+    /// See [`Input::LogEndsAt`](crate::Input::LogEndsAt).
+    pub ends_at: Option<Epoch>,
 }
 
 /// A batch that counts.
@@ -74,6 +76,7 @@ impl Lane {
             only_receipts: false,
             read_to_end: false,
             reached_end: false,
+            ends_at: None,
         }
     }
 
@@ -162,6 +165,7 @@ impl Lane {
     fn counts(&self, batch: &Batch) -> bool {
         let lane = (self.id(), self.head.state.dealt_in);
         batch.follows(lane, self.head.epoch, self.head.state.digest)
+            && self.ends_at.is_none_or(|last| batch.header.epoch <= last)
     }
 
     fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {
@@ -177,6 +181,9 @@ impl Lane {
         let Head { epoch, state, .. } = &mut self.head;
         *epoch = batch.header.epoch;
         batch.header.time = clock::bounded(batch.header.time, state.time);
+        if self.ends_at == Some(*epoch) {
+            batch.header.boundary = batch.header.boundary.max(Boundary::Checkpoint);
+        }
         state.time = batch.header.time;
         state.digest = batch.digest;
         state.log_offset = self.next_offset;

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::Config;
 use ledgerline_local::Ports;
 use serde_json::{Value, json};
@@ -106,6 +107,34 @@ pub fn a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own() {
     let recovered = cluster.run("order-log recover --config ledgerline.toml --accept-data-loss");
     servers.into_iter().for_each(|mut server| _ = (server.kill(), server.wait()));
     assert_holds(&recovered, "stays halted");
+}
+
+pub fn a_verdict_on_the_last_batch_holds_in_the_export_of_a_halted_ledger() {
+    let (ports, cluster) = (Ports::reserve(40).unwrap(), Cluster(TempDir::new().unwrap()));
+    let shape = format!("--brokers 0 --shards 1 --replicas 1 --port-base {}", ports.base());
+    let up = format!("local up --dir . {shape} --lanes 1 --tune checkpoint_interval_ms=3600000");
+    assert_holds(&cluster.run(&up), "The cluster is up");
+    let config = Config::load(&cluster.0.path().join("ledgerline.toml")).unwrap();
+    let url = format!("http://{}/v1/streams/bumps/events", config.nodes[0].http);
+    let post = move |key: &str, event: &str| {
+        let request = reqwest::blocking::Client::new().post(&url).header("Idempotency-Key", key);
+        request.body(event.to_owned()).send().ok()?.error_for_status().ok()
+    };
+    eventually("it answers", || post("first", HEALTHY));
+    // A verdict on declaring an event names its batch by its digest.
+    std::thread::spawn(move || post("last", &failing("declare", "loop")));
+    let status = || cluster.run("status --json --config ledgerline.toml");
+    let (name, _) = eventually("the event is named", || alert_in(&status()));
+    let reject = format!("poison reject {name} --config ledgerline.toml --time-limit 10");
+    assert_holds(&cluster.run(&reject), "is rejected");
+
+    cluster.kill("node-0-0");
+    let store = CheckpointStore::open(&config.checkpoints).unwrap();
+    block_on(store.halt_for_order_log("no reason", None)).unwrap();
+    let said =
+        cluster.run("snapshot export --config ledgerline.toml --accept-missing-events --out out");
+    let counts = fs::read_to_string(cluster.0.path().join("out/counts.csv"));
+    assert_eq!(counts.ok().as_deref(), Some("id,count\n1,1\n"), "{said}");
 }
 
 pub fn a_node_that_was_given_up_and_ran_the_event_keeps_none_of_its_writes() {

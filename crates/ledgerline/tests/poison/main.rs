@@ -60,6 +60,7 @@ fn main() -> ExitCode {
         cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,
         local::a_cluster_without_kafka_comes_up_far_enough_to_reject_an_event,
         local::a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own,
+        local::a_verdict_on_the_last_batch_holds_in_the_export_of_a_halted_ledger,
         local::a_node_that_was_given_up_and_ran_the_event_keeps_none_of_its_writes,
         cluster::an_event_whose_result_is_published_is_not_rejected,
     ];

@@ -111,6 +111,7 @@ fn describe_input(input: &Input) -> String {
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
         Input::Backlog(backlog) => format!("Backlog {backlog}"),
         Input::LogIsFull(is_full) => format!("LogIsFull {is_full}"),
+        Input::LogEndsAt(last) => format!("LogEndsAt {last}"),
         Input::Stop(stop) => format!("Stop: {stop}"),
     }
 }

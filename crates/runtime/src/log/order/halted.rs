@@ -2,7 +2,7 @@
 //!
 //! What the log still holds is a true beginning of the ledger's history. But a checkpoint takes a
 //! batch that names it, and a new batch would make the loss permanent. So this appends nothing, and
-//! marks the last whole epoch as a checkpoint while it reads. The result belongs in no real store.
+//! has the replicas end the last whole epoch in a checkpoint. The result belongs in no real store.
 //!
 //! The replay must match the log's receipts. Those that it adds are kept in memory, after the lane's end.
 
@@ -13,9 +13,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt, ending_in_checkpoint,
-};
+use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt};
 use ledgerline_order_log::{Client, Records};
 use ledgerline_support::{Inputs, Tasks, supervise};
 use tokio::sync::{mpsc, watch};
@@ -58,13 +56,13 @@ impl HaltedLog {
     pub async fn start(setup: Setup, last: Epoch) -> Result<HaltedLog> {
         let Setup { config, identity, shard, checkpoint_store, inputs, .. } = setup;
         let client = connect(&config, identity.ledger, &checkpoint_store).await?;
+        inputs.send(Input::LogEndsAt(last));
         let (mut tasks, mut reads, mut receipts) = (Tasks::new(), BTreeMap::new(), BTreeMap::new());
         for lane in identity.layout.lanes_of(shard) {
             // A replica asks again only once it has its answer, which bounds this queue.
             let (sender, offsets) = mpsc::unbounded_channel();
-            let end = (identity.ledger, last);
             let (adder, added) = watch::channel(Vec::new());
-            tasks.spawn(read(client.clone(), lane, end, (offsets, added), inputs.clone()));
+            tasks.spawn(read(client.clone(), lane, (offsets, added), inputs.clone()));
             receipts.insert(lane, adder);
             reads.insert(lane, sender);
         }
@@ -90,7 +88,6 @@ impl Log for HaltedLog {
 async fn read(
     client: Client,
     lane: LaneId,
-    (ledger, last): (u64, Epoch),
     (mut offsets, mut added): (mpsc::UnboundedReceiver<i64>, watch::Receiver<Vec<Bytes>>),
     inputs: Inputs,
 ) -> Result<()> {
@@ -114,10 +111,7 @@ async fn read(
             let Records { records, at_end, .. } = stream.next().await?;
             (left, is_at_end) = (records.into_iter(), at_end);
         }
-        let mut records = unpacker.unpack_some(&mut left);
-        for (_, record) in &mut records {
-            *record = ending_in_checkpoint(ledger, last, record.clone())?;
-        }
+        let records = unpacker.unpack_some(&mut left);
         next = Some(records.last().map_or(offset, |(offset, _)| offset + 1));
         let at_end = is_at_end && left.len() == 0 && next >= Some(length);
         end = end.or(next.filter(|_| at_end));

@@ -54,8 +54,13 @@ impl Reader {
                 let next = records.last().map(|(offset, _)| offset + 1);
                 inputs.send(Input::Log { lane, records, at_end: at_end && left.len() == 0 });
                 request = requests.recv().await;
-                // A replica that has searched ahead for receipts goes back for the batches.
-                if left.len() == 0 || request.map(|(offset, _)| offset) != next {
+                if left.len() == 0 {
+                    break;
+                }
+                // The replica has turned from batches to receipts, or back. A stream tells of the
+                // lane's end only once, and that may have been with the records that it leaves.
+                if request.map(|(offset, _)| offset) != next {
+                    open = None;
                     break;
                 }
             }

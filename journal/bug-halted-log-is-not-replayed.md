@@ -6,7 +6,7 @@ which also lacked every answered event between that checkpoint and the lost batc
 **The cause.** An export's replay is a node. It gets its checkpoint by appending a batch, and uploads that to the store. On a log that has lost its end, [either makes the loss permanent](bug-export-forks-a-restored-log.md), so a halted ledger was never replayed.
 
 **The fix.** With `--accept-missing-events`, the export of a ledger that is halted for its order log finds the last epoch of which every lane has its batch. It copies the store into its temporary folder, and replays into that copy. Its replicas
-only read the log, and lane 0's batch of that epoch is marked as a checkpoint on its way to them. (`runtime/src/log/order/halted.rs`)
+only read the log, and are told to take a checkpoint at that epoch. (`runtime/src/log/order/halted.rs`)
 
 So the export is the ledger as it was at exactly that epoch, and the runbook's "post again what has a later epoch" holds. Batches that other lanes have beyond it are left out, as their events would get other results without the lost ones.
 The replay's results are checked against those that were answered, like any replay's. If it fails, the command warns and exports the last checkpoint as before, since this flag is the last resort.
@@ -19,5 +19,5 @@ used to run again. The command says how many there may be. A backup can also end
 **The test.** `the_export_of_a_halted_ledger_holds_every_whole_epoch_and_the_newer_disks_still_lift_the_halt`, which got only the checkpoint's events without the fix.
 
 **The attack.** The replay took the first server's word for where a lane ends. A follower that lags can say that too early, and the replay would then stall for a minute and export only the checkpoint. It now asks the lane's leader.
-That was found by reading and has no test of its own, as we found no way to stage it every time. Two ledgers that had been resized many times were halted by old disks, and their exports held exactly the events that were answered before the backup.
+That was found by reading. `the_replay_of_a_halted_lane_reads_on_though_a_follower_claims_its_end_too_early` stages it with made-up answers, and fails without the fix. Two ledgers that had been resized many times were halted by old disks, and their exports held exactly the events that were answered before the backup.
 With a source that was written to throughout, the tables held exactly the events before the offsets that the export names.

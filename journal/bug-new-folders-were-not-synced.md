@@ -9,4 +9,4 @@ could lose all new log servers' folders at once, with batches that they had ackn
 
 **What it costs.** A few more syncs at the first start.
 
-**The test.** `a_new_server_syncs_the_name_of_every_folder_above_its_records`, which failed without the fix. The node's part has no test of its own. It calls what the embedded ledger already did.
+**The test.** `a_new_server_syncs_the_name_of_every_folder_above_its_records`, which failed without the fix. So did `the_name_of_every_new_folder_above_the_tables_is_synced`, for the node's part.

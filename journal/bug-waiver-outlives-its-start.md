@@ -8,4 +8,4 @@
 
 **What it costs.** Nodes that a supervisor keeps restarting must be stopped first. A node that the command cannot reach is taken to be stopped.
 
-**The test.** `an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row`.
+**The test.** `an_embedded_ledger_refuses_a_replay_that_changes_a_result_or_a_row`, which fails without the fix.

@@ -1,6 +1,12 @@
-//! The order log holds batches compressed, so a short stretch of it can be huge.
+//! Replaying the order log. It holds batches compressed, so a short stretch of it can be huge.
 
-use ledgerline_runtime::log::order::{Packer, Unpacker};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use ledgerline_engine::{Input, LaneId};
+use ledgerline_order_log::Records;
+use ledgerline_runtime::log::order::{Packer, Unpacker, read_halted_lane};
+use ledgerline_support::Inputs;
+use tokio::sync::{mpsc, watch};
 
 #[test]
 fn a_replay_unpacks_only_a_few_mib_at_a_time_and_leaves_out_no_batch() {
@@ -13,4 +19,25 @@ fn a_replay_unpacks_only_a_few_mib_at_a_time_and_leaves_out_no_batch() {
         offsets.extend(batches.into_iter().map(|(offset, _)| offset));
     }
     assert!(offsets.into_iter().eq(0..100));
+}
+
+#[tokio::test]
+async fn the_replay_of_a_halted_lane_reads_on_though_a_follower_claims_its_end_too_early() {
+    let answer = |offset: i64| {
+        let records = vec![(offset, Bytes::from("logged"))];
+        Ok(Records { records, at_end: true, ..Records::default() })
+    };
+    let read = move |from: i64| stream::iter(from..2).map(answer).boxed();
+    let ((inputs, given), (ask, offsets)) = (Inputs::new(), mpsc::unbounded_channel());
+    (0..3).for_each(move |offset| ask.send(offset).unwrap());
+    let (_, added) = watch::channel(vec![Bytes::from("added")]);
+    read_halted_lane(LaneId(0), (2, read), (offsets, added), inputs).await.unwrap();
+
+    let given = given.try_iter().map(|input| match input {
+        Ok(Input::Log { records, at_end, .. }) => (records, at_end),
+        _ => panic!("it gives only records"),
+    });
+    let wanted = [(0, "logged", false), (1, "logged", true), (2, "added", true)];
+    let wanted = wanted.map(|(offset, text, at_end)| (vec![(offset, Bytes::from(text))], at_end));
+    assert_eq!(Vec::from_iter(given), wanted);
 }

@@ -5,3 +5,5 @@ mod filter;
 mod fixture;
 mod folder;
 mod resident;
+#[cfg(target_os = "linux")]
+mod syncs;

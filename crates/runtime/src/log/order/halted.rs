@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt};
-use ledgerline_order_log::{Client, Records};
+use ledgerline_order_log::{ReadError, Reader, Records};
 use ledgerline_support::{Inputs, Tasks, supervise};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -62,7 +63,15 @@ impl HaltedLog {
             // A replica asks again only once it has its answer, which bounds this queue.
             let (sender, offsets) = mpsc::unbounded_channel();
             let (adder, added) = watch::channel(Vec::new());
-            tasks.spawn(read(client.clone(), lane, (offsets, added), inputs.clone()));
+            let (client, inputs) = (client.clone(), inputs.clone());
+            tasks.spawn(async move {
+                let length = client.history(lane.0).await.end();
+                let read = move |offset| {
+                    let next = |mut it: Reader| async move { Some((it.next().await, it)) };
+                    stream::unfold(client.read(lane.0, offset), next).boxed()
+                };
+                read_halted_lane(lane, (length, read), (offsets, added), inputs).await
+            });
             receipts.insert(lane, adder);
             reads.insert(lane, sender);
         }
@@ -84,18 +93,18 @@ impl Log for HaltedLog {
     fn retire(&self, _oldest_kept: &Checkpoint) {}
 }
 
-/// Gives one answer to each offset that is asked for.
-async fn read(
-    client: Client,
+/// Gives one answer to each offset that is asked for: the lane's records, and then the `added` ones.
+/// The `length` must be the leader's word, as a follower that lags may claim the end too early.
+pub async fn read_halted_lane(
     lane: LaneId,
+    (length, read): (i64, impl Fn(i64) -> BoxStream<'static, Result<Records, ReadError>>),
     (mut offsets, mut added): (mpsc::UnboundedReceiver<i64>, watch::Receiver<Vec<Bytes>>),
     inputs: Inputs,
 ) -> Result<()> {
     // The open stream, and what it has given that the replica has yet to get, from the offset `next`.
     let (mut open, mut unpacker) = (None, Unpacker::default());
     let (mut left, mut next, mut is_at_end) = (Vec::new().into_iter(), None, false);
-    // A follower that lags may claim the end too early.
-    let (length, mut end) = (client.history(lane.0).await.end(), None);
+    let mut end = None;
     while let Some(offset) = offsets.recv().await {
         if let Some(index) = end.and_then(|end: i64| usize::try_from(offset - end).ok()) {
             let Ok(added) = added.wait_for(|added| added.len() > index).await else { break };
@@ -107,8 +116,9 @@ async fn read(
             (open, left) = (None, Vec::new().into_iter());
         }
         if left.len() == 0 {
-            let stream = open.get_or_insert_with(|| client.read(lane.0, offset));
-            let Records { records, at_end, .. } = stream.next().await?;
+            let stream = open.get_or_insert_with(|| read(offset));
+            let Records { records, at_end, .. } =
+                stream.next().await.context("the lane can no longer be read")??;
             (left, is_at_end) = (records.into_iter(), at_end);
         }
         let records = unpacker.unpack_some(&mut left);

@@ -35,7 +35,7 @@ use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
 
 pub(crate) use self::halted::HaltedLog;
-pub use self::halted::last_whole_epoch;
+pub use self::halted::{last_whole_epoch, read_halted_lane};
 pub use self::last_read::LAST_READ_FILE;
 use self::last_read::{LastRead, Notes};
 pub use self::packing::{Packer, Unpacker};

@@ -49,6 +49,6 @@ application's output is merged into its result, so one with a field named `resul
 the order log or for `poison reject`, and each replica's start searched every partition to its beginning before it published. No application in the tests has such
 a field. `crates/kafka-connector/tests/kafka_log/witness.rs` now has.
 
-**What catches its kind.** `tools/cli/tests/witnesses.rs` has each witness halt a restored log by itself, early and late, follows the runbook, and
+**What catches its kind.** `tools/cli/tests/witnesses` has each witness halt a restored log by itself, early and late, follows the runbook, and
 requires that old, torn and empty notes halt nothing. Each of those tests has been seen to fail, with the judge made to believe everything, or the notes' checksum ignored.
 `kafka_log/witness.rs` fails if the publisher writes to a partition that is not checked yet. Both the cluster simulator and `chaos` restart majorities, and fail on any halt.

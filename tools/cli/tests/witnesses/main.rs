@@ -1,0 +1,34 @@
+//! Nodes and log servers that come back knowing less than the ledger does, on real processes.
+
+mod cluster;
+mod exports;
+mod kafka;
+mod nodes;
+mod sleepers;
+mod store;
+
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+const CONFIG: &str = "--config cluster/ledgerline.toml";
+const PATIENCE: Duration = Duration::from_secs(120);
+const LOGS: [&str; 3] = ["log-0", "log-1", "log-2"];
+const NODES: [&str; 2] = ["node-0-0", "node-0-1"];
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn epoch_of(json: &str) -> u64 {
+    serde_json::from_str::<Value>(json).unwrap()["epoch"].as_u64().unwrap()
+}
+
+#[track_caller]
+fn assert_says(message: &str, part: &str) {
+    assert!(message.contains(part), "`{part}` is not in: {message}");
+}

@@ -11,6 +11,8 @@ use crate::{CONFIG, LOGS, NODES, PATIENCE, assert_says, epoch_of, eventually};
 fn a_nodes_disk_halts_a_restored_log_and_nothing_is_lost_once_the_newer_disks_are_back() {
     let (cluster, recover) = (Cluster::start(0), format!("order-log recover {CONFIG}"));
     cluster.run_past_a_backup();
+    // Otherwise a node might yet read a sibling's second receipt, which the newer disks would lack.
+    cluster.kill(&NODES);
     cluster.back_up("new");
     cluster.restore("old");
     assert_says(&cluster.start_and_halt(NODES[0]), "which node node-0-0 shows");

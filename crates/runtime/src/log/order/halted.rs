@@ -2,7 +2,7 @@
 //!
 //! What the log still holds is a true beginning of the ledger's history. But a checkpoint takes a
 //! batch that names it, and a new batch would make the loss permanent. So this appends nothing, and
-//! marks the last whole epoch as a checkpoint while it reads. The result belongs in no real store.
+//! has the replicas end the last whole epoch in a checkpoint. The result belongs in no real store.
 //!
 //! The replay must match the log's receipts. Those that it adds are kept in memory, after the lane's end.
 
@@ -11,12 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt, ending_in_checkpoint,
-};
-use ledgerline_order_log::{Client, Records};
+use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt};
+use ledgerline_order_log::{ReadError, Reader, Records};
 use ledgerline_support::{Inputs, Tasks, supervise};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -58,13 +57,21 @@ impl HaltedLog {
     pub async fn start(setup: Setup, last: Epoch) -> Result<HaltedLog> {
         let Setup { config, identity, shard, checkpoint_store, inputs, .. } = setup;
         let client = connect(&config, identity.ledger, &checkpoint_store).await?;
+        inputs.send(Input::LogEndsAt(last));
         let (mut tasks, mut reads, mut receipts) = (Tasks::new(), BTreeMap::new(), BTreeMap::new());
         for lane in identity.layout.lanes_of(shard) {
             // A replica asks again only once it has its answer, which bounds this queue.
             let (sender, offsets) = mpsc::unbounded_channel();
-            let end = (identity.ledger, last);
             let (adder, added) = watch::channel(Vec::new());
-            tasks.spawn(read(client.clone(), lane, end, (offsets, added), inputs.clone()));
+            let (client, inputs) = (client.clone(), inputs.clone());
+            tasks.spawn(async move {
+                let length = client.history(lane.0).await.end();
+                let read = move |offset| {
+                    let next = |mut it: Reader| async move { Some((it.next().await, it)) };
+                    stream::unfold(client.read(lane.0, offset), next).boxed()
+                };
+                read_halted_lane(lane, (length, read), (offsets, added), inputs).await
+            });
             receipts.insert(lane, adder);
             reads.insert(lane, sender);
         }
@@ -86,19 +93,18 @@ impl Log for HaltedLog {
     fn retire(&self, _oldest_kept: &Checkpoint) {}
 }
 
-/// Gives one answer to each offset that is asked for.
-async fn read(
-    client: Client,
+/// Gives one answer to each offset that is asked for: the lane's records, and then the `added` ones.
+/// The `length` must be the leader's word, as a follower that lags may claim the end too early.
+pub async fn read_halted_lane(
     lane: LaneId,
-    (ledger, last): (u64, Epoch),
+    (length, read): (i64, impl Fn(i64) -> BoxStream<'static, Result<Records, ReadError>>),
     (mut offsets, mut added): (mpsc::UnboundedReceiver<i64>, watch::Receiver<Vec<Bytes>>),
     inputs: Inputs,
 ) -> Result<()> {
     // The open stream, and what it has given that the replica has yet to get, from the offset `next`.
     let (mut open, mut unpacker) = (None, Unpacker::default());
     let (mut left, mut next, mut is_at_end) = (Vec::new().into_iter(), None, false);
-    // A follower that lags may claim the end too early.
-    let (length, mut end) = (client.history(lane.0).await.end(), None);
+    let mut end = None;
     while let Some(offset) = offsets.recv().await {
         if let Some(index) = end.and_then(|end: i64| usize::try_from(offset - end).ok()) {
             let Ok(added) = added.wait_for(|added| added.len() > index).await else { break };
@@ -110,14 +116,12 @@ async fn read(
             (open, left) = (None, Vec::new().into_iter());
         }
         if left.len() == 0 {
-            let stream = open.get_or_insert_with(|| client.read(lane.0, offset));
-            let Records { records, at_end, .. } = stream.next().await?;
+            let stream = open.get_or_insert_with(|| read(offset));
+            let Records { records, at_end, .. } =
+                stream.next().await.context("the lane can no longer be read")??;
             (left, is_at_end) = (records.into_iter(), at_end);
         }
-        let mut records = unpacker.unpack_some(&mut left);
-        for (_, record) in &mut records {
-            *record = ending_in_checkpoint(ledger, last, record.clone())?;
-        }
+        let records = unpacker.unpack_some(&mut left);
         next = Some(records.last().map_or(offset, |(offset, _)| offset + 1));
         let at_end = is_at_end && left.len() == 0 && next >= Some(length);
         end = end.or(next.filter(|_| at_end));

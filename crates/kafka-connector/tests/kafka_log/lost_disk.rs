@@ -26,8 +26,9 @@ impl Ledger {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_has_lost_records_is_not_elected_for_a_leader_epoch_that_has_not_begun() {
     const LEADER_EPOCH_AT: usize = FORMAT_AT - 4;
-    let ledger = Ledger::on(Arc::new(TestCluster::builder().brokers(3).version("4.2").start()), 3);
-    let ledger = ledger.await;
+    // If a busy machine had broker 2 fenced around its election, broker 1 could rightly lead.
+    let kafka = TestCluster::builder().brokers(3).version("4.2").session(Duration::from_secs(6));
+    let ledger = Ledger::on(Arc::new(kafka.start()), 3).await;
     for value in ["a", "b"] {
         ledger.send(0, &[value]);
     }

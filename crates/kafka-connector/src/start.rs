@@ -77,7 +77,7 @@ impl Prepared {
             {
                 let name = names.source_partition(partition);
                 let held = Held { name, topic_id, first, stable_end, end };
-                let position = held.start(start, exported)?;
+                let position = held.before_lost_tail(&client, held.start(start, exported)?).await?;
                 let must_be_whole = start == Some(Start::Export) && same.is_some();
                 held.note_gaps(&client, position, must_be_whole, checkpoint_store).await?;
                 starts.push((partition, position));
@@ -88,6 +88,17 @@ impl Prepared {
 }
 
 impl Held<'_> {
+    /// Without a trail, a node that finds a lost tail refilled takes that for a damaged leader epoch,
+    /// and holds the partition. So a loss that the operator has accepted is settled while it shows.
+    async fn before_lost_tail(&self, client: &Client, at: Position) -> Result<Position> {
+        if at.offset <= self.end || !at.trail.is_empty() {
+            return Ok(at);
+        }
+        let leader = client.connect_to_leader(&self.name).await?;
+        let kept = leader.end_of_epoch(&self.name, at.leader_epoch).await?;
+        Ok(Position { offset: kept.map_or(at.offset, |kept| kept.min(at.offset)), ..at })
+    }
+
     /// Only a list made now can tell the gaps from before the ledger's start from later losses.
     async fn note_gaps(
         &self,

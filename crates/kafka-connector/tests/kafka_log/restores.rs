@@ -4,6 +4,8 @@ use std::process::Command;
 
 use ledgerline_engine::{Epoch, Results};
 use ledgerline_kafka::OffsetOf;
+use ledgerline_kafka_connector::Start;
+use ledgerline_tables::TopicPositions;
 
 use super::retention::eventually;
 use super::*;
@@ -192,6 +194,42 @@ async fn a_tail_of_several_leaders_that_is_simply_lost_holds_nothing() {
     lose_tail(&ledger.kafka, ledger.source(), kept_bytes);
     send("new");
     assert_eq!(node.values_until(&mut at, "new"), ["new"]);
+}
+
+/// Such an export's positions have no trail, so a node cannot tell the refill from a damaged epoch.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_tail_that_a_start_from_an_older_export_has_accepted_may_be_refilled() {
+    let mut ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let send = |value| ledger.producer(&[("enable.idempotence", "true")]).send(0, &[value]);
+    send("kept");
+    let kept_bytes = first_segment(&ledger.kafka, ledger.source()).metadata().unwrap().len();
+    send("lost");
+    let mut at = Position::START;
+    ledger.following().await.values_until(&mut at, "lost");
+    lose_tail(&ledger.kafka, ledger.source(), kept_bytes);
+
+    let (Ledger { config, application, .. }, store) = (&ledger, ledger.checkpoint_store());
+    let prepared = kafka::prepare(config, application, &store).await.unwrap();
+    let (topic, applied) = (ledger.source().to_owned(), Position::new(at.leader_epoch, at.offset));
+    let (topic_id, partitions) =
+        (prepared.identity.topic_ids[&topic].clone(), [(0, applied)].into());
+    let positions = TopicPositions { topic, topic_id, partitions, is_trimmed: true };
+    let (exported, start) = ([("notes".to_owned(), positions)].into(), Start::ExportSkippingLost);
+    let starts = || prepared.starts_at(config, application, Some(start), &exported, &store);
+    let (_, start) = kafka::patiently(starts).await.unwrap()[0];
+    send("new");
+
+    let held = ledger.start().await;
+    held.follow(0, applied);
+    held.wait_for_alert("source_damaged");
+    assert_eq!(start.offset, 1);
+    // The second is the way out for a ledger that is held.
+    for (mut at, is_unsynced) in [(start, false), (applied, true)] {
+        ledger.config.allow_event_loss_on_power_cut = is_unsynced;
+        let node = ledger.start().await;
+        node.follow(0, at);
+        assert_eq!(node.values_until(&mut at, "new"), ["new"]);
+    }
 }
 
 /// The replica was paused while its sibling ordered records that the restore has taken.

@@ -12,3 +12,6 @@ For that reason the first `init` waited 90 s for a leader, but not for a broker 
 If `--fix-topics` is repeated halfway, it prints only the changes of its last try.
 
 **The test.** `commands_wait_for_a_broker_that_is_silent_for_a_while` freezes the broker under `topics replace`, `init` and `init --fix-topics`. The other three commands have no such test.
+
+**The attack.** Each repeated step was read, and does what a second run of its command would. No existing test was found that expects these commands to fail on a silent broker.
+The test passed on one core of a busy machine.

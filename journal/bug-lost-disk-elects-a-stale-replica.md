@@ -15,3 +15,6 @@ The complete replica then cut its log to match.
 The command now has [the controller's rule](bug-damaged-leader-epoch-wins-the-election.md) too: a log that ends in an epoch that has not begun loses to any sound, complete one that is at least as long.
 Where Kafka lists no survivor as complete, any sound one counts. That costs one more request for a damaged log, and none for others.
 The test is `a_copy_that_has_lost_records_is_not_elected_for_a_leader_epoch_that_has_not_begun` in `kafka_log`, which failed without it. Unmended brokers were not staged.
+
+A second attack, by reading, found that a sound copy always stays in the ranking, and that the only complete copy is never passed over.
+That test's brokers now have a session of 6 s, since broker 1 could rightly lead if a busy machine had the elected one fenced. It still fails without the fix.

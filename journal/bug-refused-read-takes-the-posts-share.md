@@ -11,3 +11,5 @@
 **The test.** `reads_that_are_refused_do_not_take_the_posts_share_even_for_a_moment`. It is a race, which failed three times in three without the fix, and which no order of its threads can fail now.
 
 **The cap on one answer** was read too, and holds. It never strikes a read, which gets 413 before it could reach the cap, and a post can grow exactly as far as before the pool did.
+
+**The attack.** By reading, the locks are always taken in one order, and no order of the test's threads can fail it.

@@ -38,3 +38,5 @@ These are the other ways in which a ledger that serves can come to need the stor
 | Results of posted events, which then always left memory with their checkpoint | No. The probes are in the sources. |
 | A source's landmarks, after a new connection or a rewind, and the results' marks | No. Each is waited for 10 s at most. |
 | A source's old gaps, the coordinators' notes and verdicts on poison | No. That load has no gap, transaction or poison event. |
+
+The later rule was attacked by reading. The results of posted events stay within the same quarter, so they cannot hold events back alone, and a gap in them is still filled from the checkpoints.

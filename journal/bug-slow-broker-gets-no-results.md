@@ -15,3 +15,6 @@ That leaves 12 hours by default, and 10 s on the most forgetful broker that pass
 
 **The test.** The publisher's `slow.rs`, in which `a_broker_that_is_always_slow_still_gets_results` and the two after it failed without the fix, and the rest guard the limit.
 Two tests use a broker that forgets after 4 s, which no node would accept. They passed unchanged, and now tell their publishers that it remembers for 3 s, so that a starved machine cannot fail them.
+
+**The attack.** The limits were worked through for every expiry and idle time that the check accepts, and hold. The simulation trusts every end for the longest time, so it does not use the new rule.
+With the short trust cut to 120 ms for a trial, 1,000 seeds passed. The planted bug `an-end-never-goes-stale` is still caught.

@@ -10,3 +10,6 @@ That is harmless once it has an earlier answer, but the first one never came.
 **What it costs.** While a broker that is not fenced stays silent, and transactions are held for it anyway, the others are asked about every 10 s, and not every 2.5 s.
 
 **The test.** `transactions_are_read_from_a_broker_that_is_always_slow`, which failed without the fix. A node that starts under that delay was tried by hand. The same change for a broker that was downgraded is only reasoned.
+
+**The attack.** It was by reading. A round is long only while transactions are held anyway, a dead or fenced broker ends its wait at once, and no answer counts for over 15 s.
+The test retries every step for two minutes, and passed on one core of a busy machine.

@@ -98,12 +98,15 @@ def dealing(clients):
 
 
 def other_count(cluster, way):
-    """Adding goes beyond the most that there have been, so that groups are founded. Reviving takes retired lanes up again."""
+    """Adding goes beyond the most that there have been, so that groups are founded. Reviving takes retired lanes up again.
+
+    If that way is closed, any count up to the most will do. A ledger that has only ever had one lane can only add some.
+    """
     present = cluster.settings()["order_log"]["lanes"]
     cluster.most_lanes = most = max(present, getattr(cluster, "most_lanes", 0))
     counts = {"add": range(most + 1, min(most + 3, MOST_LANES) + 1), "retire": range(1, present)}
     counts["revive"] = range(present + 1, most + 1)
-    return cluster.random.choice(counts[way] or [count for count in range(1, most + 1) if count != present])
+    return cluster.random.choice(counts[way] or [count for count in range(1, most + 1) if count != present] or counts["add"])
 
 
 @contextmanager

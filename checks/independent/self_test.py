@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import tempfile
 import threading
 import unittest
@@ -14,6 +15,7 @@ from confluent_kafka import Producer
 
 import cluster
 import disk
+import lanes
 import model
 import takeovers
 from clients import Clients, Message, Record
@@ -83,6 +85,14 @@ class WakeAfterTheTrim(unittest.TestCase):
 
     def test_a_lane_that_no_server_reports_is_not_taken_for_trimmed(self):
         self.assertRaises(RuntimeError, self.wake, 2, 11)
+
+
+class OtherCount(unittest.TestCase):
+    def test_every_way_finds_another_count_of_lanes(self):
+        for present, most in ((1, 1), (1, 4), (4, 4), (lanes.MOST_LANES, lanes.MOST_LANES)):
+            for way in ("add", "retire", "revive"):
+                stage = SimpleNamespace(settings=Mock(return_value={"order_log": {"lanes": present}}), most_lanes=most, random=random.Random(1))
+                self.assertIn(lanes.other_count(stage, way), set(range(1, lanes.MOST_LANES + 1)) - {present})
 
 
 class Writers(unittest.TestCase):

@@ -16,3 +16,22 @@ What held:
 
 Left open after an attempt: [early Zstandard formats](bug-early-zstandard-holds-a-partition.md).
 Two new seeds of the random programs, 8841 and 8842, ran 1.3 million events on two shards of two replicas, through five poison events, kills, wipes and a resize. The judge found no wrong answer.
+
+## The order log: receipts, witnesses and the salvage
+
+**Read:** receipts in `protocol` and `engine`, and what their digests cover; all of `runtime/src/log` but the changes of log servers and the embedded log's files; depositions, losses and waivers in `checkpoints`; a node's start and stop; and the export's replay.
+
+**Found and fixed:**
+
+- [A node on an empty disk erased its own deposition](bug-empty-disk-erases-its-deposition.md), so answered events were lost in silence though the store had held the proof.
+- [The export of a halted ledger forgot a verdict](bug-salvage-forgets-a-verdict.md) on its last batch.
+- [A lane waited for a node that was running](bug-lane-waits-for-a-running-node.md), and [a replay could miss its lane's end](bug-replay-misses-the-lanes-end.md).
+
+**Held:**
+
+- A ledger with three locations went from three lanes to one and to four, accepted changed results, and was halted by old disks. Its export held exactly the 171 transfers from before the backup, and no byte of the store changed.
+- In a trace of system calls, a node synced the name of every folder that it made.
+- By reading: no receipt is written beyond a configuration's end, or into a timeline that has not been checked. Trimming never takes the receipt of a batch that it keeps. Receipts may use a full log's reserve, and a repeat does not grow a queue.
+
+The test of [the waiver](bug-waiver-outlives-its-start.md) was seen to fail without its fix, and the salvage's early end and a node's folder sync now have tests that did so too.
+`a_nodes_disk_halts_a_restored_log_and_nothing_is_lost_once_the_newer_disks_are_back` now stops the nodes before it copies the newer disks. By our reading, a late second receipt could have failed it on a busy machine.

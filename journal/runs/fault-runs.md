@@ -3,6 +3,63 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## The check repeated on 8a69512
+
+Someone who wrote none of the ledger checked all of [the promises](../../checks/independent/PROMISES.md), beginning with the 47 that the check below had not reached. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.
+Four runs at a time had 12 cores of a 32-core VM, which they shared with builds, at load averages of 35 to 280.
+**No run showed a loss or a wrong answer. One found a stall, when a broker is sidelined while no node runs.** Of the 115 promises, 100 held and 15 are broken, and none went unchecked.
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts beside a sidelined broker: empty and old broker disks, an empty controller, cuts in both commands and in recovery, changes of lanes, a replaced topic and an export; 168 disks cut | 43003, 43013, 43016, 43041 | 325,000 | all passed |
+| the same: starting over, with cuts in each step | 43032 | | **failed**, as `init` did not succeed; see below. With no new ledger to read, it was stopped unjudged |
+| the same: a replaced topic | 43030 | 373,000 | **failed** `progress` in step 1 of 4, as the step waited for the sidelined broker to be in sync; no other judge objected |
+| those four steps without that wait: a replaced topic, held results, a new round of receipts, and a resize beside a held source; 60 disks cut | 43040 | 164,000 | passed |
+| `cluster.py` with sidelined and slow brokers, each with a second fault; foreign writers, added partitions, lost tails of results, and restored log disks | 43001, 43034, 43039 | 342,000 | all passed |
+| `cluster.py` with unsynced sources, and a step that cuts their tails | 43007 | 131,000 | **failed** seven judges, as this program cannot judge such a step; see below |
+| power cuts with unsynced sources, judged as by `machines.py --power-cuts`; 40 disks cut | 43038, 44012 | 127,000 | both passed. Kafka lost 1,384 acknowledged sends, and the 1,126 results that outlived their records stood |
+| power cuts with Kafka: starting over, a held source and an old broker disk; lost keys in a change of lanes, and wrong leader epochs; an upgrade from 61cd04c; 137 disks cut | 43008, 43024, 44008, 43028 | 291,000 | all passed |
+| power cuts with S3: changes of servers and shards beside dead nodes and a store that is down, nodes that are given up, abandoned commands and failing exports; 96 disks cut | 43005, 43029 | 160,000 | both passed |
+| power cuts in changes of lanes, shards and log servers, which meet corrupt manifests, full or lost disks, crashes and new rounds; also with five servers, one replica, and three shared disks; 255 disks cut | 43015, 43023, 43031, 43033 | 228,000 | all passed |
+| power cuts: old log disks with one witness, three shards and at first one lane; rolling updates; the crowd; the embedded ledger; 135 disks cut | 43014, 43011, 43019, 43020 | 169,000 | all passed |
+| `cluster.py` with Kafka: outages, a huge record, balanced lanes and a copy; and `--local`, with the loss of the last disk in sync | 43025, 44005, 43004, 43037 | 339,000 | all passed |
+| `--brokers 0`, 26 steps: replaced and damaged disks, a survivor, sleepers, garbage, a twin, a flood, splits, collection, and less memory for the crowd | 43006, 43018, 43026, 43036 | 285,000 | all passed |
+| `chaos`: wrong clocks, a deleted source, `results release`, `skip-input` and a sideline | 43002 | 180,000 | passed |
+| `tools/fuzz`: poison events, expiry, upgrades and resizes, as a cluster and embedded | 43010, 43021, 43022, 44027 | | all passed |
+| `edges.py`; `embedded.py`; the tests of both client libraries | 43017 | | all passed |
+| by hand: the promises that need a quiet cluster; folders of another format, ledger or shard; an interrupted `local up`; racing `init`s; killed `kafka sideline` and `kafka restore`, and somebody else's throttles; A3 to A7, D67 and D93 | 43009, 43012, 44017 | | held |
+| by hand: other logic after a cut; old log disks with one witness; a twin; cuts before each step of a first start and of an export; `local up` after a cut; full and failing disks | 43027, 43035 | | held |
+| by hand: loading the files of `deploy/` (D94) | | | those for Kubernetes and systemd load. The script **failed** for want of Compose, which it now skips |
+| 20 scripts that showed bugs at 61cd04c, among them both for the memory bound (D80) | | | none showed its bug |
+| the 10 scripts of the open bugs | | | each showed its bug |
+| three runs with Kafka, to try how the check ends at a deadline | 45001, 45003, 45006 | | **stopped** on purpose after about a minute, unjudged |
+
+- **43032: a sideline without nodes.** A broker was sidelined, the nodes were stopped to start over, and Kafka lost power. Three source partitions then had one replica in sync for over four minutes, though every broker ran.
+  They refused writes, and `init --start export` failed 11 times with `OffsetNotAvailable`, which names no way out. `kafka restore` brought all replicas back within 9 s.
+  The leaders' throttle holds back any replica that is out of sync, and not only the sidelined one, for as long as other partitions have traffic. A running node lifts it, but none can start before `init`.
+  A script showed the same stall once, with both other brokers crashed and one of them 30 MB behind, and showed none while a node ran. Its first form, which restarted only one broker, showed none either. Two tries of a second form staged nothing, as Kafka waited for the other broker.
+  [The documents](../../docs/sidelining.md#what-you-can-rely-on) advise `kafka restore` before the nodes stop for long, but at this commit the runbook for starting over does not.
+- **43007.** `cluster.py` excuses no lost source record, and its producers give up when a broker forgets what it has acknowledged. The same record was judged again as by `machines.py --power-cuts`.
+  That left the five dead producers, and 183 events that "were never sent". Each of those bears a producer's stamp and ran once, so we take them for sends that the dead producers had not yet noted. 43038 and 44012 are the sound form of this run.
+- **What held** did so within the limits that its line states. The times of D51 and D76 were not measured, nor the waits of D36. D63 was not taken to the memory bound, nor D66 through its 12 minutes, and D94 ran without containers. A7 was tried in two of its nine ways.
+
+These are the broken promises. All but the last row are known issues of that commit's README. Those marked † have no script, and this check did not stage them.
+
+| open bug | breaks |
+| --- | --- |
+| unmended Kafka loses acknowledged events | B6, B8, B11, B12 |
+| a marker that is skipped while no node runs | B6, D6, D41 |
+| two damaged leader epochs run events again | B2, D3, D6 |
+| a column's type that changes in the upgrade from 61cd04c † | D77 |
+| the wait for a dead node | B9, D11, D12 |
+| a lost file of results | B8, B12 |
+| the halt after a start without lost keys †, and after a hotfix † | D12 |
+| a results partition that waits for a failed store † | D11 |
+| early formats of Zstandard | D46 |
+| a damaged leader epoch wins the election | B6, D12 |
+| many wrong times refuse right ones | D15 |
+| a sideline without nodes (43032) | D70 |
+
 ## The check repeated on b3a0765
 
 Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) once more, with new seeds and with steps that aim at receipts, witnesses, leader epochs and a damaged store.

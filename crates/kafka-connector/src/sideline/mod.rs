@@ -43,7 +43,7 @@ pub use self::keeper::guard;
 pub use self::link::Change;
 use self::link::Link;
 pub use self::lost_disk::give_up_disks;
-pub use self::orders::{restore, sideline, sidelined};
+pub use self::orders::{is_anything_to_undo, restore, sideline, sidelined};
 pub(crate) use self::rights::missing_right;
 use self::view::View;
 pub use self::view::unfit_settings;

@@ -34,6 +34,15 @@ pub async fn sidelined(client: &Client, names: &TopicNames) -> Result<Vec<Broker
     Ok(sideliner.holds.into_keys().collect())
 }
 
+/// Whether the ledger's topics hold any record or throttle of a sideline. It needs no right to change them.
+pub async fn is_anything_to_undo(client: &Client, names: &TopicNames) -> Result<bool> {
+    client.describe(&[""; 0]).await.context(crate::topics::UNREACHABLE)?;
+    let mut sideliner = Sideliner::new(client, names);
+    sideliner.link.patience = 4;
+    look_patiently(&mut sideliner).await?;
+    Ok(!sideliner.view.entries.is_empty())
+}
+
 /// Takes a broker out of sync until [`restore`], or until its triple needs it. Says what came of it.
 pub async fn sideline(
     client: &Client,

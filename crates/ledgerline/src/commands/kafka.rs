@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::CheckpointStore;
-use ledgerline_config::Config;
+use ledgerline_config::{Config, KafkaConfig};
 use ledgerline_kafka::Client;
 use ledgerline_kafka_connector::{TopicNames, sideline};
 use tokio::time::timeout;
@@ -92,6 +92,26 @@ impl Kafka {
         };
         println!("{report}");
         Ok(())
+    }
+}
+
+/// Undoes the sidelines of a ledger that will not run again. Nobody would end them, and their throttles
+/// also hold back a healthy broker that restarts. Kafka may be gone for good, so a failure is only reported.
+pub(super) async fn undo_sidelines(kafka: &KafkaConfig, application: &Application) {
+    let undo = async {
+        let (client, names) = (kafka.client()?, TopicNames::new(kafka, application));
+        if sideline::is_anything_to_undo(&client, &names).await? {
+            eprintln!("The old ledger has sidelined a broker, so this process brings it back.");
+            let progress = &|line: &str| eprintln!("{line}");
+            eprintln!("{}", sideline::restore(&client, &names, None, progress).await?);
+        }
+        anyhow::Ok(())
+    };
+    if let Err(error) = undo.await {
+        eprintln!(
+            "Warning: if a broker is sidelined, run `kafka restore --config FILE`, or partitions \
+             may stall when another restarts. This command could not see to that: {error:#}"
+        );
     }
 }
 

@@ -9,5 +9,6 @@ mod lost_disk;
 mod nodes;
 mod refusals;
 mod rig;
+mod starting_over;
 mod state;
 mod steps;

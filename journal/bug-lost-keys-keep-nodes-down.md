@@ -23,4 +23,13 @@ Without a spare: `a_lane_that_has_lost_keys_runs_no_keyed_request_until_their_wi
 **The attack.** A node [wrote its spares into another ledger's store](bug-spares-reach-another-history.md), which is fixed. A restart before the patrol's next step still loses the spares.
 
 **The second attack.** An idle cluster that had lost its keys, with a window of 5 s, took keyed requests again 43 s after the first one came. Requests for other lanes never waited.
-But a node without keys [could disagree with its sibling](bug-lost-keys-halt-the-ledger.md), which is fixed too.
+But a lost request may go on in batches after the checkpoint, and the node must then guess the cohort of its later pieces. If a sibling has the keys and the guess is wrong, their checkpoints differ, and the ledger halts.
+It took the incomplete cohort that ends last, which was wrong for every request without a client's key if keyed ones were lost too. It now takes the last that such a request could have joined.
+`they_agree_on_a_request_that_a_checkpoint_has_cut_in_two` in the engine's own tests failed before. The guess is still wrong for an older request that a retry takes up again, if a newer cohort is incomplete too.
+`they_agree_on_an_older_request_that_is_taken_up_again` is the expected failure. The cure is for a later piece to name its cohort, which changes the format of batches, and was not begun.
+
+**A fix that was undone.** We let every later piece join the cohort that ends last, of those that may hold its key, which needs no key. That cured the expected failure, and passed 6,000 new seeds of the simulation.
+But it changed what a healthy ledger makes of batches that are in its log already, and nothing in a batch tells the two rules apart. On real processes, a ledger ran a request of 30,000 lines without a key among keyed ones.
+It was killed, and its newest manifest deleted, as if it had died just after uploading its part. Started with the new rule it halted, as its replay disagreed with that part, and with the old rule it ran.
+By reading, a retry that changed its `Idempotency-Time` and ordered the rest of a request could also run again, after its key was forgotten and before the later cohort was. Today it is refused as expired.
+Both strike ledgers that have lost nothing, so the rare halt stays.

@@ -14,9 +14,7 @@ use hashbrown::HashTable;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::posted::{
-    KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, Retention, Seal, read_lines,
-};
+use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, Seal, read_lines};
 use crate::{Checkpoint, Epoch, LaneId, LaneState, Layout, ShardId};
 
 /// The pieces that one lane ordered in one epoch, as a checkpoint keeps them.
@@ -123,27 +121,12 @@ impl KeyTable {
         self.incomplete.iter().any(|&id| window.index_of(id).is_some())
     }
 
-    /// The cohort for a piece after a request's first. It must last as long as the key's own, or a
-    /// restore would take the request for unfinished. It is chosen without the key, which a sibling
-    /// may have lost, or the lane may have forgotten while the piece was on its way into the log.
-    fn cohort_for_rest(
-        &self,
-        piece: &Piece,
-        retention: Retention,
-        time: LedgerTime,
-        window: &KeyWindow,
-    ) -> Option<u32> {
-        let own = self.find(piece.key, window).and_then(|(it, _)| window.index_of(it.cohort));
-        let own = own.map(|index| &window.cohorts()[index]);
-        let last = window.last_cohort_for(piece, retention, time);
-        let cohort = if retention.most_traces == 0 {
-            // An older build cut this batch, and may have saved what it made of it.
-            own.or(last.filter(|_| self.lacks_keys(window)))
-        } else {
-            // Only a change of the grace period, which no file can set, needs the key's own.
-            last.filter(|last| own.is_none_or(|own| last.lasts_as_long_as(own))).or(own)
-        };
-        cohort.map(|cohort| cohort.id)
+    /// The likeliest cohort of a lost key, whose window ends no later than `latest`. A request that
+    /// a checkpoint has cut in two is the newest in it, and so is in the last of those.
+    fn incomplete_cohort(&self, window: &KeyWindow, latest: LedgerTime) -> Option<u32> {
+        let remembered = self.incomplete.iter().filter_map(|&id| window.index_of(id));
+        let cohorts = remembered.map(|index| &window.cohorts()[index]);
+        cohorts.max_by_key(|it| (it.ends <= latest, it.ends)).map(|it| it.id)
     }
 
     /// Whether a lost record may have said that some lines of this request have run. One without a
@@ -232,7 +215,11 @@ impl KeyTable {
             *results += u64::from(count);
             let cohort = match first_line {
                 0 => Some(state.keys.cohort_for(piece, *retention, (epoch, time))),
-                _ => self.cohort_for_rest(piece, *retention, time, &state.keys),
+                // The key may have been forgotten while this piece was on its way into the log.
+                // If it is lost instead, this piece must count once a backup brings it back.
+                _ => (self.find(key, &state.keys).map(|(entry, _)| entry.cohort)).or_else(|| {
+                    self.incomplete_cohort(&state.keys, *retention.ends_for(piece, time).end())
+                }),
             };
             if let Some(cohort) = cohort {
                 state.keys.count(cohort, piece, *retention);

@@ -46,7 +46,7 @@ impl Retention {
     }
 
     /// When the window of this piece's key may end, if the key is new at this time.
-    fn ends_for(self, piece: &Piece, time: LedgerTime) -> RangeInclusive<LedgerTime> {
+    pub fn ends_for(self, piece: &Piece, time: LedgerTime) -> RangeInclusive<LedgerTime> {
         // Without a client's key, all copies come from one receipt, and need only the grace period.
         let window_ms = if piece.is_keyed { u64::from(self.window_ms) } else { 0 };
         let earliest = time.plus(Duration::from_millis(window_ms));
@@ -118,15 +118,6 @@ impl Cohort {
     /// The slots of those keys in its sources that are its own.
     pub fn slots(&self) -> Range<u16> {
         self.inheritance.as_ref().map_or(0..SLOTS, |it| it.slots.clone())
-    }
-
-    /// Whether it is sure to be forgotten no earlier than `other`, of the same lane.
-    pub fn lasts_as_long_as(&self, other: &Cohort) -> bool {
-        self.order_of_ending() >= other.order_of_ending() && self.grace_ms >= other.grace_ms
-    }
-
-    fn order_of_ending(&self) -> (bool, LedgerTime) {
-        (self.ended.is_none(), self.ends)
     }
 
     fn pieces(&self) -> u64 {
@@ -260,21 +251,6 @@ impl KeyWindow {
         let (pieces, inheritance, times, ended) = Default::default();
         self.cohorts.push(Cohort { id, first, pieces, inheritance, times, ends, grace_ms, ended });
         id
-    }
-
-    /// Of the cohorts that may hold this piece's key, the one whose window ends last.
-    pub fn last_cohort_for(
-        &self,
-        piece: &Piece,
-        retention: Retention,
-        time: LedgerTime,
-    ) -> Option<&Cohort> {
-        // A client's key may have come in under a longer window than today's.
-        let latest = *retention.ends_for(piece, time).end();
-        let may_hold = |it: &&Cohort| {
-            it.slots().contains(&piece.key.slot()) && (piece.is_keyed || it.ends <= latest)
-        };
-        self.cohorts.iter().filter(may_hold).max_by_key(|it| it.order_of_ending())
     }
 
     /// Adds a piece to the cohort with this id.

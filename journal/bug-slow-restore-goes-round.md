@@ -17,3 +17,6 @@ If its shard has no other replica, no checkpoint completes without it, so it sta
 
 **The test.** `a_restore_that_a_replica_waits_for_keeps_the_usual_priority` and `a_replica_does_not_start_from_a_checkpoint_that_was_replaced_while_its_tables_loaded`, in the suite `checkpointing`.
 No test counts the rounds, as that depends on their durations. Run 33017 was not repeated at its load.
+
+**The attack.** The loop ends, unless every round outlasts the checkpoints that are kept. But a node that found [keys lost](bug-lost-keys-keep-nodes-down.md) left it early: it read them all again, and started from a checkpoint that was two such reads old.
+It could then state-sync until their window had passed. It now goes on to the newest checkpoint, like any other. `a_replica_starts_from_the_newest_checkpoint_though_some_keys_are_lost` failed before.

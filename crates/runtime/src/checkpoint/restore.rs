@@ -121,7 +121,7 @@ pub async fn restore_with_keys(
     (layout, shard): (&Layout, ShardId),
 ) -> anyhow::Result<Option<(Checkpoint, RestoredKeys)>> {
     let writer = only_writer(state_store).await;
-    let (mut earlier, mut last_round) = (None, Duration::MAX);
+    let (mut earlier, mut last_round, mut has_read_again) = (None, Duration::MAX, false);
     loop {
         let start = Instant::now();
         let reached = restore_once(&writer, checkpoint_store, configuration, Priority::Usual);
@@ -131,17 +131,22 @@ pub async fn restore_with_keys(
             let keys = earlier.take().into_iter().fold(keys, RestoredKeys::going_on_from);
             checkpoint_store.read_keys(keys, layout)
         };
-        let keys = persist(KEYS_STEP, read).await.map_err(Failure::into_cause).context(NO_KEYS)?;
+        let keys = persist(KEYS_STEP, read).await;
+        let mut keys = keys.map_err(Failure::into_cause).context(NO_KEYS)?;
         let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await;
         let (kept, round) = (kept.map_err(Failure::into_cause).context(NO_KEYS)?, start.elapsed());
-        if !keys.is_complete() {
-            if kept.contains(&checkpoint.epoch) {
+        if !keys.is_complete() && kept.contains(&checkpoint.epoch) {
+            if !has_read_again {
                 // Garbage collection does not explain the gap. Only reading them all proves a loss.
                 drop(keys);
-                let keys = restore_keys(checkpoint_store, &checkpoint, layout, shard).await?;
-                return Ok(keys.map(|keys| (checkpoint, keys)));
+                let all = restore_keys(checkpoint_store, &checkpoint, layout, shard).await?;
+                let Some(all) = all else { return Ok(None) };
+                (earlier, last_round, has_read_again) = (Some(all), Duration::MAX, true);
+                continue;
             }
-        } else if kept.last() == Some(&checkpoint.epoch) || round >= last_round {
+            keys.give_up_missing();
+        }
+        if keys.is_complete() && (kept.last() == Some(&checkpoint.epoch) || round >= last_round) {
             return Ok(Some((checkpoint, keys)));
         }
         (earlier, last_round) = (Some(keys), round);

@@ -53,10 +53,21 @@ fn key_files(ledger: &Ledger) -> Vec<PathBuf> {
 /// Its peers have dropped what a replay from the older checkpoint needs.
 #[tokio::test]
 async fn a_replica_starts_from_the_checkpoint_that_is_newest_once_it_has_read_the_keys() {
+    read_keys_while_checkpoints_pass(0).await;
+}
+
+/// It would otherwise state-sync and read them all again, until the lost ones are forgotten.
+#[tokio::test]
+async fn a_replica_starts_from_the_newest_checkpoint_though_some_keys_are_lost() {
+    read_keys_while_checkpoints_pass(1).await;
+}
+
+async fn read_keys_while_checkpoints_pass(lost_files: usize) {
     let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
     let (ledger, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
     upload(&ledger, window, 1..=3).await;
     let (state_store, store) = (ledger.store("own"), &ledger.checkpoint_store);
+    key_files(&ledger)[..lost_files].iter().try_for_each(fs::remove_file).unwrap();
 
     // A link to itself fails every read as an outage does.
     let (file, away) = (key_files(&ledger).remove(0), folder.path().join("away"));

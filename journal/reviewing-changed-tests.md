@@ -430,5 +430,5 @@ A reader who had not written these changes checked them.
 | `chaos` | It repeats its own requests to Kafka, and a `kafka restore` that ran out of time. | Accepted. Only errors of its own Kafka client are excused, within the trial's patience, and no check of the record changed. It no longer demands a restore within 60 s, which nothing promises. |
 | the heavy test's `wait_until_idle` | It waits for a later read, and for every node. | Accepted. The waits are bounded, and the reads that it demands afterwards are the same. |
 | `unmended_kafka_elects_a_bad_disk mended empty` | The empty broker starts first there too. | Accepted. That is the order in which published Kafka loses the events. |
-| the planted `a-forgotten-time-hides-all-earlier-ones` | A test catches it, in place of seeds. | Accepted, by reading. That test demands that a new request with an earlier, traced time is taken. |
+| the planted `a-forgotten-time-hides-all-earlier-ones` | A test catches it, in place of seeds. | Accepted. That test fails with the bug planted. |
 | `two_damaged_leader_epochs_repeat_events` | Its source is unsynced. | Accepted. That is what is left of the bug, and a test on a broker demands the hold of a synced one. |

@@ -17,7 +17,7 @@ Older entries use the project's first words, which gave way to the field's:
 | desk; errand | gateway; dispatch |
 | tidying; holding | compaction and garbage collection; backpressure |
 
-[runs/](runs) has the logs of benchmarks, with [the quorum order log](runs/benchmarks-quorum-log.md), with [sidelining](runs/benchmarks-sidelining.md), on [one server](runs/benchmarks-one-home.md), at [4, 12 and 16 shards](runs/benchmarks-scale.md) and at [400 GB](runs/benchmarks-400-gb.md), and of [fault runs](runs/fault-runs.md), commit by commit. [A few failures](runs/unexplained-failures.md) are not explained. "Version 0.1" is
+[runs/](runs) has the logs of benchmarks, with [the quorum order log](runs/benchmarks-quorum-log.md), with [sidelining](runs/benchmarks-sidelining.md), on [one server](runs/benchmarks-one-home.md), at [4, 12 and 16 shards](runs/benchmarks-scale.md) and at [400 GB](runs/benchmarks-400-gb.md), and of [fault runs](runs/fault-runs.md), commit by commit. [A few failures](runs/unexplained-failures.md) are not explained. [The planted bugs](runs/planted-bugs.md) were run again after the fixes. "Version 0.1" is
 commit `1909e44`. It was never released, and [nothing reads its formats](deleting-version-0.1.md) any more.
 
 ## The engine
@@ -132,7 +132,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Bugs
 
 Each file says how one bug showed, its cause, the fix, what that costs, and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
-[Two comparisons](cost-of-the-fixes.md) measure what the fixes cost together. [A fresh review](reviewing-the-fixes.md) read all of them again.
+[Three comparisons](cost-of-the-fixes.md) measure what the fixes cost together. [A fresh review](reviewing-the-fixes.md) read them again, and [a second](reviewing-the-last-fixes.md) read the last ones.
 
 ### In Kafka, and in our use of it
 
@@ -140,6 +140,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A power cut just after formatting left a broker unable to start](bug-broker-cannot-start-after-formatting.md)
 - [One flipped bit, or one old disk, erased a source on all three brokers](bug-damaged-broker-erases-a-source.md)
 - [A copy with a damaged leader epoch won the election, and its partition took no more writes](bug-damaged-leader-epoch-wins-the-election.md)
+- [A batch in a format of Zstandard from before 1.0 holds its partition](bug-early-zstandard-holds-a-partition.md)
 - [One empty broker disk erased a whole source](bug-empty-broker-erases-a-source.md)
 - [One empty controller disk brought all of Kafka down](bug-empty-controller-breaks-kafka.md)
 - [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](bug-fix-topics-left-transactions-unsynced.md)
@@ -160,9 +161,13 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
 - [An earlier leader's records came back, and were passed over](bug-resurfaced-records-were-passed-over.md)
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
+- [With no node running, a sideline keeps a healthy broker out of sync](bug-sideline-keeps-a-healthy-broker-out.md)
 - [When a peer failed, Kafka elected the sidelined broker](bug-sidelined-broker-is-elected.md)
+- [A broker that always took 3 s to answer got no results](bug-slow-broker-gets-no-results.md)
+- [A broker that always took 2 s to answer held every transaction](bug-slow-broker-holds-transactions.md)
 - [A results partition behind a stuck high watermark waited for ever once its node had restarted](bug-stuck-high-watermark-outlasted-a-restart.md)
 - [Events ran twice where a leader epoch began without a landmark](bug-trails-that-differ-ran-events-twice.md)
+- [Events ran again after two batches were damaged to claim the same leader epoch](bug-two-damaged-leader-epochs-ran-events-twice.md)
 - [One unsafe topic setting kept every restarted node down](bug-unsafe-topic-kept-nodes-down.md)
 - [One results partition that could not be written stopped every source of its shard](bug-unwritable-results-stopped-all-sources.md)
 
@@ -175,12 +180,14 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The order log drowned in copies of its own batches](bug-copies-choke-the-order-log.md)
 - [Clients saw two histories while the only witness was down](bug-dead-witness-allows-two-histories.md)
 - [A file that was edited for a resize kept the nodes down](bug-edited-file-keeps-nodes-down.md)
+- [A node on an empty disk erased the only proof that the order log had lost answered events](bug-empty-disk-erases-its-deposition.md)
 - [A full order log stopped the ledger for good](bug-full-order-log-stays-full.md)
 - [A log server that was given up got new lanes](bug-given-up-server-gets-lanes.md)
 - [Starting over from a halted ledger gave up events that the order log still held](bug-halted-log-is-not-replayed.md)
 - [A balance that raced a cancel ruined the ledger](bug-impossible-layout-approved.md)
 - [A lane of five copies committed on two disks](bug-lane-commits-on-two-of-five.md)
 - [A lane that was founded twice never resumed](bug-lane-created-twice.md)
+- [A lane waited for a node that was running](bug-lane-waits-for-a-running-node.md)
 - [Lanes were added on log servers that were being removed](bug-lanes-on-leaving-servers.md)
 - [An old file gave new lanes too few copies](bug-lanes-with-few-copies.md)
 - [A Kafka that answered late missed another lane's loss](bug-late-kafka-misses-a-lost-batch.md)
@@ -190,7 +197,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A newer log disk was overwritten by restored ones](bug-newer-log-disk-overwritten.md)
 - [A node without lanes answered clients while the store said that no lane need wait for it](bug-node-without-lanes-ran-unannounced.md)
 - [One lane came back old, and the nodes of other shards could not prove it](bug-old-lane-without-a-witness.md)
+- [A replay could wait for ever to hear that it had reached its lane's end](bug-replay-misses-the-lanes-end.md)
 - [A name that came back at another address stalled the ledger](bug-returning-name-stalls.md)
+- [The export of a halted ledger ran an event that had been rejected as poison](bug-salvage-forgets-a-verdict.md)
 - [A second cluster's `order-log apply` stalled the first](bug-second-cluster-stalls-first.md)
 - [One log server's restart on slow disks made the ledger wait for a dead node](bug-slow-election-waits-for-a-dead-node.md)
 - [A second process under a node's name stopped all trimming](bug-twin-stops-the-trimming.md)
@@ -199,6 +208,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 ### In commands
 
 - [`POST /v1/checkpoints` got no answer while the disk was full](bug-checkpoint-request-gets-no-answer.md)
+- [`topics replace` and `init` gave up on a broker that was silent for five seconds](bug-commands-give-up-on-a-busy-broker.md)
 - [`doctor` blamed the network of a host that stalls](bug-doctor-blames-the-network.md)
 - [An embedded ledger's lost `ledgerline.toml` could not be written again](bug-embedded-file-cannot-be-written-again.md)
 - [An embedded ledger that had lost its three folders started empty, in silence](bug-emptied-embedded-ledger-starts-afresh.md)
@@ -215,6 +225,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`local down` on a moved folder reported success, and stopped nothing](bug-local-down-misses-a-moved-folder.md)
 - [A node on an abandoned copy of the checkpoint store ruined the real one](bug-node-on-old-copy-of-store.md)
 - [`--out` overwrote tables that were not its own](bug-out-folder-overwritten.md)
+- [A build that every node would refuse could end an older ledger](bug-refused-build-ends-an-older-ledger.md)
 - [Starting over lost the events that were acknowledged after its export](bug-starting-over-loses-late-events.md)
 - [A keyed retry ran again on a ledger that had started over](bug-starting-over-runs-a-retry-again.md)
 - [A node's status could not be read](bug-status-cannot-be-read.md)
@@ -238,6 +249,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A ledger that 61cd04c made let any later build misread its rows](bug-older-ledger-misreads-rows.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)
+- [A restarted node on a busy machine restored ten times before it ran](bug-slow-restore-goes-round.md)
 - [A forgotten node wrote its parts into a ledger that had started over](bug-spares-reach-another-history.md)
 - [A new version read old rows as other values](bug-upgrade-misreads-rows.md)
 - [`results accept-changes` on a running ledger let a later hotfix change results](bug-waiver-outlives-its-start.md)
@@ -255,6 +267,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A line break in one result shifted the answers of its batch](bug-line-break-in-a-result.md)
 - [Strangers who sent one byte kept `/healthz` unanswered](bug-one-byte-locks-out-the-probes.md)
 - [Four connections with the `read` token had every post refused](bug-readers-starve-the-writers.md)
+- [A large read that was refused could cost a large post a 504](bug-refused-read-takes-the-posts-share.md)
 - [A stranger without a certificate deposed the order log's leaders](bug-strangers-force-elections.md)
 - [Silent strangers made log servers exit, with the advice to empty their folders](bug-strangers-use-up-the-files.md)
 - [Unfinished TLS handshakes took more than a quarter of a node's memory](bug-tls-strangers-outgrow-memory.md)
@@ -287,7 +300,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After `full-disk`, the checks excused an exit however much later it came](bug-a-full-disk-excuses-any-later-exit.md)
 - [`bench` ran out of files with the `--clients` that the documents advise](bug-bench-runs-out-of-files.md)
 - [`chaos` called a rightly refused `kafka sideline` a broken promise](bug-chaos-condemns-a-refused-sideline.md)
-- [`chaos` failed when Kafka fenced a broker during its last look](bug-chaos-fails-on-a-fenced-broker.md)
+- [`chaos` failed when Kafka fenced a broker under one of its own requests](bug-chaos-fails-on-a-fenced-broker.md)
 - [`chaos` passed a request that ran after it was said to have expired](bug-chaos-passes-a-request-that-runs-after-expiring.md)
 - [`chaos` passed a ledger that answered nothing over HTTP](bug-chaos-passes-without-http.md)
 - [The test of `doctor` outran a slow broker](bug-doctors-test-outruns-a-slow-broker.md)

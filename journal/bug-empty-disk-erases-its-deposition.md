@@ -12,3 +12,7 @@ As they now last, a node leaves no notes in a store that holds another ledger, o
 
 **The test.** `the_record_that_a_stopped_node_has_named_in_the_store_outlives_its_disk` and `the_epoch_that_a_node_has_named_in_the_store_outlives_its_disk` in the suite `witnesses`,
 and `a_node_that_stops_leaves_its_notes_in_no_other_ledgers_store` in `init`. All three failed before.
+
+**The attack.** It held. A deposition says no more than the node's disk would, had that survived. On real processes, a ledger was restarted with its log server and on emptied nodes after each of these: an accepted loss, `--without`, a resize, a reused name,
+fewer lanes and more lanes. It never halted, nor in an export. Going back from disputed checkpoints stays within one configuration, and an embedded ledger makes no deposition.
+A running node does not check whose store it deposes in. We could not make one do so in a store that had been made anew: it deposes when its log resumes, and its old log server refuses to start beside the new store.

@@ -10,3 +10,5 @@ That node's lane took no events, and `status` said to start a node that ran.
 **What it costs.** Nothing. The wait can still last five seconds.
 
 **The test.** The last step of `a_node_writes_again_what_a_twin_has_replaced_in_the_store`, which failed before.
+
+**The attack.** Only by reading, which found nothing. A node that has been given up is left as it was, and twins name the same timelines, so they do not overwrite each other for ever.

@@ -10,3 +10,5 @@ as a server that is not current does not say so. It goes back for the batches, r
 **What it costs.** Nothing, as the replica nearly always turned to another offset, which took a new stream already.
 
 **The test.** None, as we found no way to have a real server leave out the end every time.
+
+**The attack.** Reading found nothing. A test with made-up answers would need the reader parted from its witnesses, which was not done.

@@ -10,3 +10,5 @@ The [export's replay](bug-halted-log-is-not-replayed.md) hung in it again, and g
 **What it costs.** Nothing.
 
 **The test.** `a_verdict_on_the_last_batch_holds_in_the_export_of_a_halted_ledger` in the suite `poison`, which failed before.
+
+**The attack.** Reading found nothing. Every start of a replica is told before its first record, a shard without lanes learns of the checkpoint from the plan, and the end of a configuration still outranks it.

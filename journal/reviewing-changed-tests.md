@@ -406,3 +406,15 @@ Someone who wrote neither change read both.
 - **`chaos`'s last look at the brokers** [now bears a passing error](bug-chaos-fails-on-a-fenced-broker.md). The first form retried with a patience of its own, which the reader found looser. It now uses the wait that was there, as the reader proposed.
 - **`unmended_kafka_elects_a_bad_disk empty`** once gave no verdict. In one staging of each order, published Kafka left the partition without a leader if the empty broker returned last, and lost the events if that returned first or second.
   The script now starts it first, with the same workload and verdict, which the reader found as strict. With `mended`, the order is still left to chance.
+
+## Witnesses, restores and a second lane in `outages`
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_nodes_disk_halts_a_restored_log_and_nothing_is_lost_once_the_newer_disks_are_back` | It kills the nodes before it copies the newer disks. | Accepted. The next step killed them anyway, and a copy that lacks a record which a node has read is not the newer disk. |
+| the suite `witnesses` | It was split into modules, and its repeats folded. | Accepted. A comparison of the sorted lines shows only helpers that take the same steps and make the same demands. |
+| the harness of `outages` | It has several lanes, and took any stop with the right words for a refused replay. | That was a little looser, as `Diverged` passed for `Changed`. It demands `Changed` again. |
+| `Warnings` in `checkpointing` | It keeps each line apart, with its thread's niceness. | Accepted. The test of priorities passes under `nice` and without root. From a niceness of 10 on, it may prove nothing. |
+| `request_keys/tests.rs` | It was rewritten for a new rule. | Undone, [with that rule](bug-lost-keys-keep-nodes-down.md). |

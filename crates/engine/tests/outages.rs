@@ -208,10 +208,9 @@ impl Ledger {
             Output::Posted(replies) => {
                 self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
             }
-            // Its peers stop with the words of the replica that has found that.
-            Output::Stop(stop) if stop.to_string().contains("gives other results") => {
-                self.stop = Some(stop);
-            }
+            Output::Stop(stop @ Stop::Changed(_)) => self.stop = Some(stop),
+            // Its peers stop with its words, and may be stepped first.
+            Output::Stop(Stop::Diverged(why)) if why.contains("gives other results") => {}
             Output::Stop(stop) => panic!("{stop}"),
             _ => {}
         }

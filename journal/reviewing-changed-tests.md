@@ -407,6 +407,32 @@ Someone who wrote neither change read both.
 - **`unmended_kafka_elects_a_bad_disk empty`** once gave no verdict. In one staging of each order, published Kafka left the partition without a leader if the empty broker returned last, and lost the events if that returned first or second.
   The script now starts it first, with the same workload and verdict, which the reader found as strict. With `mended`, the order is still left to chance.
 
+## The lost file of keys, and tests that had not been seen to fail
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `lost_file_needs_a_backup keys` | This expected failure was dropped. | Accepted. Its bug was a ledger that did not start, which is fixed. The script would now wait for a retry's answer, which is withheld on purpose until the key's window has passed, and would call that the bug. `a_ledger_starts_without_keys_…` demands the start, the alert, the balance, and the first answer once the file is back. `a_lane_that_has_lost_keys_…` demands that no retry runs within the window. The case `results` is as strict as before. |
+| both tests of `divergence/lost_disks.rs` | none | With the comparison of receipts switched off, one found no halt, and the other read the changed row. |
+| `a_sidelined_broker_is_last_in_line_…` | none | With that step switched off, the broker stayed second, and the test failed. |
+| `up_restarts_whatever_is_down_…` | none | With the check of controllers switched off, `local up` succeeded, and the test failed. |
+
+All four passed on the same build with those guards on.
+
+## Slow brokers, and what `chaos` repeats
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| two tests in `results` whose broker forgets after 4 s | Their publishers are told that it remembers for 3 s. | Accepted. That is the trust that they had before, and their faults and assertions are the same. |
+| `chaos` | It repeats its own requests to Kafka, and a `kafka restore` that ran out of time. | Accepted. Only errors of its own Kafka client are excused, within the trial's patience, and no check of the record changed. It no longer demands a restore within 60 s, which nothing promises. |
+| the heavy test's `wait_until_idle` | It waits for a later read, and for every node. | Accepted. The waits are bounded, and the reads that it demands afterwards are the same. |
+| `unmended_kafka_elects_a_bad_disk mended empty` | The empty broker starts first there too. | Accepted. That is the order in which published Kafka loses the events. |
+| the planted `a-forgotten-time-hides-all-earlier-ones` | A test catches it, in place of seeds. | Accepted. That test fails with the bug planted. |
+| `two_damaged_leader_epochs_repeat_events` | Its source is unsynced. | Accepted. That is what is left of the bug, and a test on a broker demands the hold of a synced one. |
+
 ## Witnesses, restores and a second lane in `outages`
 
 A reader who had not written these changes checked them.

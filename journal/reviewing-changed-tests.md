@@ -432,3 +432,15 @@ A reader who had not written these changes checked them.
 | `unmended_kafka_elects_a_bad_disk mended empty` | The empty broker starts first there too. | Accepted. That is the order in which published Kafka loses the events. |
 | the planted `a-forgotten-time-hides-all-earlier-ones` | A test catches it, in place of seeds. | Accepted. That test fails with the bug planted. |
 | `two_damaged_leader_epochs_repeat_events` | Its source is unsynced. | Accepted. That is what is left of the bug, and a test on a broker demands the hold of a synced one. |
+
+## Witnesses, restores and a second lane in `outages`
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_nodes_disk_halts_a_restored_log_and_nothing_is_lost_once_the_newer_disks_are_back` | It kills the nodes before it copies the newer disks. | Accepted. The next step killed them anyway, and a copy that lacks a record which a node has read is not the newer disk. |
+| the suite `witnesses` | It was split into modules, and its repeats folded. | Accepted. A comparison of the sorted lines shows only helpers that take the same steps and make the same demands. |
+| the harness of `outages` | It has several lanes, and took any stop with the right words for a refused replay. | That was a little looser, as `Diverged` passed for `Changed`. It demands `Changed` again. |
+| `Warnings` in `checkpointing` | It keeps each line apart, with its thread's niceness. | Accepted. The test of priorities passes under `nice` and without root. From a niceness of 10 on, it may prove nothing. |
+| `request_keys/tests.rs` | It was rewritten for a new rule. | Undone, [with that rule](bug-lost-keys-keep-nodes-down.md). |

@@ -220,6 +220,33 @@ fn without_kafka_events_are_answered_up_to_the_backlogs_bound_and_reach_it_later
     assert!(results == expected, "{} results for {} answers", results.len(), expected.len());
 }
 
+#[test]
+fn results_that_wait_for_kafka_while_their_lanes_are_retired_reach_it_later() {
+    let ledger = start(1, 1, "");
+    let node = &ledger.nodes[0];
+    ledger.kafka.pause_broker(0);
+    // Only the first few of these can wait in the broker's socket.
+    let mut answers = Vec::from_iter(
+        (0..40)
+            .map(|key| key.to_string())
+            .map(|key| post(node, BATCH, &key, batch(&key, 1).as_bytes())),
+    );
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let mut config: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    let order_log = config.entry("order_log").or_insert(toml::Table::new().into());
+    order_log.as_table_mut().unwrap().insert("lanes".into(), 1.into());
+    fs::write(file, config.to_string()).unwrap();
+    ledger.succeeds(&["layout", "apply"]);
+
+    ledger.kafka.resume_broker(0);
+    let published = read_topic(&ledger, "transfers.posted", answers.len());
+    assert!(published.iter().any(|record| record.partition() > 0), "no other lane had a request");
+    let mut results = Vec::from_iter(published.iter().map(|it| result_in(it).to_owned() + "\n"));
+    answers.sort_unstable();
+    results.sort_unstable();
+    assert_eq!(results, answers);
+}
+
 /// Malformed events change no table, so no snapshot shows that their results are missing.
 #[test]
 fn verify_fails_while_kafka_lacks_results_that_a_checkpoint_counts() {

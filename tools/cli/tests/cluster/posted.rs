@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Service, TestLedger, TestNode, find};
+use ledgerline_local::{Service, TestCluster, TestLedger, TestNode, find};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::{Header, Headers, OwnedHeaders, OwnedMessage};
 use rdkafka::producer::BaseRecord;
@@ -221,26 +221,31 @@ fn without_kafka_events_are_answered_up_to_the_backlogs_bound_and_reach_it_later
 }
 
 #[test]
-fn results_that_wait_for_kafka_while_their_lanes_are_retired_reach_it_later() {
-    let ledger = start(1, 1, "");
-    let node = &ledger.nodes[0];
-    ledger.kafka.pause_broker(0);
-    // Only the first few of these can wait in the broker's socket.
-    let mut answers = Vec::from_iter(
-        (0..40)
-            .map(|key| key.to_string())
-            .map(|key| post(node, BATCH, &key, batch(&key, 1).as_bytes())),
-    );
+fn a_retired_lanes_results_are_published_again_if_kafka_loses_them() {
+    let kafka = TestCluster::builder().brokers(1).session(Duration::from_secs(15)).start();
+    let tables = TempDir::new().unwrap();
+    let ledger = TestLedger::create_on(kafka, BINARY, (1, 1), tables.path());
+    ledger.start();
+    let send = |key: String| post(&ledger.nodes[0], BATCH, &key, batch(&key, 1).as_bytes());
+    let mut answers = Vec::from_iter((0..40).map(|key| send(key.to_string())));
+    let published = read_topic(&ledger, "transfers.posted", answers.len());
+    assert!(published.iter().any(|record| record.partition() == 1), "lane 1 had no request");
+
     let file = ledger.kafka.dir().join("ledgerline.toml");
     let mut config: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
     let order_log = config.entry("order_log").or_insert(toml::Table::new().into());
     order_log.as_table_mut().unwrap().insert("lanes".into(), 1.into());
     fs::write(file, config.to_string()).unwrap();
     ledger.succeeds(&["layout", "apply"]);
+    // Nodes of the earlier layout must not be the ones that publish again.
+    ledger.kill_nodes();
+    ledger.kafka.kill_broker(0);
+    let segment = format!("transfers.posted-1/{:020}.log", 0);
+    fs::write(ledger.kafka.broker(0).data_dir().join(segment), "").unwrap();
+    ledger.kafka.restart();
+    ledger.start();
 
-    ledger.kafka.resume_broker(0);
     let published = read_topic(&ledger, "transfers.posted", answers.len());
-    assert!(published.iter().any(|record| record.partition() > 0), "no other lane had a request");
     let mut results = Vec::from_iter(published.iter().map(|it| result_in(it).to_owned() + "\n"));
     answers.sort_unstable();
     results.sort_unstable();

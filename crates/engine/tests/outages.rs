@@ -366,6 +366,22 @@ fn a_replay_is_held_to_the_first_receipts_of_its_round_however_far_ahead_they_ar
 }
 
 #[test]
+fn a_replay_is_still_checked_if_the_store_has_lost_its_count_of_waivers() {
+    let start = |log, fee, waivers| {
+        FEE.set(fee);
+        let issuer = Issuer { waivers, ..Issuer::default() };
+        Ledger::replaying((KeyWindow::default(), log), settings_that_never_refuse(), issuer)
+    };
+    let mut first = start(Vec::new(), 0, 1);
+    first.time_after_an_event_s();
+    for (fee, is_refused) in [(1, true), (0, false)] {
+        let mut replay = start(first.log.clone(), fee, 0);
+        replay.run_for(Duration::from_secs(1));
+        assert_eq!(replay.stop.is_some(), is_refused, "with a fee of {fee}");
+    }
+}
+
+#[test]
 fn a_fenced_replay_that_stands_still_finds_the_last_receipt_of_the_log() {
     let mut ledger = Ledger::new(settings_that_never_refuse());
     let epochs = 3 * Settings::default().window_epochs;

@@ -43,8 +43,8 @@ A hotfix was started 67 times on a cluster that had been killed under load, with
 Five of those seven runs compared the balances, and no answered event had changed.
 One hole was found: [that command waived a later replay](bug-waiver-outlives-its-start.md).
 
-**What is left.** Each lane checks only its own receipts. If the nodes were killed with a batch that has none yet, a hotfix can write it and answer, before another lane finds a changed result. The earlier build then halts on that receipt,
-and needs `results accept-changes`. No run on real processes showed this. `a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another` in `outages` stages it, by delaying one lane's reader, and is an expected failure. These cures were weighed, and none was built:
+**What is left.** Each lane checks only its own receipts. [New requests wait for all those checks](bug-hotfix-answers-before-its-check.md). But if the nodes were killed with a batch that has none yet, a hotfix can write it and answer, before another lane finds a changed result. The earlier build then halts on that receipt,
+and needs `results accept-changes`. No run on real processes showed this form. `a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another` in `outages` stages it, by delaying one lane's reader, and is an expected failure. These cures were weighed, and none was built:
 
 - Passing over the receipts of a build that was refused. The test shows that their answers may have left, so they would change in silence.
 - Holding a receipt until all shards have done the epoch before. The test's second order gets past that, as the changed result is in a later epoch than the batch without a receipt.

@@ -48,7 +48,7 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    /// Only receipts of this round count for `epoch`.
+    /// The round in which this replica runs `epoch`. Receipts of earlier ones do not count.
     pub(crate) fn round(&self, epoch: Epoch) -> Round {
         let verdicts = self.verdicts.iter().filter(|&&it| it <= epoch).count() as u64;
         Round { waivers: self.waivers, verdicts }

@@ -61,6 +61,10 @@ struct Ledger {
     log: Vec<Bytes>,
     wanted_offsets: BTreeMap<LaneId, usize>,
     loses_receipts: bool,
+    /// How many jobs have been handed out, and which of them finishes only once it is let go.
+    jobs: usize,
+    slow_job: Option<usize>,
+    unfinished: Option<(u16, Input)>,
     /// The lane that orders the next request.
     lane: u16,
     stop: Option<Stop>,
@@ -191,7 +195,14 @@ impl Ledger {
         inputs.drain(..).for_each(|input| replica.handle(input, self.now));
         let Some(output) = replica.poll(self.now) else { return false };
         match output {
-            Output::Job(job) => inputs.push_back(Input::Finished(job.run())),
+            Output::Job(job) => {
+                let finished = Input::Finished(job.run());
+                match self.slow_job == Some(self.jobs) {
+                    true => self.unfinished = Some((shard, finished)),
+                    false => inputs.push_back(finished),
+                }
+                self.jobs += 1;
+            }
             Output::Log(LogCommand::Append { batch, .. })
                 if self.loses_receipts && Receipt::are_in(&batch) => {}
             Output::Log(LogCommand::Append { batch, .. }) => self.log.push(batch),
@@ -394,6 +405,31 @@ fn a_fenced_replay_that_stands_still_finds_the_last_receipt_of_the_log() {
     ledger.run_for(Duration::from_secs(1));
     let told = ledger.replicas[0].0.report().answered_earlier;
     assert!(matches!(told[..], [(_, epoch)] if epoch >= Epoch(epochs)), "{told:?}");
+}
+
+/// The job that makes the changed answer may lose its core for longer than a new epoch takes.
+#[test]
+fn a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay() {
+    let start = |log, fee| {
+        FEE.set(fee);
+        let issuer = Issuer { build: fee.into(), ..Issuer::default() };
+        Ledger::with_lanes(2, (KeyWindow::default(), log), settings_that_never_refuse(), issuer)
+    };
+    let mut first = start(Vec::new(), 0);
+    first.time_after_an_event_s();
+    for job in 0..first.jobs {
+        let mut hotfix = Ledger { slow_job: Some(job), lane: 1, ..start(first.log.clone(), 1) };
+        hotfix.post(3, 1);
+        hotfix.run_for(Duration::from_secs(5));
+        hotfix.unfinished.take().into_iter().for_each(|(shard, it)| hotfix.give(shard, it));
+        hotfix.run_for(Duration::from_secs(1));
+        assert_eq!((hotfix.ran_and_refused(), hotfix.stop.is_some()), ((0, 0), true), "job {job}");
+
+        let mut earlier = Ledger { lane: 1, ..start(hotfix.log, 0) };
+        earlier.post(3, 1);
+        earlier.run_for(Duration::from_secs(2));
+        assert_eq!((earlier.ran_and_refused(), earlier.stop), ((1, 0), None), "job {job}");
+    }
 }
 
 /// An expected failure: see the README's known issues.

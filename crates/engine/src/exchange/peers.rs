@@ -28,7 +28,7 @@ pub(crate) struct Peers {
     most_unsaved_bytes: u64,
     /// The smallest limit that any of them has on that.
     least_limit_bytes: u64,
-    /// The last epoch that every other shard had done at that look.
+    /// The last epoch that every other shard has said that it has done.
     done_by_other_shards: Epoch,
 }
 
@@ -83,6 +83,7 @@ impl Peers {
         if progress.complete >= context.complete {
             self.most_unsaved_bytes = self.most_unsaved_bytes.max(progress.unsaved_bytes);
         }
+        self.note_done(context);
     }
 
     /// Notes that a peer's payload came before there was room for it.
@@ -166,6 +167,10 @@ impl Peers {
             live.clone().map(|it| it.unsaved_limit_bytes).min().unwrap_or(u64::MAX);
         let current = live.filter(|it| it.complete >= context.complete);
         self.most_unsaved_bytes = current.map(|it| it.unsaved_bytes).max().unwrap_or(0);
+        self.note_done(context);
+    }
+
+    fn note_done(&mut self, context: &Context) {
         let shards = self.peers.chunks(self.replicas).zip(0..);
         let others = shards.filter(|&(_, shard)| ShardId(shard) != context.shard());
         let done = others.filter_map(|(peers, _)| peers.iter().map(|it| it.progress.done).max());

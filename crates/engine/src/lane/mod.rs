@@ -69,7 +69,7 @@ impl Lane {
             sequencer: Sequencer::new(&state, keys, context),
             receipts: Receipts::new(state.lane, state.log_offset),
             next_offset: state.log_offset,
-            head: Head { epoch: context.done, state, at_end: false },
+            head: Head { epoch: context.done, state, at_end: false, replayed: context.done },
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
             reading: false,
@@ -178,8 +178,11 @@ impl Lane {
     }
 
     fn accept(&mut self, mut batch: Batch, context: &mut Context) {
-        let Head { epoch, state, .. } = &mut self.head;
+        let Head { epoch, state, replayed, .. } = &mut self.head;
         *epoch = batch.header.epoch;
+        if !self.reached_end && batch.header.configuration == context.setup.configuration {
+            *replayed = *epoch;
+        }
         batch.header.time = clock::bounded(batch.header.time, state.time);
         if self.ends_at == Some(*epoch) {
             batch.header.boundary = batch.header.boundary.max(Boundary::Checkpoint);

@@ -45,7 +45,9 @@ impl Receipts {
             if (receipt.build, receipt.round.waivers) == (issuer.build, issuer.waivers) {
                 self.newest_own = self.newest_own.max(receipt.epoch);
             }
-            if receipt.round == issuer.round(receipt.epoch) {
+            // One with more waivers shows that the store has lost count of them.
+            let round = issuer.round(receipt.epoch);
+            if receipt.round.verdicts == round.verdicts && receipt.round.waivers >= round.waivers {
                 self.logged.entry(receipt.epoch).or_insert(receipt);
                 if self.missing.remove(&receipt.epoch).is_some() {
                     context.note_arrival(receipt.epoch, Awaited::Receipt(self.lane));

@@ -338,6 +338,10 @@ impl Sequencer {
         if context.is_beyond_configuration(epoch) {
             return None;
         }
+        // Until every lane has checked the replay against its receipts, the rows may be wrong.
+        if head.replayed > context.done.min(pace.finished) {
+            return None;
+        }
         if epoch <= context.begun {
             return (epoch <= context.window_end()).then_some(context.now);
         }

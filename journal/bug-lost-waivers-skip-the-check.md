@@ -1,0 +1,11 @@
+# A replay went unchecked once the store had lost its count of accepted changes
+
+**How it showed.** By reading, and then in a test of the engine. After `results accept-changes`, the store loses `answers/accepted.json`. The next replay then took any results.
+
+**The cause.** A replica went only by the [receipts](bug-replay-changes-results.md) of its own round. Without that object it was back in the first round, of which the newer batches have none.
+
+**The fix.** Receipts of a later round count too.
+
+**What it costs.** After such a loss, `results accept-changes` must be run until its count has passed the lost one, or the object be put back.
+
+**The test.** `a_replay_is_still_checked_if_the_store_has_lost_its_count_of_waivers` in the suite `outages`, which failed without the fix.

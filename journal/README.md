@@ -243,9 +243,11 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [An embedded order log that had lost its end started in silence](bug-embedded-log-loses-its-end.md)
 - [Deleting `HALTED` adopted the faulty replica's checkpoint](bug-halt-adopts-faulty-checkpoint.md)
 - [A slow node called a healthy checkpoint store damaged](bug-healthy-store-called-damaged.md)
+- [A build with changed logic answered a new read before its replay was refused](bug-hotfix-answers-before-its-check.md)
 - [A lost `ledger.json` went unnoticed until no node could start](bug-lost-identity-goes-unnoticed.md)
 - [A lost file of idempotency keys kept every node from starting](bug-lost-keys-keep-nodes-down.md)
 - [A lost file of results raised no alert](bug-lost-results-go-unnoticed.md)
+- [A replay went unchecked once the store had lost its count of accepted changes](bug-lost-waivers-skip-the-check.md)
 - [A ledger that 61cd04c made let any later build misread its rows](bug-older-ledger-misreads-rows.md)
 - [A hotfix under the same version changed answered results](bug-replay-changes-results.md)
 - [A restarted node never rejoined under a load with idempotency keys](bug-restarted-node-rereads-its-keys.md)

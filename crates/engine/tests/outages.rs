@@ -1,7 +1,7 @@
 //! What a lane does while a shard, the order log or Kafka is away, in simulated time.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use ledgerline_engine::{
     Output, Post, PostOutcome, Receipt, Replica, Request, RequestKey, RestoredKeys, Seal, Settings,
     Setup, ShardId, Stop, Ticket,
 };
+use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::posted::Retention;
 
 const SHARDS: u16 = 4;
@@ -394,17 +395,44 @@ fn a_replay_is_still_checked_if_the_store_has_lost_its_count_of_waivers() {
 
 #[test]
 fn a_fenced_replay_that_stands_still_finds_the_last_receipt_of_the_log() {
-    let mut ledger = Ledger::new(settings_that_never_refuse());
-    let epochs = 3 * Settings::default().window_epochs;
-    (0..epochs).for_each(|_| _ = ledger.time_after_an_event_s());
-    // A verdict voids the receipts, but their answers have left all the same.
-    let issuer = Issuer { is_fenced: true, verdicts: vec![Epoch(1)], ..Issuer::default() };
-    let log = (KeyWindow::default(), ledger.log);
-    ledger = Ledger::replaying(log, settings_that_never_refuse(), issuer);
-    ledger.away = Some(Away::Shard(1));
-    ledger.run_for(Duration::from_secs(1));
-    let told = ledger.replicas[0].0.report().answered_earlier;
-    assert!(matches!(told[..], [(_, epoch)] if epoch >= Epoch(epochs)), "{told:?}");
+    // With a waiver, the store has lost count of it by the time of the replay.
+    for waivers in [0, 1] {
+        let (start, issuer) = (Default::default(), Issuer { waivers, ..Issuer::default() });
+        let mut ledger = Ledger::replaying(start, settings_that_never_refuse(), issuer);
+        let epochs = 3 * Settings::default().window_epochs;
+        (0..epochs).for_each(|_| _ = ledger.time_after_an_event_s());
+        // A verdict voids the receipts, but their answers have left all the same.
+        let issuer = Issuer { is_fenced: true, verdicts: vec![Epoch(1)], ..Issuer::default() };
+        let log = (KeyWindow::default(), ledger.log);
+        ledger = Ledger::replaying(log, settings_that_never_refuse(), issuer);
+        ledger.away = Some(Away::Shard(1));
+        ledger.run_for(Duration::from_secs(1));
+        let told = ledger.replicas[0].0.report().answered_earlier;
+        assert!(matches!(told[..], [(_, epoch)] if epoch >= Epoch(epochs)), "{waivers}: {told:?}");
+    }
+}
+
+/// Each lane waits to hear that the shorter ones have caught up with it.
+#[test]
+fn lanes_of_unequal_length_go_on_after_one_progress_report_for_each_length() {
+    let start = |log| {
+        let start = (KeyWindow::default(), log);
+        Ledger::with_lanes(SHARDS, start, settings_that_never_refuse(), Issuer::default())
+    };
+    let mut first = start(Vec::new());
+    (0..SHARDS).for_each(|_| _ = first.time_after_an_event_s());
+    for lengths in [[4, 4, 4, 4], [1, 4, 4, 4], [1, 2, 3, 4], [4, 3, 2, 1], [4, 0, 2, 2]] {
+        let is_kept = |record: &&Bytes| {
+            let header = Batch::decode(1, record).unwrap().map(|batch| batch.header);
+            header.is_some_and(|it| it.epoch.0 <= lengths[usize::from(it.lane.0)])
+        };
+        let mut ledger = start(first.log.iter().filter(is_kept).cloned().collect());
+        ledger.outcomes = first.outcomes.keys().map(|&number| (number, None)).collect();
+        ledger.post(0, 1);
+        let reports = BTreeSet::from(lengths).len() as u32;
+        ledger.run_for(Settings::default().progress_interval * reports + TICK);
+        assert_eq!(ledger.ran_and_refused(), (1, 0), "{lengths:?}");
+    }
 }
 
 /// The job that makes the changed answer may lose its core for longer than a new epoch takes.

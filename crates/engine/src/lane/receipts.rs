@@ -42,12 +42,14 @@ impl Receipts {
         self.next_offset = self.next_offset.max(offset + 1);
         for receipt in Receipt::decode(context.setup.ledger, self.lane, record)? {
             let issuer = &context.setup.issuer;
-            if (receipt.build, receipt.round.waivers) == (issuer.build, issuer.waivers) {
+            // One with more waivers shows that the store has lost count of them.
+            if receipt.round.waivers < issuer.waivers {
+                continue;
+            }
+            if receipt.build == issuer.build {
                 self.newest_own = self.newest_own.max(receipt.epoch);
             }
-            // One with more waivers shows that the store has lost count of them.
-            let round = issuer.round(receipt.epoch);
-            if receipt.round.verdicts == round.verdicts && receipt.round.waivers >= round.waivers {
+            if receipt.round.verdicts == issuer.round(receipt.epoch).verdicts {
                 self.logged.entry(receipt.epoch).or_insert(receipt);
                 if self.missing.remove(&receipt.epoch).is_some() {
                     context.note_arrival(receipt.epoch, Awaited::Receipt(self.lane));

@@ -8,13 +8,14 @@ So a new request in another lane could run on the changed rows, get its own rece
 **The fix.** A replica that has just started appends no batch to a lane, until every shard has done the last epoch that the lane held at that start. An epoch is done only once its receipts agree,
 and no later epoch can have had one, as it lacked this lane's batch. The lanes that end first go on first, so none waits in a circle.
 
-**What it costs.** With several shards, a replica learns that from their progress reports, which come once a second, or less often with over 32 nodes. So new requests can wait that much longer after a whole shard has restarted,
-or if a replica is lost just after its sibling's start. If the lanes were left at different epochs, they wait once for each such epoch, of which there are nine at most by default. Batches of an earlier configuration are not waited for, so that a resize pauses no longer than before. That leaves the old race to a hotfix that follows a kill at the very start of a configuration.
+**What it costs.** With several shards, a replica learns that from their progress reports. Those come once a second, and now also once a replica has done no further epoch for 50 ms, which is one more small message to each peer.
+So new requests wait about that much longer after a whole shard has restarted, or if a replica is lost just after its sibling's start. If the lanes were left at different epochs, they wait once for each, of which there are nine at most by default.
+With relays, distant shards hear only the usual reports, which come less often in so large a cluster. Batches of an earlier configuration are not waited for, so that a resize pauses no longer than before. That leaves the old race to a hotfix that follows a kill at the very start of a configuration.
 A batch that was in the log without a receipt [is still not covered](bug-replay-changes-results.md).
 
 **The test.** `a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay` in the suite `outages` delays each job of a replay in turn. It failed without the fix.
 
 **The attack.** A second reader looked for an epoch that is in the log and cannot be done without a later batch, and found none. Room for rows and the state store wait only for earlier checkpoints, a full log and full memory hold back
 only new events, and a fenced replay needs only batches that are logged. A lane that is beyond its configuration's end has nothing to cut, and the sibling of a replica that waits takes its lanes after the usual silence. All that was reasoned.
-The cost had been put too low, at one report: four lanes of four lengths took 4 s in simulated time, and a lane turns new requests away as busy once one has waited for 2 s.
-`lanes_of_unequal_length_go_on_after_one_progress_report_for_each_length` now bounds that. A replica also passes `/readyz` while it still waits, so a rolling restart that goes on at once can pause results until the next report.
+The first form of the fix went by the usual reports alone. Four lanes of four lengths then took 4 s in simulated time, and a lane turns new requests away once one has waited for 2 s. So the report at a standstill was added.
+`lanes_of_unequal_length_go_on_without_waiting_for_the_usual_progress_reports` failed without it.

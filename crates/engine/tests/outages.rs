@@ -1,7 +1,7 @@
 //! What a lane does while a shard, the order log or Kafka is away, in simulated time.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -414,7 +414,7 @@ fn a_fenced_replay_that_stands_still_finds_the_last_receipt_of_the_log() {
 
 /// Each lane waits to hear that the shorter ones have caught up with it.
 #[test]
-fn lanes_of_unequal_length_go_on_after_one_progress_report_for_each_length() {
+fn lanes_of_unequal_length_go_on_without_waiting_for_the_usual_progress_reports() {
     let start = |log| {
         let start = (KeyWindow::default(), log);
         Ledger::with_lanes(SHARDS, start, settings_that_never_refuse(), Issuer::default())
@@ -429,8 +429,7 @@ fn lanes_of_unequal_length_go_on_after_one_progress_report_for_each_length() {
         let mut ledger = start(first.log.iter().filter(is_kept).cloned().collect());
         ledger.outcomes = first.outcomes.keys().map(|&number| (number, None)).collect();
         ledger.post(0, 1);
-        let reports = BTreeSet::from(lengths).len() as u32;
-        ledger.run_for(Settings::default().progress_interval * reports + TICK);
+        ledger.run_for(Settings::default().progress_interval / 2);
         assert_eq!(ledger.ran_and_refused(), (1, 0), "{lengths:?}");
     }
 }

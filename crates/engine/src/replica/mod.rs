@@ -28,6 +28,10 @@ use crate::{
     RestoredKeys, Setup, Stop, Trace,
 };
 
+/// A replica that has done no further epoch for this long tells its progress out of turn. A lane
+/// that has just been replayed may be waiting to hear of that.
+const STANDSTILL: Duration = Duration::from_millis(50);
+
 /// One replica of one shard. Times are measured from any fixed moment, and never step back.
 ///
 /// Give it inputs with [`Replica::handle`], then call [`Replica::poll`] until it returns `None`.
@@ -51,6 +55,7 @@ pub struct Replica {
     /// For how long they have, since the last epoch was done.
     held_back: Duration,
     tell_progress_at: Duration,
+    stands_still_at: Duration,
     /// After a stop or a state sync, the replica does nothing more.
     ended: bool,
 }
@@ -95,6 +100,7 @@ impl Replica {
             full_since: None,
             held_back: Duration::ZERO,
             tell_progress_at: now,
+            stands_still_at: Duration::MAX,
             ended: false,
             shard: Shard {
                 exchange: Exchange::new(&context),
@@ -165,7 +171,7 @@ impl Replica {
             [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes
             .chain(others)
-            .chain([self.gateway.deadline()])
+            .chain([self.gateway.deadline(), self.stands_still_at])
             .fold(self.tell_progress_at, Duration::min)
     }
 
@@ -246,6 +252,7 @@ impl Replica {
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);
+        self.stands_still_at = context.now + STANDSTILL;
         context.output(Output::Done(trace));
         exchange.settle(context);
         let (complete, posts) = (context.complete, self.lanes.iter_mut());
@@ -275,6 +282,10 @@ impl Replica {
             // With stale peers forgotten, a lane that was held may go on.
             let pace = self.pace();
             self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
+        }
+        if self.stands_still_at <= now {
+            self.stands_still_at = Duration::MAX;
+            self.shard.exchange.spread_progress(self.progress(), &mut self.shard.context);
         }
         if self.saving.state_sync_at(&self.shard.context) <= now {
             self.ended = true;

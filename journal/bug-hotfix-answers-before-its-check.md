@@ -10,7 +10,7 @@ and no later epoch can have had one, as it lacked this lane's batch. The lanes t
 
 **What it costs.** With several shards, a replica learns that from their progress reports. Those come once a second, and now also once a replica has done no further epoch for 50 ms, which is one more small message to each peer.
 So new requests wait about that much longer after a whole shard has restarted, or if a replica is lost just after its sibling's start. If the lanes were left at different epochs, they wait once for each, of which there are nine at most by default.
-With relays, distant shards hear only the usual reports, which come less often in so large a cluster. Batches of an earlier configuration are not waited for, so that a resize pauses no longer than before. That leaves the old race to a hotfix that follows a kill at the very start of a configuration.
+With relays, distant shards hear only the usual reports, which come less often in so large a cluster. A reconfiguration pauses that much longer too, if it leaves batches for the next configuration to run. None of this was timed on real processes.
 A batch that was in the log without a receipt [is still not covered](bug-replay-changes-results.md).
 
 **The test.** `a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay` in the suite `outages` delays each job of a replay in turn. It failed without the fix.
@@ -19,3 +19,4 @@ A batch that was in the log without a receipt [is still not covered](bug-replay-
 only new events, and a fenced replay needs only batches that are logged. A lane that is beyond its configuration's end has nothing to cut, and the sibling of a replica that waits takes its lanes after the usual silence. All that was reasoned.
 The first form of the fix went by the usual reports alone. Four lanes of four lengths then took 4 s in simulated time, and a lane turns new requests away once one has waited for 2 s. So the report at a standstill was added.
 `lanes_of_unequal_length_go_on_without_waiting_for_the_usual_progress_reports` failed without it.
+That form also did not wait for batches that an earlier configuration had cut, which left the race open just after a reconfiguration. The first test now has that case, and failed on it.

@@ -26,6 +26,8 @@ struct Note;
 thread_local! {
     /// What every event gives. It stands for the application's logic.
     static FEE: Cell<u32> = const { Cell::new(0) };
+    /// The number of the configuration that replicas start in.
+    static CONFIGURATION: Cell<u32> = const { Cell::new(0) };
 }
 
 #[derive(serde::Serialize)]
@@ -110,7 +112,7 @@ impl Ledger {
             let setup = Setup {
                 application: application.clone(),
                 ledger: 1,
-                configuration: 0,
+                configuration: CONFIGURATION.get(),
                 layout: layout.clone(),
                 node: node(shard),
                 settings: settings.clone(),
@@ -444,7 +446,9 @@ fn a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay() {
     };
     let mut first = start(Vec::new(), 0);
     first.time_after_an_event_s();
-    for job in 0..first.jobs {
+    // A batch may be cut in one configuration, and be run and answered in the next.
+    for (job, configuration) in (0..first.jobs).flat_map(|job| [(job, 0), (job, 1)]) {
+        CONFIGURATION.set(configuration);
         let mut hotfix = Ledger { slow_job: Some(job), lane: 1, ..start(first.log.clone(), 1) };
         hotfix.post(3, 1);
         hotfix.run_for(Duration::from_secs(5));

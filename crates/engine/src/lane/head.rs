@@ -8,7 +8,7 @@ pub(crate) struct Head {
     pub state: LaneState,
     /// Whether this is the lane's last batch, as far as this replica can know.
     pub at_end: bool,
-    /// The last batch of this configuration that the lane held when this replica first read it.
+    /// The last batch that the lane held when this replica first read it.
     /// An earlier run may have answered any lane's events up to that epoch.
     pub replayed: Epoch,
 }

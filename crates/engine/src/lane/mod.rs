@@ -180,7 +180,7 @@ impl Lane {
     fn accept(&mut self, mut batch: Batch, context: &mut Context) {
         let Head { epoch, state, replayed, .. } = &mut self.head;
         *epoch = batch.header.epoch;
-        if !self.reached_end && batch.header.configuration == context.setup.configuration {
+        if !self.reached_end {
             *replayed = *epoch;
         }
         batch.header.time = clock::bounded(batch.header.time, state.time);

@@ -53,3 +53,19 @@ No healthy batch has an epoch below -1. Readers of spilled rows hold no lock whi
 
 The test of [the waiver](bug-waiver-outlives-its-start.md) was seen to fail without its fix, and the salvage's early end and a node's folder sync now have tests that did so too.
 `a_nodes_disk_halts_a_restored_log_and_nothing_is_lost_once_the_newer_disks_are_back` now stops the nodes before it copies the newer disks. By our reading, a late second receipt could have failed it on a busy machine.
+
+## The documents, the sweeps and the full check
+
+**Followed by hand.** [A cluster on one machine](../docs/local-cluster.md): a start, a wiped node, log server, broker and controller with a paused node, a resize under load, a moved folder, `verify` and `doctor`.
+Also `kafka mend` on the three versions, with its two refusals. All did as written.
+
+**The sweeps.** Each had 5,000 new seeds of the engine's simulation, in the same seven modes as before, and 1,000 of the cluster's in three. No seed failed.
+
+| commit | the engine | the cluster |
+| --- | --- | --- |
+| 8a69512 | 400000 to 404999 | from 800000, 810000 and 820000 |
+| 44b72c3 | 500000 to 504999 | from 600000, 610000 and 620000 |
+| 2cfde86 | 550000 to 554999 | 600 seeds from 1600000; the rest were stopped for a newer build |
+| 4e91db1 | 560000 to 564999 | from 1700000, 1710000 and 1720000 |
+
+**The full check** then failed once, on [a real wrong answer](bug-hotfix-answers-before-its-check.md) that no seed can show, since no simulated replay has other logic. It is fixed.

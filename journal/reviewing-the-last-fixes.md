@@ -68,4 +68,4 @@ Also `kafka mend` on the three versions, with its two refusals. All did as writt
 | 2cfde86 | 550000 to 554999 | 600 seeds from 1600000; the rest were stopped for a newer build |
 | 4e91db1 | 560000 to 564999 | from 1700000, 1710000 and 1720000 |
 
-**The full check** then failed once, on [a real wrong answer](bug-hotfix-answers-before-its-check.md) that no seed can show, since no simulated replay has other logic. It is fixed.
+**The full check** then failed once, on [a real wrong answer](bug-hotfix-answers-before-its-check.md) that these sweeps had not shown. It is fixed.

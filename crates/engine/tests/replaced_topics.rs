@@ -148,6 +148,8 @@ impl Leading {
         let (now, appended, follows, rewinds_to) = Default::default();
         let mut it = Leading { replica, now, appended, follows, rewinds_to };
         read.into_iter().for_each(|chunk| it.handle(Input::Source(chunk)));
+        // A batch that is there at the start would have to run before the next is cut.
+        it.replica.handle(Input::Log { lane: LaneId(0), records: Vec::new(), at_end: true }, now);
         it.handle(log(1, ordered, &[]));
         it
     }

@@ -444,3 +444,16 @@ A reader who had not written these changes checked them.
 | the harness of `outages` | It has several lanes, and took any stop with the right words for a refused replay. | That was a little looser, as `Diverged` passed for `Changed`. It demands `Changed` again. |
 | `Warnings` in `checkpointing` | It keeps each line apart, with its thread's niceness. | Accepted. The test of priorities passes under `nice` and without root. From a niceness of 10 on, it may prove nothing. |
 | `request_keys/tests.rs` | It was rewritten for a new rule. | Undone, [with that rule](bug-lost-keys-keep-nodes-down.md). |
+
+## The wait for a replay, in `replaced_topics` and `outages`
+
+A reader who had not written these changes checked them. They came with [the wait for the batches that a replica finds at its start](bug-hotfix-answers-before-its-check.md).
+
+| test | change | verdict |
+| --- | --- | --- |
+| five tests of trails in `replaced_topics` | Their replica finds the log empty, and then gets the sibling's batch. | Accepted. Their harness runs no jobs, so a batch that was there at the start could never be done, and the wait was right to hold. The replica is not polled between the two inputs, so it cuts nothing before the sibling's batch, and no assertion changed. |
+| `lanes_of_unequal_length_go_on_…` | It allows half a progress interval, in place of a whole one for each length. | Accepted on reading. The cases and the demand are the same, and the bound is tighter. |
+| `a_hotfix_answers_no_new_request_…` | It also replays in the next configuration. | Accepted on reading. Every earlier case remains, with the same demands. |
+
+The demands for no events still mean something. With `may_repeat` and `may_skip` switched off in `departs`, all three tests that make them failed there, having ordered 5, 4 and 2 events. With those guards on, the whole suite passed.
+One gap is older than this change. With the exception for a replica's own batches switched off in `Queue::handle_ordered`, this suite still passes, as it does with the earlier harness and no wait. Other suites were not tried with that.

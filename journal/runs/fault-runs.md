@@ -3,6 +3,36 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## The check repeated on 0b8b00b
+
+Someone who wrote none of the ledger checked [the promises](../../checks/independent/PROMISES.md) on the last code, with the prebuilt RocksDB and the mended Kafka 4.2.2.
+Seven runs at a time had 13 minutes on a 32-core VM, half of them beside the full test suite, at load averages of 75 to 575. Of 54 planned runs, 29 began.
+**No run got a wrong answer. In one, five sends that a producer took for delivered are not in Kafka, and two failed over stalls beside a sidelined broker.** Of the 115 promises, 82 held, 15 are broken and 18 were not checked.
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| starting over beside a sidelined broker, which failed on 8a69512; 32 disks cut | 43032 | 31,000 | passed |
+| `cluster.py` with Kafka: outages, a huge record, balanced lanes and added partitions | 53005 | 151,000 | **failed** `applied_once` for five sends; see below. No other judge objected |
+| `cluster.py`: a sidelined broker, and another one killed | 53001 | 62,000 | **failed** `progress` in step 1 of 4, as `kafka restore` was not done in 60 s, with 151 of 152 partitions back; no other judge objected |
+| a power cut of everything beside a sidelined broker; 12 disks cut | 53003 | 51,000 | **failed** `progress` in step 1 of 3; see below. No other judge objected |
+| power cuts in changes of lanes, shards, log servers and the version, and in recovery; also with one replica, and with four shards and eight lanes; 247 disks cut | 53015, 53029, 53030, 53034 | 262,000 | all passed |
+| power cuts: old log disks with emptied nodes and one witness; lost keys and wrong leader epochs; S3; 144 disks cut | 53014, 53008, 53009 | 157,000 | all passed |
+| power cuts with unsynced sources | 53012 | | passed |
+| `cluster.py`: `--local` with the loss of the last disk in sync; replaced and old disks, a survivor and sleepers; garbage, a twin, a flood and a split | 53006, 53010, 53013 | | all passed |
+| `chaos`; `tools/fuzz` with poison events; `edges.py` | 53002, 53027, 53011 | | all passed |
+| by hand: other logic after a cut, six times | 53026 | | held. Each replay halted, and the right logic then started with every answer standing |
+| by hand: the promises that need a quiet cluster; a witness without a lane; foreign folders; racing `init`s; killed sideline commands; A3 | 53016, 53017 | | held |
+| by hand: A7 and D93 | | | **stopped** unjudged when the time was up |
+
+- **53005 is not explained.** One idempotent librdkafka producer reported five of its first sends as delivered, with no error and **no offset**. They were sent as the cluster started, before any broker was struck.
+  They are not among the sources' records, so the ledger never saw them. All 82,001 accepted sends that had an offset are there, and ran once.
+  We suspect that a broker took a later batch as the producer's first, and that librdkafka then took the earlier one for written. That was neither reproduced nor traced, and no test shows it. It counts against B6 and B12.
+- **53003.** The nodes ended the sideline, and Kafka elected leaders 54 s after the cut. Results then stood still for two more minutes, in which `kafka restore` and an export timed out. The ledger went on by itself after that.
+  The load average was about 500, but we did not establish that as the cause. Neither this run nor 53001 was repeated.
+- **The count.** A promise held if a run that covers it passed, and no open bug breaks it. The three failed runs also cover 31 of those 82, among them D54 and D55, which therefore held only in other runs.
+  The README's open bugs, whose scripts this check did not run, break B2, B6, B8, B9, B11, B12, D3, D6, D11, D12, D15, D41, D46, D53 and D77. D70 holds again, and what is left of a sideline without nodes now counts against D53.
+  Not checked were D13, D39, D48, D51, D59, D67, D81, D84 to D86, D93, D94, A1, A2, and A4 to A7. So no run judged the embedded ledger under faults.
+
 ## The check repeated on 8a69512
 
 Someone who wrote none of the ledger checked all of [the promises](../../checks/independent/PROMISES.md), beginning with the 47 that the check below had not reached. The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2.

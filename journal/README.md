@@ -150,6 +150,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [After starting over, the sources were never trimmed](bug-inherited-sources-never-trimmed.md)
 - [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](bug-kafka-loses-acknowledged-records.md)
 - [Aborted events ran, and committed ones vanished, on the Kafka that we install](bug-kafka-skips-transaction-markers.md)
+- [librdkafka reported events as delivered that Kafka never had](bug-librdkafka-loses-its-first-batch.md)
 - [`kafka lost-disk` could elect a replica that lacked acknowledged events](bug-lost-disk-elects-a-stale-replica.md)
 - [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](bug-mended-partitions-stay-leaderless.md)
 - [An event ran again after the sign of its batch's leader epoch had flipped](bug-negative-leader-epoch-ran-an-event-twice.md)

@@ -24,9 +24,9 @@ Seven runs at a time had 13 minutes on a 32-core VM, half of them beside the ful
 | by hand: the promises that need a quiet cluster; a witness without a lane; foreign folders; racing `init`s; killed sideline commands; A3 | 53016, 53017 | | held |
 | by hand: A7 and D93 | | | **stopped** unjudged when the time was up |
 
-- **53005 is not explained.** One idempotent librdkafka producer reported five of its first sends as delivered, with no error and **no offset**. They were sent as the cluster started, before any broker was struck.
+- **53005.** One idempotent librdkafka producer reported five of its first sends as delivered, with no error and **no offset**. They were sent as the cluster started, before any broker was struck.
   They are not among the sources' records, so the ledger never saw them. All 82,001 accepted sends that had an offset are there, and ran once.
-  We suspect that a broker took a later batch as the producer's first, and that librdkafka then took the earlier one for written. That was neither reproduced nor traced, and no test shows it. It counts against B6 and B12.
+  We suspect that a broker took a later batch as the producer's first, and that librdkafka then took the earlier one for written. The run was not traced, but [staging that](../bug-librdkafka-loses-its-first-batch.md) gave the same symptoms. It counts against B6 and B12.
 - **53003.** The nodes ended the sideline, and Kafka elected leaders 54 s after the cut. Results then stood still for two more minutes, in which `kafka restore` and an export timed out. The ledger went on by itself after that.
   The load average was about 500, but we did not establish that as the cause. Neither this run nor 53001 was repeated.
 - **The count.** A promise held if a run that covers it passed, and no open bug breaks it. The three failed runs also cover 31 of those 82, among them D54 and D55, which therefore held only in other runs.

@@ -65,3 +65,8 @@ Since then `chaos` [repeats its own requests](../bug-chaos-fails-on-a-fenced-bro
 | `…when_every_epoch_is_treated_as_large` | 7867539769217525 | Kafka answered `NotLeaderOrFollower` to the trial, before any fault. |
 | `…while_a_broker_is_slow_or_sidelined_and_others_fail` | 4498154878712609 | `kafka restore` was not done after 60 s, as the broker kept gaining and losing the lead. |
 | `…follows_the_runbooks_for_topics_and_clocks` | 139047165913101 | `topics replace` got no answer from Kafka in time. |
+
+## A change of lanes that took over two minutes
+
+On 4e91db1, at a load of up to 580 beside the independent check, `lanes_change_under_load_and_every_key_keeps_its_first_answer` failed with "one change of the lanes outlasted the keys' window". No answer was wrong.
+The suite took 309 s, where it had taken 84 s on a quieter machine. Its logs were not kept, so starvation is only the likely cause. At a load of about 100, the test alone took 60 s on 0b8b00b.

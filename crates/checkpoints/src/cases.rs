@@ -7,7 +7,8 @@
 //! builds/                 for each node, the build that it runs
 //! ```
 
-use ledgerline_engine::{CallId, Epoch};
+use ledgerline_engine::CallId;
+use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;

@@ -14,7 +14,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, Partition, Position, Replacement};
+use ledgerline_protocol::{Epoch, Partition, Position, Replacement};
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
 
 use super::layer::{LayerName, LayerWriter, overlap, parse_slots};

@@ -9,7 +9,8 @@ use std::iter::from_fn;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
-use ledgerline_engine::{Changes, Spill, spilled};
+use ledgerline_engine::{Changes, Spill};
+use ledgerline_protocol::spilled;
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;

@@ -4,7 +4,7 @@
 //! depositions/NODE/NUMBER.json   only the highest number counts, so a request that comes late spoils nothing
 //! ```
 
-use ledgerline_engine::{Epoch, LogPosition};
+use ledgerline_protocol::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::objects::{Listed, is_number};

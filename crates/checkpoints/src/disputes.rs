@@ -11,7 +11,7 @@
 //! ```
 
 use bytes::Bytes;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use super::layer::LayerName;
 use super::manifest::manifest_path;

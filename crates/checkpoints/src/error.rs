@@ -1,6 +1,6 @@
 //! What can go wrong in the checkpoint store, grouped by what the caller should do about it.
 
-use ledgerline_engine::{Epoch, ShardId};
+use ledgerline_protocol::{Epoch, ShardId};
 
 /// The result of a checkpoint store operation.
 pub type Result<T, E = CheckpointStoreError> = std::result::Result<T, E>;

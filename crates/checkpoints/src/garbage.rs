@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::{Epoch, ShardId};
+use ledgerline_protocol::{Epoch, ShardId};
 
 use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableId, TableSchema};
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, Layout};
+use ledgerline_protocol::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;

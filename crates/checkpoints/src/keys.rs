@@ -6,9 +6,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{
-    Checkpoint, Epoch, KeyRecords, LaneId, Layout, Malformed, RestoredKeys, ShardId,
-};
+use ledgerline_engine::{KeyRecords, RestoredKeys};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Layout, Malformed, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 

@@ -11,7 +11,7 @@ use std::fmt;
 use std::ops::Range;
 
 use ledgerline_api::erased::{SLOTS, TableId};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::objects::Objects;

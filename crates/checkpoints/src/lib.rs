@@ -93,7 +93,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_engine::Partition;
+use ledgerline_protocol::Partition;
 use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};

@@ -4,7 +4,7 @@
 //! disk from before can look merely old. Each checkpoint therefore has a digest that covers its
 //! parts and the digest before it, and a manifest remembers those of its recent ancestors.
 
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_engine::{Epoch, LogPosition};
+use ledgerline_protocol::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use super::objects::Objects;

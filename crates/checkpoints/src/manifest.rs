@@ -1,7 +1,7 @@
 //! A checkpoint is complete when its manifest exists.
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::{Checkpoint, Epoch, LaneState, Layout};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result, document};

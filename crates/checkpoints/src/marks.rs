@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{LaneState, Partition, StreamTopic};
+use ledgerline_protocol::{LaneState, Partition, StreamTopic};
 use ledgerline_publisher::Marks;
 
 use super::objects::REQUESTS_AT_ONCE;

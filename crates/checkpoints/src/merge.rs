@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::{Epoch, NodeId};
+use ledgerline_protocol::{Epoch, NodeId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 

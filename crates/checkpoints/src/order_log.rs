@@ -7,7 +7,7 @@
 //! when another has overtaken it. The mark then gets a copy, which only saves readers a search.
 
 use ledgerline_config::LogServers;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use super::{CONFIGURATIONS, CheckpointStore, ORDER_LOG, Result, document};
 

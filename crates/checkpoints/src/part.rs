@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneState, Part, Results, ShardId};
+use ledgerline_engine::{KeyRecords, Part};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Results, ShardId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

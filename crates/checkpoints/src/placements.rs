@@ -2,7 +2,7 @@
 //!
 //! Each build has a document `placements/BUILD.json`. Losing one costs only another check.
 
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointStore, Result, document};

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableId};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use super::layer::{LayerName, overlap};
 use super::objects::REQUESTS_AT_ONCE;

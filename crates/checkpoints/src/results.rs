@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{Epoch, LaneState, Partition, Results, ShardId};
+use ledgerline_protocol::{Epoch, LaneState, Partition, Results, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Checkpoint, Partition, Position, StreamTopic};
+use ledgerline_protocol::{Checkpoint, Partition, Position, StreamTopic};
 
 use super::objects::is_number;
 use super::{CheckpointStore, Result, document};

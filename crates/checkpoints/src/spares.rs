@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::patrol::Pass;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::{Epoch, Layout};
+use ledgerline_protocol::{Epoch, Layout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::{LayerName, LayerWriter, parse_slots};

@@ -5,8 +5,8 @@
 //! ample memory the buffers have sizes beyond which they gain nothing.
 
 use ledgerline_api::Application;
-use ledgerline_engine::{LEAST_EXECUTORS, Layout, Settings};
 use ledgerline_kafka::ConsumerOptions;
+use ledgerline_protocol::{LEAST_EXECUTORS, Layout, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::tuning::LEAST_MEMORY_MIB;

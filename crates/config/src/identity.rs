@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_engine::{Epoch, Layout, NodeId};
+use ledgerline_protocol::{Epoch, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, NodeConfig};

@@ -11,15 +11,14 @@ mod tuning;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use ledgerline_api::Application;
-use ledgerline_engine::{Layout, NodeId, ShardId};
-use ledgerline_kafka::{Client, Login, Security};
-use ledgerline_security::{SecretSource, TlsFiles};
-use serde::{Deserialize, Serialize};
-
 pub use budget::Budget;
+use ledgerline_api::Application;
 pub use ledgerline_kafka::Mechanism;
+use ledgerline_kafka::{Client, Login, Security};
+use ledgerline_protocol::{Layout, NodeId, ShardId};
+use ledgerline_security::{SecretSource, TlsFiles};
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
+use serde::{Deserialize, Serialize};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
 
 use self::order_log::usual_lanes;

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use ledgerline_engine::Settings;
+use ledgerline_protocol::Settings;
 use serde::{Deserialize, Serialize};
 
 use super::{Budget, Config, NodeConfig};

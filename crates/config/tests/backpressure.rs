@@ -8,13 +8,14 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_config::{Budget, Config};
-use ledgerline_engine::{
-    Checkpoint, ChunkBuilder, Epoch, Input, Inquiry, LaneId, Layout, LogCommand, MeshCommand,
-    Message, NodeId, Output, Partition, Position, Post, PostOutcome, PostReply, Progress, Read,
-    Replica, Request, RequestKey, Results, Settings, Setup, ShardId, Ticket,
-};
+use ledgerline_engine::{Input, LogCommand, MeshCommand, Output, Replica, Setup};
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Checkpoint, ChunkBuilder, Epoch, Inquiry, LaneId, Layout, Message, NodeId, Partition, Position,
+    Post, PostOutcome, PostReply, Progress, Read, Request, RequestKey, Results, Settings, ShardId,
+    Ticket,
+};
 
 const UNSAVED_BYTES: u64 = 4 << 20;
 const READS: usize = 300;

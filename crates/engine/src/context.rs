@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::{
+    Epoch, Layout, Malformed, Message, NodeId, PostOutcome, PostReply, Reply, Settings, ShardId,
+    Ticket,
+};
+
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
-use crate::{
-    Awaited, Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output,
-    PostOutcome, PostReply, Reply, Settings, Setup, ShardId, Ticket, Trace,
-};
+use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Trace};
 
 pub(crate) struct Context {
     pub setup: Arc<Setup>,

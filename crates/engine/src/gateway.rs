@@ -10,9 +10,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_protocol::LaneId;
+use ledgerline_protocol::posted::{Inquiry, Post, PostOutcome, PostReply};
+
+use crate::Output;
 use crate::context::Context;
-use crate::posted::{Inquiry, Post, PostOutcome, PostReply};
-use crate::{LaneId, Output};
 
 /// The wait between inquiries doubles, up to this many times the first.
 const LONGEST_WAIT: u32 = 16;

@@ -6,11 +6,10 @@
 use std::fmt;
 
 use ledgerline_api::erased::{PackedKeys, StreamId};
+use ledgerline_protocol::batch::POSITIONS_PER_LANE;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, LaneId, Partition};
 use serde::{Deserialize, Serialize};
-
-use crate::batch::POSITIONS_PER_LANE;
-use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, LaneId, Partition};
 
 /// The outcome of an event that gets [`Ruling::Reject`]. Replays must give the same bytes for ever.
 pub(crate) const POISON: &[u8] = br#""status":"rejected","reason":"poison","detail":"the application hung or crashed on this event, and an operator rejected it""#;

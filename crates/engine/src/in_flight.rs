@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_protocol::{Epoch, LaneId, LaneState, NodeId, Results};
+
 use crate::context::{Context, Urgency};
 use crate::jobs::{Answers, Declared, Outcomes, Passage, Product, answer, declare};
 use crate::lane::{Ordered, Receipts};
-use crate::{Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Results, Stop};
+use crate::{Awaited, LogCommand, Stop};
 
 pub(crate) struct InFlight {
     /// Released answers to posted events, for their lanes to take.

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use ledgerline_api::erased::{StreamId, TableId};
-
-use crate::mark::Published;
-use crate::{
-    Changes, Chunk, Decision, Epoch, EvictedTable, Fetch, Fetched, Finished, Job, LaneId, Message,
-    Name, NodeId, Part, Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply,
-    Results, Seal, Trace,
+use ledgerline_protocol::mark::Published;
+use ledgerline_protocol::{
+    Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Position, Post,
+    PostReply, Proposal, Read, Reply, Results, Seal,
 };
+
+use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, Trace};
 
 /// Something that happened.
 pub enum Input {

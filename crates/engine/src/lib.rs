@@ -45,36 +45,10 @@ mod spill;
 mod threads;
 mod transaction;
 
-use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
-
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::schedule::MOST_TRACKS;
 pub use jobs::{Finished, Job};
-pub use ledgerline_protocol::chain::{Chain, LogPosition};
-pub use ledgerline_protocol::checkpoint::{Checkpoint, LaneState, SourceState};
-pub use ledgerline_protocol::codec::Malformed;
-pub use ledgerline_protocol::decision::{Decision, Proposal};
-pub use ledgerline_protocol::ids::{
-    Epoch, ExecutorId, LaneId, NodeId, Partition, RangeId, ShardId, Ticket,
-};
-pub use ledgerline_protocol::layout::{LEAST_EXECUTORS, Layout};
-pub use ledgerline_protocol::limits::Limits;
-pub use ledgerline_protocol::mark::{Mark, Marks, Place, Published, Sequence};
-pub use ledgerline_protocol::message::{
-    Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
-};
-pub use ledgerline_protocol::posted::{
-    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
-    agreed_time_ms,
-};
-pub use ledgerline_protocol::receipt::Receipt;
-pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
-pub use ledgerline_protocol::results::Results;
-pub use ledgerline_protocol::settings::Settings;
-pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
-pub use ledgerline_protocol::spilled;
-pub use ledgerline_protocol::trail::Trail;
 pub use part::Part;
 pub use replica::Replica;
 pub use report::{Awaited, Report, Trace, Wait};

@@ -1,8 +1,9 @@
 //! What a replica hands over when the order log names a checkpoint.
 
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::{Epoch, LaneState, Results};
 
-use crate::{Changes, Epoch, KeyRecords, LaneState, Results};
+use crate::{Changes, KeyRecords};
 
 /// One shard's share of a checkpoint. Its content is the same on all of the shard's replicas.
 ///

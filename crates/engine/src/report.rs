@@ -5,9 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId, SourceState, Step};
 use serde::{Deserialize, Serialize};
-
-use crate::{Epoch, LaneId, NodeId, ShardId, SourceState, Step};
 
 /// A replica's state at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

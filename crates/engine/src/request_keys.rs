@@ -12,10 +12,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::{LedgerTime, StreamId};
-
-use crate::codec::{Malformed, Put, Reader};
-use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, Seal, read_lines};
-use crate::{Checkpoint, Epoch, LaneId, LaneState, Layout, ShardId};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::posted::{
+    KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, Seal, read_lines,
+};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, LaneState, Layout, ShardId};
 
 /// The pieces that one lane ordered in one epoch, as a checkpoint keeps them.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::{Epoch, LaneState, Results};
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::{Epoch, KeyRecords, LaneState, MeshCommand, Output, Part, Results};
+use crate::{KeyRecords, MeshCommand, Output, Part};
 
 pub(crate) struct Saving {
     /// The checkpoint in the state store.

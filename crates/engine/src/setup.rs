@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_protocol::receipt::Round;
+use ledgerline_protocol::{Epoch, Layout, Name, NodeId, Payload, Settings};
 
-use crate::{Epoch, KeyFilter, Layout, Name, NodeId, Payload, Settings, Spill, Threads};
+use crate::{KeyFilter, Spill, Threads};
 
 /// What a replica is told once, at its start.
 #[derive(Clone)]
@@ -30,11 +31,11 @@ pub struct Setup {
     pub threads: Threads,
     /// Tells which keys the state store has no row under.
     pub filter: KeyFilter,
-    /// What its [receipts](crate::Receipt) say of it.
+    /// What its [receipts](ledgerline_protocol::Receipt) say of it.
     pub issuer: Issuer,
 }
 
-/// The build that runs, and the operators' decisions that void earlier [receipts](crate::Receipt).
+/// The build that runs, and the operators' decisions that void earlier [receipts](ledgerline_protocol::Receipt).
 #[derive(Clone, Debug, Default)]
 pub struct Issuer {
     /// Names the executable.

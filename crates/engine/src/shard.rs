@@ -1,10 +1,12 @@
 //! The parts of a replica that every role in an epoch works with.
 
+use ledgerline_protocol::{Malformed, Name, Payload};
+
+use crate::Stop;
 use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
 use crate::in_flight::InFlight;
 use crate::rows::Rows;
-use crate::{Malformed, Name, Payload, Stop};
 
 pub(crate) struct Shard {
     pub context: Context,

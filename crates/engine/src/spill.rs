@@ -32,14 +32,14 @@ impl Spill {
     }
 
     /// Returns the same bytes, which may now be backed by a file. Their readers must
-    /// [check](crate::spilled::check) them.
+    /// [check](ledgerline_protocol::spilled::check) them.
     pub fn keep(&self, bytes: impl Into<Bytes>) -> Bytes {
         let bytes = bytes.into();
         match &self.0 {
             Some(store) if !bytes.is_empty() => {
                 // They may be spilled already, and a copy must not get checksums of their damage.
                 let kept = store.clone().keep(bytes.clone());
-                crate::spilled::check(&bytes);
+                ledgerline_protocol::spilled::check(&bytes);
                 kept
             }
             _ => bytes,

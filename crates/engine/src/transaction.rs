@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_api::erased::StreamId;
-
-use crate::codec::{Malformed, Put, Reader, is_stored_key};
+use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 
 /// A declared key.
 #[derive(Clone, Copy)]

@@ -10,12 +10,15 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
-    Call, CallKind, Checkpoint, ChunkBuilder, Epoch, Finished, Guard, Input, LaneId, Layout,
-    LogCommand, NodeId, Output, Partition, Position, Receipt, Replica, RestoredKeys, Ruling,
-    Settings, Setup, ShardId, Threads,
+    Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
+    Setup, Threads,
 };
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipt,
+    Settings, ShardId,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -9,12 +9,14 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, Issuer, KeyWindow, LaneId, Layout, LogCommand, MeshCommand, NodeId,
-    Output, Post, PostOutcome, Receipt, Replica, Request, RequestKey, RestoredKeys, Seal, Settings,
-    Setup, ShardId, Stop, Ticket,
+    Input, Issuer, LogCommand, MeshCommand, Output, Replica, RestoredKeys, Setup, Stop,
 };
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::posted::Retention;
+use ledgerline_protocol::{
+    Checkpoint, Epoch, KeyWindow, LaneId, Layout, NodeId, Post, PostOutcome, Receipt, Request,
+    RequestKey, Seal, Settings, ShardId, Ticket,
+};
 
 const SHARDS: u16 = 4;
 const RECORDS_PER_READ: usize = 10;

@@ -9,12 +9,14 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Placement, Rejection, Table, Transaction};
 use ledgerline_engine::{
-    Checkpoint, ChunkBuilder, Epoch, Input, LaneId, Layout, LogCommand, MeshCommand, NodeId,
-    Output, Partition, Position, Receipt, Replica, RestoredKeys, Settings, Setup, ShardId, Spill,
-    SpillStore, Stop,
+    Input, LogCommand, MeshCommand, Output, Replica, RestoredKeys, Setup, Spill, SpillStore, Stop,
 };
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipt,
+    Settings, ShardId,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
-use ledgerline_engine::{
-    Checkpoint, Chunk, ChunkBuilder, Decision, Epoch, Input, LaneId, Layout, LogCommand, NodeId,
-    Output, Partition, Position, Proposal, Replacement, Replica, Settings, Setup, ShardId,
-    StreamTopic, Ticket,
-};
+use ledgerline_engine::{Input, LogCommand, Output, Replica, Setup};
 use ledgerline_protocol::batch::{Batch, Header, Run};
 use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Checkpoint, Chunk, ChunkBuilder, Decision, Epoch, LaneId, Layout, NodeId, Partition, Position,
+    Proposal, Replacement, Settings, ShardId, StreamTopic, Ticket,
+};
 
 const PARTITION: Partition = Partition { stream: StreamId(0), index: 0 };
 const AFTER_THE_BATCH: Position = Position::new(3, 501);

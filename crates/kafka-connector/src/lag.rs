@@ -9,11 +9,11 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::try_join_all;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, Layout, Partition, ShardId, SourceState};
 use ledgerline_kafka::{
     Batches, BrokerId, Client, Connection, FetchLimits, FetchOutcome, FetchPartition, OffsetOf,
     Position, Result,
 };
+use ledgerline_protocol::{Checkpoint, Layout, Partition, ShardId, SourceState};
 use ledgerline_support::{Alert, CaughtUp, SourceLag};
 use parking_lot::Mutex;
 

@@ -20,8 +20,9 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Budget, KafkaConfig};
-use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
+use ledgerline_engine::LogCommand;
 use ledgerline_kafka::Client;
+use ledgerline_protocol::{Checkpoint, Decision, Epoch, Layout, ShardId, SourceState};
 use ledgerline_support::{
     Alert, Bulletins, CaughtUp, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
 };

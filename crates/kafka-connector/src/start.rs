@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
-use ledgerline_engine::{Partition, Position};
 use ledgerline_kafka::{Client, OffsetOf, TopicPartition};
+use ledgerline_protocol::{Partition, Position};
 use ledgerline_tables::{SourcePositions, TopicPositions};
 
 use super::{Prepared, TopicNames};

@@ -12,8 +12,8 @@ use futures::{StreamExt, stream};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::KafkaIdentity;
-use ledgerline_engine::{Partition, Position};
 use ledgerline_kafka::{self as kafka, Client};
+use ledgerline_protocol::{Partition, Position};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::Decision;
+use ledgerline_protocol::Decision;
 use ledgerline_runtime::status::{accepted, addressed_to};
 
 /// Longer than a node takes to say that the ledger is stalled.

@@ -16,8 +16,8 @@ use futures::future::{join_all, try_join_all};
 use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Decision, LaneState, Mark, Partition};
 use ledgerline_kafka_connector::Published;
+use ledgerline_protocol::{Decision, LaneState, Mark, Partition};
 use tokio::time::{sleep, timeout};
 
 use crate::Application;

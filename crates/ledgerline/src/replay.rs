@@ -18,7 +18,7 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, overdue_step};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LEAST_MEMORY_MIB, NodeConfig, machine_memory_bytes};
-use ledgerline_engine::{Epoch, ShardId};
+use ledgerline_protocol::{Epoch, ShardId};
 use ledgerline_runtime::Node;
 use ledgerline_runtime::gateway::Gateway;
 use ledgerline_runtime::log::cluster::Replay;

@@ -15,7 +15,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_runtime::log::order::last_whole_epoch;
 use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;

@@ -9,7 +9,7 @@ use ledgerline::snapshot::{self, Format};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
-use ledgerline_engine::Checkpoint;
+use ledgerline_protocol::Checkpoint;
 use ledgerline_state::StateStoreReport;
 use ledgerline_tables as tables;
 use rand::distr::{Alphanumeric, SampleString};

@@ -9,7 +9,7 @@ use ledgerline::snapshot::{self, Format};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{CheckpointsConfig, Config, NodeConfig};
-use ledgerline_engine::Checkpoint;
+use ledgerline_protocol::Checkpoint;
 use ledgerline_tables as tables;
 use tempfile::TempDir;
 

@@ -1,7 +1,7 @@
 //! Messages in [frames](ledgerline_security::frames). A payload's body is its frame's body.
 
 use anyhow::{Context, ensure};
-use ledgerline_engine::Message;
+use ledgerline_protocol::Message;
 use ledgerline_security::frames;
 use tokio::io::AsyncRead;
 use xxhash_rust::xxh3::xxh3_64;

@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use anyhow::bail;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_protocol::{NodeId, ShardId};
 use ledgerline_security::{frames, is_tls_failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;

@@ -14,7 +14,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_engine::{Input, Message, NodeId};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Message, NodeId};
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Socket, Strangers};
 use parking_lot::Mutex;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ledgerline_engine::{Epoch, Message, Name, NodeId, Payload, Step};
+use ledgerline_protocol::{Epoch, Message, Name, NodeId, Payload, Step};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::spill::{Spill, Spilled};

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use anyhow::{Context, anyhow, ensure};
-use ledgerline_engine::{Input, Message, Name, NodeId};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Message, Name, NodeId};
 use ledgerline_security::frames::Frames;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, ensure};
-use ledgerline_engine::{Name, Payload};
+use ledgerline_protocol::{Name, Payload};
 
 /// A file is freed only as a whole, so it must not grow for ever.
 const FILE_BYTES: u64 = 256 << 20;

@@ -31,12 +31,13 @@ pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};
 pub use ids::{Epoch, ExecutorId, LaneId, NodeId, Partition, RangeId, ShardId, Ticket};
-pub use layout::Layout;
+pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Place, Published, Sequence};
 pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
 pub use posted::{
-    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
+    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
+    agreed_time_ms,
 };
 pub use receipt::Receipt;
 pub use replacement::{Replacement, StreamTopic};

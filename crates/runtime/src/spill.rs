@@ -3,7 +3,7 @@
 //! They stay in memory while they fit into a share of it. Beyond that each piece is written to a
 //! file without a name and mapped, so that all its readers still see plain bytes. The system frees
 //! the file with the last of them, or with the process, and a restarted node recomputes it.
-//! The files' checksums stay in memory, and readers [check](ledgerline_engine::spilled) against them.
+//! The files' checksums stay in memory, and readers [check](ledgerline_protocol::spilled) against them.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::SpillStore;
-use ledgerline_engine::spilled::{SpillFile, Spilled};
+use ledgerline_protocol::spilled::{SpillFile, Spilled};
 use ledgerline_support::Inputs;
 use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
@@ -205,7 +205,8 @@ mod tests {
 
     use ledgerline_api::erased::StreamId;
     use ledgerline_checkpoints::Delta;
-    use ledgerline_engine::{Epoch, LaneId, Message, Partition, Reply, Results, Spill, spilled};
+    use ledgerline_engine::Spill;
+    use ledgerline_protocol::{Epoch, LaneId, Message, Partition, Reply, Results, spilled};
 
     use super::*;
 

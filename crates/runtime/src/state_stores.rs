@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::ShardId;
+use ledgerline_protocol::ShardId;
 use ledgerline_state::{Resources, StateStore};
 use ledgerline_support::background;
 use parking_lot::Mutex;

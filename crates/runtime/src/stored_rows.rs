@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 
 /// A collection may delete a file while it is read. Repeated misses mean that it is lost.

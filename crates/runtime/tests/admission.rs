@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::{FutureExt, poll};
-use ledgerline_engine::{Epoch, Layout, Settings};
+use ledgerline_protocol::{Epoch, Layout, Settings};
 use ledgerline_runtime::gateway::{Place, Window};
 
 /// What a request of a thousand small events counts for.

@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use ledgerline_engine::{Input, LaneId, LogCommand};
+use ledgerline_engine::{Input, LogCommand};
+use ledgerline_protocol::LaneId;
 use ledgerline_runtime::log::Log;
 use ledgerline_runtime::log::embedded::{EmbeddedLog, Segments};
 use ledgerline_support::Inputs;

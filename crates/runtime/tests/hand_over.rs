@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Post, PostOutcome,
-    PostReply, Replica, Request, RequestKey, Settings, Setup, ShardId, Ticket,
+use ledgerline_engine::{Input, LogCommand, Output, Replica, Setup};
+use ledgerline_protocol::{
+    Checkpoint, Epoch, LaneId, Layout, NodeId, Post, PostOutcome, PostReply, Request, RequestKey,
+    Settings, ShardId, Ticket,
 };
 use ledgerline_runtime::gateway::{Allowance, Failure, Posts};
 use ledgerline_support::Inputs;

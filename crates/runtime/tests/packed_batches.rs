@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use ledgerline_engine::{Input, LaneId};
+use ledgerline_engine::Input;
 use ledgerline_order_log::Records;
+use ledgerline_protocol::LaneId;
 use ledgerline_runtime::log::order::{Packer, Unpacker, read_halted_lane};
 use ledgerline_support::Inputs;
 use tokio::sync::{mpsc, watch};

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ledgerline_config::identity::Member;
-use ledgerline_engine::{Awaited, Checkpoint, Epoch, LaneId, LogCommand, NodeId, ShardId, Trace};
+use ledgerline_engine::{Awaited, LogCommand, Trace};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, NodeId, ShardId};
 use ledgerline_runtime::SlowEpochs;
 use ledgerline_runtime::log::Log;
 

@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_security::resources::is_shortage;
 use ledgerline_support::disk;
 use ledgerline_support::folders::{create_durably, lock_patiently};

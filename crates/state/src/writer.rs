@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicBool;
 
 use ledgerline_api::erased::{LedgerTime, TableId, slot_of};
 use ledgerline_checkpoints::{Lineage, Stamp, put_row, rows_in};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
 

@@ -1,6 +1,6 @@
 //! Conditions that need a person's attention, though the node goes on serving.
 
-use ledgerline_engine::Partition;
+use ledgerline_protocol::Partition;
 use ledgerline_publisher::Hold;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::NodeId;
+use ledgerline_protocol::NodeId;
 use tokio::sync::watch;
 use tokio::time::Instant;
 

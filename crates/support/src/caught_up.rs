@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ledgerline_engine::LaneId;
+use ledgerline_protocol::LaneId;
 
 /// For each lane, whether the replica has been given all that the lane is known to hold.
 #[derive(Clone)]

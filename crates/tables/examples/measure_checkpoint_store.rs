@@ -13,7 +13,7 @@ use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_checkpoints::{CheckpointStore, Delta, SortedPart};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Layout, ShardId};
+use ledgerline_protocol::{Checkpoint, Layout, ShardId};
 use ledgerline_tables::{self as tables, Format};
 use rand::seq::SliceRandom;
 

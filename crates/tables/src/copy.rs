@@ -11,7 +11,7 @@ use ledgerline_checkpoints::{
     CheckpointStore, Manifest, Plan, StagedTable, StartingTables, block_on,
 };
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, Layout};
+use ledgerline_protocol::{Epoch, Layout};
 
 use super::{MAX_RESTARTS, cut_slots, is_missing, progress_bar, workers};
 

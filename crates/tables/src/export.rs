@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema};
 use ledgerline_checkpoints::{CheckpointStore, Manifest, Piece, Plan, block_on};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
 
 use super::out_folder::earlier_export;

@@ -13,7 +13,7 @@ use ledgerline_api::erased::{GeneratedRows, LedgerTime, SLOTS, TableSchema, slot
 use ledgerline_checkpoints::{
     CheckpointStore, SlotSorter, StagedTable, StartingTables, block_on, put_row, rows_in,
 };
-use ledgerline_engine::Layout;
+use ledgerline_protocol::Layout;
 
 use super::{cut_slots, progress_bar, workers};
 

@@ -16,7 +16,7 @@ use ledgerline_api::erased::{LedgerTime, TableSchema};
 use ledgerline_checkpoints::{
     CheckpointStore, SlotSorter, StagedTable, StartingTables, block_on, rows_in,
 };
-use ledgerline_engine::Layout;
+use ledgerline_protocol::Layout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::generate::Recipe;

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use ledgerline_checkpoints::CheckpointStoreError;
-use ledgerline_engine::Layout;
+use ledgerline_protocol::Layout;
 use serde::{Deserialize, Serialize};
 
 pub use self::copy::{checkpoint_to_copy, copy_checkpoint, digest_of_copy};

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
-use ledgerline_engine::{Checkpoint, KeyWindow};
+use ledgerline_protocol::{Checkpoint, KeyWindow};
 use serde::{Deserialize, Serialize};
 
 /// The ledger that some tables were taken from.

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_api::Application;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use super::snapshot::{NOTICE_FILE, SNAPSHOT_FILE, checksum_of, read};
 use super::{Draft, Format, Snapshot};

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, Position};
+use ledgerline_protocol::{Checkpoint, Epoch, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 

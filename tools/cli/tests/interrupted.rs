@@ -62,7 +62,7 @@ fn create(dir: &Path, name: &str, tables: &Path) -> anyhow::Result<()> {
     // All pass for one ledger, since only its own exports may replace each other.
     let identity = Identity { ledger: 1, ..Identity::draw(&application, &config, None) };
     let tables = tables::import(&application, &identity.layout, Some(tables), &checkpoint_store)?;
-    let genesis = ledgerline_engine::Checkpoint::genesis(&identity.layout, []);
+    let genesis = ledgerline_protocol::Checkpoint::genesis(&identity.layout, []);
     Ok(futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &tables))?)
 }
 

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use clap::Parser;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, StreamId, TableSchema, table_of};
-use ledgerline_engine::{
-    Checkpoint, Epoch, Fetch, Input, Job, LaneId, Layout, LogCommand, NodeId, Output, Post,
-    Replica, Request, RequestKey, Settings, Setup, ShardId, Threads, Ticket,
+use ledgerline_engine::{Fetch, Input, Job, LogCommand, Output, Replica, Setup, Threads};
+use ledgerline_protocol::{
+    Checkpoint, Epoch, LaneId, Layout, NodeId, Post, Request, RequestKey, Settings, ShardId, Ticket,
 };
 use ledgerline_trials::load::{Accounts, Generator, Preset};
 use rayon::prelude::*;

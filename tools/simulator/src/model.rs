@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema};
-use ledgerline_engine::Limits;
+use ledgerline_protocol::Limits;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Layout, Limits, Settings};
+use ledgerline_protocol::{Layout, Limits, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::dice::{Dice, millis};

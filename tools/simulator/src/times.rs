@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use crate::verdict::{Verdict, broken, check};
 

@@ -5,7 +5,7 @@ use std::fs;
 
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStoreError, Delta};
-use ledgerline_engine::{Epoch, ShardId};
+use ledgerline_protocol::{Epoch, ShardId};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use rand::RngExt;

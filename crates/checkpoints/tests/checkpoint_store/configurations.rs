@@ -2,7 +2,7 @@
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{Proposal, Verdict};
-use ledgerline_engine::{Epoch, LaneId, LaneState, Mark, Marks, Place, ShardId};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, Mark, Marks, Place, ShardId};
 
 use crate::ledger::{
     Changes, IMPATIENT, Ledger, PARTITION, files_under, identity, key, open_folder, wait,

@@ -123,6 +123,7 @@ fn uploads_that_the_store_lists_unfinished_count_for_nothing() {
         std::fs::write(ledger.folder().join(unfinished), "{\"vers").unwrap();
     }
     assert_eq!(wait(ledger.checkpoint_store.newest_manifest()).unwrap().epoch(), ledger.newest());
-    wait(ledger.checkpoint_store.collect_garbage(ledgerline_engine::ShardId(0), PATIENT)).unwrap();
+    wait(ledger.checkpoint_store.collect_garbage(ledgerline_protocol::ShardId(0), PATIENT))
+        .unwrap();
     ledger.assert_kept_checkpoints_restore();
 }

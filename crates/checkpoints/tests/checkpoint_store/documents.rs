@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::Finding;
-use ledgerline_engine::{CallId, CallKind, Epoch, ShardId};
+use ledgerline_engine::{CallId, CallKind};
+use ledgerline_protocol::{Epoch, ShardId};
 
 use crate::configurations::{TABLES, proposal, reconfigure};
 use crate::ledger::*;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::Result;
-use ledgerline_engine::ShardId;
+use ledgerline_protocol::ShardId;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use serde_json::{Value, json};

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{Merged, Result, Retention};
-use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_protocol::{NodeId, ShardId};
 
 use crate::ledger::*;
 

@@ -13,7 +13,7 @@ use ledgerline_checkpoints::{
 };
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{
+use ledgerline_protocol::{
     Checkpoint, Epoch, LaneState, Layout, NodeId, Partition, Position, Results, ShardId,
     SourceState,
 };

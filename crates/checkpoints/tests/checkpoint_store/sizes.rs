@@ -4,7 +4,7 @@ use std::fs;
 
 use ledgerline_api::erased::{SLOTS, slot_of};
 use ledgerline_checkpoints::{Delta, Merged};
-use ledgerline_engine::ShardId;
+use ledgerline_protocol::ShardId;
 use rand::RngExt;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -17,16 +17,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_protocol::{Bundle, Epoch, Hop, Layout, Message, Name, NodeId, Payload, Progress};
 
 use self::peers::Peers;
 use self::relay::{Grid, Relay};
 pub(crate) use self::waiting::Gather;
 use self::waiting::Wanted;
 use crate::context::Context;
-use crate::{
-    Awaited, Bundle, Epoch, Hop, Layout, MeshCommand, Message, Name, NodeId, Payload, Progress,
-    Stop,
-};
+use crate::{Awaited, MeshCommand, Stop};
 
 /// For how many done epochs late copies are still compared.
 const COMPARED_EPOCHS: u64 = 256;

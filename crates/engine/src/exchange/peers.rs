@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::{Epoch, Layout, NodeId, Progress, ShardId};
+
 use crate::context::Context;
-use crate::{Epoch, Layout, NodeId, Progress, ShardId};
 
 /// Progress is told to this many peers at a time, so that its cost does not grow with the cluster.
 const TOLD_AT_ONCE: usize = 32;

@@ -11,9 +11,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ledgerline_protocol::{Bundle, Epoch, Hop, Layout, Name, NodeId, Payload, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Bundle, Epoch, Hop, Layout, Name, NodeId, Payload, ShardId, Stop};
+use crate::Stop;
 
 /// A relay remembers this many epochs. Whoever is further behind asks for its payloads anyway.
 pub(super) const RELAYED_EPOCHS: u64 = 64;

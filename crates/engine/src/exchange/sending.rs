@@ -1,9 +1,11 @@
 //! The sender's side: keeping payloads, and pushing or offering them, directly or through relays.
 
+use ledgerline_protocol::{Bundle, Epoch, Hop, Message, Name, NodeId, Payload, ShardId, Step};
+
 use super::Exchange;
 use super::relay::{RELAYED_EPOCHS, by_shard};
 use crate::context::Context;
-use crate::{Bundle, Epoch, Hop, MeshCommand, Message, Name, NodeId, Payload, ShardId, Step, Stop};
+use crate::{MeshCommand, Stop};
 
 /// While epochs have fewer events than this, the network has room for second copies. Each hop then
 /// takes the faster of two replicas, also for payloads up to [`SMALL_EPOCH_FACTOR`] times as large.

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_protocol::{Epoch, Message, Name, NodeId};
 
 use super::{Content, Exchange, Seen};
 use crate::context::Context;
-use crate::{Epoch, MeshCommand, Message, Name, NodeId, Stop};
+use crate::{MeshCommand, Stop};
 
 /// A large payload comes late when the network is busy, which is the worst time to ask for it
 /// twice.
@@ -72,7 +73,7 @@ impl Exchange {
                 self.unused_bytes -= body.len();
             }
         }
-        bodies.iter().for_each(|body| _ = crate::spilled::check(body));
+        bodies.iter().for_each(|body| _ = ledgerline_protocol::spilled::check(body));
         gather.take().map(|gather| gather.bodies)
     }
 

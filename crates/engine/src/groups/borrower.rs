@@ -4,6 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_protocol::{Epoch, ExecutorId, Name, RangeId, Step};
+
+use crate::Stop;
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::executor::Borrowing;
@@ -12,7 +15,6 @@ use crate::jobs::slices::Slices;
 use crate::jobs::tracks::{Deal, Tracks};
 use crate::jobs::{Product, forwarding};
 use crate::shard::Shard;
-use crate::{Epoch, ExecutorId, Name, RangeId, Step, Stop};
 
 /// An executor that has a slice yet to run.
 pub(super) struct Borrower {

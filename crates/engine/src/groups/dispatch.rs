@@ -4,15 +4,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Step};
 
+use crate::Stop;
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::plan::Route;
 use crate::jobs::slices::Trailer;
 use crate::jobs::{Declared, Outcomes, Product, Split};
-use crate::limits::USUAL_OUTCOME_BYTES;
 use crate::shard::Shard;
-use crate::{Epoch, ExecutorId, LaneId, Name, Step, Stop};
 
 /// One batch's trip to its executors and back. Its route can come before it is declared here, if a
 /// sibling declared it first.

@@ -1,12 +1,14 @@
 //! An executor's part in [row forwarding](crate::jobs::forwarding): once it has run, it waits for
 //! the owners' word on which of its rows the next epoch needs, and forwards those.
 
+use ledgerline_protocol::{Epoch, ExecutorId, Name, RangeId, Step};
+
+use crate::Stop;
 use crate::exchange::Gather;
 use crate::jobs::forwarding;
 use crate::jobs::plan::Work;
 use crate::jobs::worked::Worked;
 use crate::shard::Shard;
-use crate::{Epoch, ExecutorId, Name, RangeId, Step, Stop};
 
 /// An executor that owes the next epoch some of its rows.
 pub(super) struct Holder {

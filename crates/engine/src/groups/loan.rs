@@ -9,15 +9,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::codec::{Malformed, Put};
+use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::{Epoch, ExecutorId, RangeId};
 
-use crate::codec::{Malformed, Put};
 use crate::jobs::forwarding::Redirected;
 use crate::jobs::lending::{Ask, Lent, Request};
 use crate::jobs::plan;
-use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::rows::{Addresses, SlotRange};
 use crate::shard::Shard;
-use crate::{Epoch, ExecutorId, RangeId};
 
 /// How far ahead to look for further rows that must be fetched, once one must.
 const ROWS_PER_FETCH: usize = 1024;

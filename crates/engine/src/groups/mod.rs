@@ -20,18 +20,20 @@ mod owner;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::codec::Malformed;
+use ledgerline_protocol::{Epoch, LaneId, Name, Step};
+
 use self::borrower::Borrower;
 use self::dispatch::Dispatch;
 use self::holder::Holder;
 use self::owner::Owner;
-use crate::boundary::Boundary;
-use crate::codec::Malformed;
+use crate::Stop;
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
 use crate::jobs::{Declared, Executed, Product, Split, placed_keys, planner};
 use crate::shard::Shard;
-use crate::{Epoch, LaneId, Name, Step, Stop};
 
 pub(crate) struct Groups {
     epochs: BTreeMap<Epoch, Duties>,

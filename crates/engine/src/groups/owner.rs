@@ -10,16 +10,17 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{Epoch, Name, Payload, RangeId, Step, spilled};
 
 use super::loan::Loan;
-use crate::codec::{Malformed, Reader};
+use crate::Stop;
 use crate::exchange::Gather;
-use crate::jobs::forwarding::{self, Away};
+use crate::jobs::forwarding::Away;
 use crate::jobs::lending::Request;
-use crate::jobs::placed_keys;
 use crate::jobs::plan::Plan;
+use crate::jobs::{forwarding, placed_keys};
 use crate::shard::Shard;
-use crate::{Epoch, Name, Payload, RangeId, Step, Stop, spilled};
 
 /// Only for judging how many threads some keys are worth.
 const USUAL_KEY_BYTES: usize = 12;

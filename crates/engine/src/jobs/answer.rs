@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use ledgerline_protocol::batch::POSITIONS_PER_LANE;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Epoch, LaneId, NodeId, Reply, Results, Ticket, spilled};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::declare::{Declared, Envelope};
 use super::lines::{Lines, Passage};
-use crate::batch::POSITIONS_PER_LANE;
-use crate::codec::{Malformed, Put, Reader};
-use crate::limits::USUAL_OUTCOME_BYTES;
-use crate::source::Record;
-use crate::{Epoch, LaneId, NodeId, Reply, Results, Setup, Ticket, spilled};
+use crate::Setup;
 
 const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
 

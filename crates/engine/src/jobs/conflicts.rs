@@ -5,12 +5,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::codec::{Malformed, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::packing::Groups;
-use crate::Epoch;
-use crate::boundary::Boundary;
-use crate::codec::{Malformed, Reader};
 use crate::transaction::Key;
 
 /// A sample has one transaction in so many at most, so many of them, and so many keys of each.

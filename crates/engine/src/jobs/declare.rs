@@ -5,15 +5,16 @@ use std::mem::MaybeUninit;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
+use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Step, Ticket};
 
 use super::plan::Route;
-use crate::batch::{Batch, Header};
-use crate::codec::{Malformed, Put, Reader};
+use crate::Setup;
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
-use crate::limits::KEY_OVERHEAD_BYTES;
-use crate::source::Record;
 use crate::transaction::{Key, Transaction};
-use crate::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Setup, Step, Ticket};
 
 /// An executor may [declare an event again](super::remainder), deeper in its stack and without a
 /// guard. So the first call gets this much less, and is the one to overflow.

@@ -8,16 +8,17 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{Effects, StreamId};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Limits, RangeId, spilled};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::{Lent, LoanReader};
 use super::plan::Use;
 use super::worked::{NOT_LENT, Worked};
-use crate::codec::{Malformed, Put, Reader};
+use crate::Setup;
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
-use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Epoch, ExecutorId, LaneId, Limits, RangeId, Setup, spilled};
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
 pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_large","detail":"the rows that the event declares have more than 64 MiB in all""#;

@@ -16,12 +16,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Step};
 
 use super::lending::Lent;
 use super::worked::Worked;
-use crate::codec::{Malformed, Put, Reader};
+use crate::Setup;
 use crate::rows::Addresses;
-use crate::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Setup, Step};
 
 /// Smaller epochs come back soon enough, and are spared the messages.
 const LEAST_EXECUTORS_WORTH: usize = 3;

@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-
-use crate::codec::{Malformed, Put, Reader};
-use crate::{ExecutorId, RangeId};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{ExecutorId, RangeId};
 
 /// What an executor wants of the rows that it names.
 #[derive(Clone, Copy)]

@@ -5,8 +5,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use ledgerline_api::erased::EventPayload;
-
-use crate::results::{EVENT, RESULT};
+use ledgerline_protocol::results::{EVENT, RESULT};
 
 /// Consecutive lines of one piece's answer. A piece has several passages only if its results are large.
 pub(crate) struct Passage {

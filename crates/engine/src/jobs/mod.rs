@@ -21,13 +21,14 @@ pub(crate) mod slices;
 pub(crate) mod tracks;
 pub(crate) mod worked;
 
+use ledgerline_protocol::{Epoch, LaneId, Malformed};
+
 pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::{Declared, Split};
 pub(crate) use self::lines::Passage;
 use self::planner::Planned;
 pub(crate) use self::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
-use crate::{Epoch, LaneId, Malformed};
 
 /// A pure computation: declaring a batch, planning, executing, or writing results.
 pub struct Job {

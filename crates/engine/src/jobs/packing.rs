@@ -1,7 +1,7 @@
 //! Joining transactions into groups, and packing whole groups into bins of about equal size, one
 //! for each executor.
 
-use crate::Layout;
+use ledgerline_protocol::Layout;
 
 /// A union-find forest of transactions, in which a parent always comes before its child.
 pub(super) struct Groups {

@@ -9,10 +9,11 @@
 //! to an executor before its sequencer has seen the earlier write.
 
 use bytes::Bytes;
+use ledgerline_protocol::Payload;
+use ledgerline_protocol::codec::{Put, Reader};
 
 use super::conflicts::Row;
-use crate::codec::{Put, Reader};
-use crate::{Payload, Setup, Stop};
+use crate::{Setup, Stop};
 
 /// A plan's list may take this share of what an epoch's declared keys may.
 const SHARE_OF_DECLARED_BYTES: usize = 8;

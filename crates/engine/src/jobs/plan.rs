@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::{ExecutorId, LaneId, RangeId};
 
-use crate::boundary::Boundary;
-use crate::codec::{Malformed, Put, Reader};
-use crate::limits::KEY_OVERHEAD_BYTES;
-use crate::{ExecutorId, LaneId, RangeId, Setup};
+use crate::Setup;
 
 #[derive(Default)]
 pub(crate) struct Plan {

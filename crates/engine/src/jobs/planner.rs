@@ -1,13 +1,14 @@
 //! Planning an epoch: from every lane's declared keys to every shard's part. It reads no table.
 
 use bytes::Bytes;
+use ledgerline_protocol::codec::{Malformed, Put};
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Step};
 
 use super::conflicts::Conflicts;
 use super::packing::Packing;
 use super::plan::{Loan, Plan, Route, Use, Work};
 use super::{forwarding, placed_keys};
-use crate::codec::{Malformed, Put};
-use crate::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Setup, Step};
+use crate::Setup;
 
 pub(crate) struct Planned {
     /// One for each shard.

@@ -9,15 +9,16 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, StreamId};
+use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
+use ledgerline_protocol::{LaneId, RangeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::executor::Stretch;
 use super::placed_keys;
 use super::plan::Use;
-use crate::codec::{Malformed, Put, Reader, is_stored_key};
+use crate::Setup;
 use crate::guard::Origin;
 use crate::transaction::{Key, Transaction};
-use crate::{LaneId, RangeId, Setup};
 
 /// A slice ends at about this many keys, which bounds the memory that planning it takes.
 const KEYS_PER_SLICE: usize = 1 << 16;

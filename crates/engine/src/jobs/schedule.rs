@@ -5,8 +5,9 @@
 //! on another track, it *hands the row over*. This needs only the plan, so it is done while the
 //! rows are still on their way.
 
+use ledgerline_protocol::codec::Reader;
+
 use super::plan::Use;
-use crate::codec::Reader;
 
 /// More tracks would mostly wait for each other.
 pub const MOST_TRACKS: usize = 4;

@@ -13,6 +13,8 @@
 //! slices.
 
 use bytes::Bytes;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Step};
 
 use super::executor::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran, Stretch};
 use super::lending::{Ask, Request};
@@ -20,9 +22,8 @@ use super::placed_keys;
 use super::plan::Work;
 use super::remainder::{Remainder, Slice};
 use super::worked::Worked;
-use crate::codec::{Malformed, Put, Reader};
+use crate::Setup;
 use crate::guard::{Guard, Unfinished};
-use crate::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Setup, Step};
 
 /// An executor's work in one epoch, between two slices.
 pub(crate) struct Slices {
@@ -78,7 +79,7 @@ impl Trailer {
     pub fn take(body: &mut Bytes) -> Result<Trailer, Malformed> {
         let at = body.len().checked_sub(16).ok_or(Malformed("outcomes are cut short"))?;
         let trailer = body.split_off(at);
-        let mut reader = Reader(crate::spilled::check(&trailer));
+        let mut reader = Reader(ledgerline_protocol::spilled::check(&trailer));
         let (writes, bits) = (reader.fixed()?, reader.fixed()?);
         Ok(Trailer { weight: bits >> 1, writes, has_more: bits & 1 == 1 })
     }

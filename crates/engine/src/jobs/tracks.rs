@@ -15,6 +15,8 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 use super::executor::{Borrowing, Caller, Ran, Runner, Stretch};
 use super::hand_over::HandOver;
@@ -23,10 +25,9 @@ use super::plan::Work;
 use super::schedule::{Schedule, Source, Step};
 use super::slices::{Executed, Slices};
 use super::worked::Worked;
-use crate::codec::{Malformed, Put, Reader};
+use crate::Setup;
 use crate::guard::{Guard, Unfinished};
 use crate::transaction::Transaction;
-use crate::{Epoch, Setup};
 
 /// After so many tries in vain, which take some tens of nanoseconds each, a job looks at another
 /// track. That one's job may have lost its core.

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use ledgerline_protocol::RangeId;
+use ledgerline_protocol::codec::{Malformed, Put};
+
 use super::lending::Lent;
-use crate::RangeId;
-use crate::codec::{Malformed, Put};
 
 pub(super) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use ledgerline_api::erased::StreamId;
+use ledgerline_protocol::{Epoch, LaneId, LaneState, LineResults, Partition, PostOutcome};
 
 use crate::jobs::Passage;
 use crate::request_keys::Placed;
-use crate::{Epoch, LaneId, LaneState, LineResults, Partition, PostOutcome};
 
 pub(super) struct Answers {
     lane: LaneId,

@@ -12,8 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
-
-use crate::Epoch;
+use ledgerline_protocol::Epoch;
 
 /// The most that one batch or one stall moves the time, so that neither an outage nor a clock that
 /// leaps expires everything at once.

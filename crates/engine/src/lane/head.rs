@@ -1,6 +1,6 @@
 //! How far a replica has read a lane, which is where its next batch must attach.
 
-use crate::{Epoch, LaneState};
+use ledgerline_protocol::{Epoch, LaneState};
 
 /// The lane after the last batch that counted.
 pub(crate) struct Head {

@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ledgerline_protocol::{Epoch, LaneId, NodeId};
+
 use crate::context::Context;
-use crate::{Epoch, LaneId, NodeId};
 
 /// If an announced batch takes this many times the allowed silence, the leading replica may be cut
 /// off from the log. It may also be the log that is slow, so each wrong guess doubles this, up to a

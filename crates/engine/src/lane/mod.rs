@@ -20,19 +20,19 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Reply, StreamTopic, Ticket,
+};
 
 use self::head::Head;
 pub(crate) use self::receipts::Receipts;
 pub(crate) use self::sequencer::{Pace, Sequencer};
-use crate::batch::Batch;
-use crate::boundary::Boundary;
 use crate::context::Context;
 use crate::jobs::Passage;
 use crate::request_keys::KeyTable;
-use crate::{
-    Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop,
-    StreamTopic, Ticket,
-};
+use crate::{LogCommand, Stop};
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,

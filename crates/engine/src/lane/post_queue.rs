@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::posted::Piece;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Chunk, LaneId, Partition, Position, Post, Request, RequestKey, Ticket};
+
 use super::queue::Room;
-use crate::codec::Reader;
-use crate::posted::Piece;
-use crate::source::Record;
-use crate::{Chunk, LaneId, Partition, Position, Post, Request, RequestKey, Ticket};
 
 /// About what a request takes in memory beside its events.
 const OVERHEAD_BYTES: usize = 400;

@@ -7,21 +7,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
+use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::posted::Piece;
+use ledgerline_protocol::{
+    Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, Request, RequestKey, Seal, Ticket,
+};
 
 use super::answers::Answers;
 use super::head::Head;
 use super::post_queue::{CopyId, PostQueue};
 use super::queue::Room;
 use super::seals::Seals;
-use crate::batch::Batch;
+use crate::KeyRecords;
 use crate::context::Context;
 use crate::jobs::Passage;
-use crate::posted::Piece;
 use crate::request_keys::{KeyTable, Placed};
-use crate::{
-    Chunk, Epoch, Inquiry, KeyRecords, LaneState, Post, PostOutcome, Request, RequestKey, Seal,
-    Ticket,
-};
 
 /// A lane is busy once a request has waited this many times a sibling's allowed silence.
 const BUSY_AFTER: u32 = 80;

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Chunk, Partition, Position};
+
 use super::head::Head;
-use crate::codec::Reader;
 use crate::context::Context;
-use crate::source::Record;
-use crate::{Chunk, LogCommand, Partition, Position, Stop};
+use crate::{LogCommand, Stop};
 
 pub(super) struct Queue {
     partition: Partition,

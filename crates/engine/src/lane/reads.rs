@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{Read, Ticket};
+use ledgerline_protocol::{Read, Ticket};
 
 /// The most reads that wait, and the most in one batch.
 pub(super) const MOST_READS: usize = 4096;

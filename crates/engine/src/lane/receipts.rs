@@ -10,8 +10,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_protocol::{Epoch, LaneId, Malformed, Receipt};
+
 use crate::context::Context;
-use crate::{Awaited, Epoch, LaneId, LogCommand, Malformed, Receipt, Stop};
+use crate::{Awaited, LogCommand, Stop};
 
 pub(crate) struct Receipts {
     lane: LaneId,

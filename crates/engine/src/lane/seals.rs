@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use ledgerline_protocol::{Epoch, Reply, RequestKey, Seal, Ticket};
 
 use crate::context::Context;
-use crate::{Epoch, Reply, RequestKey, Seal, Ticket};
 
 /// The most seals that wait for a batch. The gateway of one that is dropped asks again.
 const MOST_WAITING: usize = 1024;

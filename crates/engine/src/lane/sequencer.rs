@@ -10,6 +10,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::posted::{Piece, Pieces, Retention};
+use ledgerline_protocol::{
+    Chunk, Epoch, LaneId, LaneState, Message, Partition, Position, Proposal, Read,
+};
 
 use super::clock::{Clock, IDLE_STEP};
 use super::head::Head;
@@ -17,15 +23,9 @@ use super::leadership::Leadership;
 use super::posts::Posts;
 use super::queue::{Queue, Room};
 use super::reads::{MOST_READS, Reads};
-use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
-use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::posted::{Piece, Pieces, Retention};
 use crate::request_keys::KeyTable;
-use crate::{
-    Awaited, Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal,
-    Read, Stop,
-};
+use crate::{Awaited, LogCommand, Stop};
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
 const FIRST_BATCH_EVENTS: usize = 256;

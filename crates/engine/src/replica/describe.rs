@@ -1,9 +1,11 @@
 //! What a replica says of itself when asked: how far it is, and what it waits for.
 
+use ledgerline_protocol::Epoch;
+
 use super::Replica;
 use crate::jobs::forwarding;
 use crate::shard::Shard;
-use crate::{Epoch, Report, Wait};
+use crate::{Report, Wait};
 
 impl Replica {
     /// Describes the replica's state.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::erased::TableId;
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Message, Progress};
 
 use crate::cadence::Cadence;
 use crate::context::{Context, OpenEpoch};
@@ -23,10 +24,7 @@ use crate::rows::Rows;
 use crate::rows::packed::PackedRows;
 use crate::saving::Saving;
 use crate::shard::Shard;
-use crate::{
-    Checkpoint, Epoch, EvictedTable, Input, LaneId, Message, Output, Progress, ResidentTable,
-    RestoredKeys, Setup, Stop, Trace,
-};
+use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
 
 /// A replica that has done no further epoch for this long tells its progress out of turn. A lane
 /// that has just been replayed may be waiting to hear of that.

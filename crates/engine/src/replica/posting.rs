@@ -1,10 +1,11 @@
 //! Carrying posted requests and their replies between the gateway, the lanes and other nodes.
 
+use ledgerline_protocol::mark::Published;
+use ledgerline_protocol::{Inquiry, LaneId, Message, Post, PostReply, Request, Seal};
+
 use super::Replica;
 use crate::gateway::Sending;
 use crate::lane::Lane;
-use crate::mark::Published;
-use crate::{Inquiry, LaneId, Message, Post, PostReply, Request, Seal};
 
 /// A message of replies is closed once it has about this much.
 const MESSAGE_BYTES: usize = 256 << 10;

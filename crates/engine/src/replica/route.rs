@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use ledgerline_api::erased::table_of;
+use ledgerline_protocol::codec::is_stored_key;
+use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Proposal, Read};
 
 use super::Replica;
-use crate::codec::is_stored_key;
 use crate::jobs::{Declared, Product};
 use crate::lane::Lane;
 use crate::shard::Shard;
-use crate::{
-    Awaited, Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Proposal,
-    Read, Stop,
-};
+use crate::{Awaited, Finished, Input, LogCommand, Output, Stop};
 
 impl Replica {
     pub(super) fn route(&mut self, input: Input) -> Result<(), Stop> {

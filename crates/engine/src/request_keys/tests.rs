@@ -1,9 +1,9 @@
 //! Replicas of which one has lost its keys, while a request is ordered in pieces.
 
+use ledgerline_protocol::Ticket;
 use ledgerline_protocol::posted::Retention;
 
 use super::*;
-use crate::Ticket;
 
 fn first_piece(key: u64, is_keyed: bool) -> Piece {
     let seal = Seal { ticket: Ticket::FIRST, key: RequestKey([key, key]), sent_ms: None };

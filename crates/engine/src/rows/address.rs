@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of, table_of};
+use ledgerline_protocol::codec::{Malformed, Reader};
 
 use super::index::CellId;
 use super::packed::key_hash;
-use crate::codec::{Malformed, Reader};
 
 const NO_CELL: CellId = CellId::MAX;
 

@@ -1,7 +1,7 @@
 //! Reading rows from the state store, which happens beside the replica and ahead of need.
 
-use crate::codec::{Put, Reader};
-use crate::{Epoch, RangeId};
+use ledgerline_protocol::codec::{Put, Reader};
+use ledgerline_protocol::{Epoch, RangeId};
 
 /// Distinct stored keys whose rows a replica needs.
 ///

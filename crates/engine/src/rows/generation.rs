@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::hint::black_box;
 
 use bytes::Bytes;
+use ledgerline_protocol::spilled;
 
 use super::index::{CellId, Index};
 use super::write_log::WriteLog;
-use crate::{Spill, spilled};
+use crate::Spill;
 
 /// With its share of the index.
 const CELL_BYTES: usize = size_of::<Cell>() + 16;

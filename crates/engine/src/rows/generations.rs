@@ -21,13 +21,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_protocol::Epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::address::Address;
 use super::generation::{Generation, Overflow};
 use super::index::{CellId, NextIndex};
 use super::packed::WARMED_TOGETHER;
-use crate::{Epoch, KeyFilter, Setup};
+use crate::{KeyFilter, Setup};
 
 pub(super) struct Generations {
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.

@@ -32,6 +32,8 @@ mod write_log;
 use std::collections::BTreeMap;
 
 use ledgerline_api::erased::{LedgerTime, slot_of, table_of};
+use ledgerline_protocol::codec::Malformed;
+use ledgerline_protocol::{Epoch, RangeId};
 
 pub(crate) use self::address::{Address, Addresses};
 pub use self::changes::Changes;
@@ -44,9 +46,8 @@ use self::range::read_returned;
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
 };
-use crate::codec::Malformed;
 use crate::context::Context;
-use crate::{Epoch, Output, RangeId, Setup, Threads};
+use crate::{Output, Setup, Threads};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 256;

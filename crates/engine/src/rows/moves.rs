@@ -10,13 +10,14 @@
 use std::collections::BTreeMap;
 
 use ledgerline_api::erased::{SLOTS, TableId, slot_of};
+use ledgerline_protocol::{Epoch, RangeId};
 
 use super::packed::PackedRows;
 use super::range::SlotRange;
 use super::resident::Resident;
 use super::{EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, Rows};
+use crate::Output;
 use crate::context::Context;
-use crate::{Epoch, Output, RangeId};
 
 #[derive(Default)]
 pub(super) struct Moves {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, TableSchema, table_of};
+use ledgerline_protocol::codec::{Malformed, Reader};
 
 use super::address::{Address, Addresses};
 use super::generations::Generations;
 use super::packed::{Aim, PackedRows, WARMED_TOGETHER, key_hash};
 use super::resident::Resident;
 use crate::Setup;
-use crate::codec::{Malformed, Reader};
 
 const MOST_KEPT_ROW_BYTES: usize = 128;
 

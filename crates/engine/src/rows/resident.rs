@@ -4,9 +4,9 @@
 //! share of the next checkpoint.
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of};
+use ledgerline_protocol::Epoch;
 
 use super::packed::{Aim, PackedRows};
-use crate::Epoch;
 
 /// A slot is copied whole when it grows, and an epoch waits for that.
 pub const MOST_RESIDENT_SLOT_BYTES: usize = 8 << 20;

@@ -1,10 +1,10 @@
 //! The writes to resident tables between two checkpoints, in the order in which they were made.
 
 use bytes::Bytes;
+use ledgerline_protocol::codec::{Put, Reader};
+use ledgerline_protocol::spilled;
 
 use super::generation::Overflow;
-use crate::codec::{Put, Reader};
-use crate::spilled;
 
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;

@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::Layout;
 use ledgerline_kafka::{BrokerId, Client};
+use ledgerline_protocol::Layout;
 use ledgerline_support::{Alert, BrokerTimes, Bulletins, KafkaTimes};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;

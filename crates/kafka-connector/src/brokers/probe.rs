@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use ledgerline_engine::StreamTopic;
 use ledgerline_kafka::{BrokerId, Client, Connection, Metadata, TopicPartition};
+use ledgerline_protocol::StreamTopic;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use ledgerline_engine::{Partition, Results, SourceState};
 use ledgerline_kafka::{Batches, Fetched, Metadata};
+use ledgerline_protocol::{Partition, Results, SourceState};
 use ledgerline_publisher::Published;
 use ledgerline_support::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};
 use parking_lot::Mutex;

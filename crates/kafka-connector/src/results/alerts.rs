@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ledgerline_engine::Partition;
+use ledgerline_protocol::Partition;
 use ledgerline_publisher::{Hold, Mark};
 use ledgerline_support::{Alert, HeldResults};
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use ledgerline_engine::{LogPosition, Partition};
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Batches, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
+use ledgerline_protocol::{LogPosition, Partition};
 use ledgerline_publisher::{
     Batch, Broker, End, Found, Input, Look, Outcome, Place, Request, Sequence,
 };

@@ -18,8 +18,8 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, LaneState, Partition, Results, ShardId};
 use ledgerline_kafka::Client;
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Partition, Results, ShardId};
 use ledgerline_publisher::{Broker, Input, Leader, Mark, Output, Publisher, Request, Settings};
 use ledgerline_support::{Alert, HeldResults, Inputs};
 use parking_lot::Mutex;
@@ -115,7 +115,7 @@ impl Publishing {
         self.send(Input::PublishedElsewhere(published));
     }
 
-    /// Carries out [`Decision::ReleaseResults`](ledgerline_engine::Decision::ReleaseResults).
+    /// Carries out [`Decision::ReleaseResults`](ledgerline_protocol::Decision::ReleaseResults).
     pub fn release(&self, partition: Partition, mark: Mark) {
         self.send(Input::Released(partition, mark));
     }

@@ -13,11 +13,11 @@ use futures::future::join_all;
 use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, LaneId, LogPosition, Mark, Partition, ShardId};
 use ledgerline_kafka::{
     Batch, Batches, BrokerId, Client, Connection, FetchOutcome, FetchPartition, OffsetOf, Position,
     Scratch,
 };
+use ledgerline_protocol::{Epoch, LaneId, LogPosition, Mark, Partition, ShardId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::Instant;

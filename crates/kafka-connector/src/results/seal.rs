@@ -7,8 +7,8 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_engine::{LaneId, LogPosition, Partition};
 use ledgerline_kafka::{Batch, Batches, Scratch};
+use ledgerline_protocol::{LaneId, LogPosition, Partition};
 use ledgerline_publisher::{Author, Place, Sequence, Stored};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{LaneId, Layout, Partition, ShardId, StreamTopic};
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
+use ledgerline_protocol::{LaneId, Layout, Partition, ShardId, StreamTopic};
 use ledgerline_publisher::{Broker, Leader};
 use parking_lot::Mutex;
 

@@ -6,8 +6,8 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position, Trail};
 use ledgerline_kafka::{self as kafka, Batch, Batches, Ending, Fetched, Landmark, Scratch};
+use ledgerline_protocol::{Chunk, ChunkBuilder, Partition, Position, Trail};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.

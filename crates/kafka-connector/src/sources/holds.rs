@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ledgerline_engine::{Decision, Partition, Position};
 use ledgerline_kafka::{Cause, Landmark, Obstacle, TopicPartition};
+use ledgerline_protocol::{Decision, Partition, Position};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 

@@ -12,10 +12,10 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
-use ledgerline_engine::{Position, Trail};
 use ledgerline_kafka::{
     self as kafka, Batches, BrokerId, Client, Connection, Fetched, Landmark, TopicPartition,
 };
+use ledgerline_protocol::{Position, Trail};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMappedMutexGuard, OwnedMutexGuard};
 use tokio::time::{Instant, sleep, timeout};

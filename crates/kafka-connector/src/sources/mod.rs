@@ -23,11 +23,12 @@ use std::time::Duration;
 
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Budget, KafkaConfig};
-use ledgerline_engine::{Chunk, Input, Partition, Position};
+use ledgerline_engine::Input;
 use ledgerline_kafka::{
     self as kafka, Batches, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched,
     Scratch, TopicPartition,
 };
+use ledgerline_protocol::{Chunk, Partition, Position};
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
 use tokio::task::{self, AbortHandle, JoinSet};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_engine::{ChunkBuilder, Partition, Position};
 use ledgerline_kafka::{self as kafka, Cause, Content, Obstacle, Scratch, TopicPartition};
+use ledgerline_protocol::{ChunkBuilder, Partition, Position};
 use tokio::task;
 
 use super::cutter::Cut;

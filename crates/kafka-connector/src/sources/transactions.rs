@@ -1,7 +1,7 @@
 //! Stops a source at the first record of a transaction whose outcome Kafka may have got wrong.
 
-use ledgerline_engine::{Partition, Position};
 use ledgerline_kafka::{self as kafka, Batches, Fetched, TopicPartition};
+use ledgerline_protocol::{Partition, Position};
 
 use super::coordinators::Doubt;
 use super::markers::{Marked, Scan};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_engine::{Decision, Partition, Position};
 use ledgerline_kafka::Consumer;
+use ledgerline_protocol::{Decision, Partition, Position};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use tokio::sync::Notify;

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::KafkaIdentity;
-use ledgerline_engine::{LaneId, StreamTopic};
 use ledgerline_kafka::Operation::{self, *};
 use ledgerline_kafka::{BrokerId, Client, ErrorCode, NewTopic, TRANSACTION_STATE_TOPIC};
+use ledgerline_protocol::{LaneId, StreamTopic};
 
 use super::placement::Wanted;
 use super::settings::{self, Role};

@@ -24,10 +24,10 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
-use ledgerline_engine::{LaneId, Layout, Partition, Position, StreamTopic};
 use ledgerline_kafka::{
     Client, ErrorCode, Metadata, NewTopic, OffsetOf, Settings, Topic, TopicId, TopicPartition,
 };
+use ledgerline_protocol::{LaneId, Layout, Partition, Position, StreamTopic};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};

@@ -10,8 +10,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_engine::LaneId;
 use ledgerline_kafka::BrokerId;
+use ledgerline_protocol::LaneId;
 
 use super::settings::Role;
 

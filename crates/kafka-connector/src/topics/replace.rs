@@ -5,8 +5,8 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{LaneId, Mark, Partition, Place, Replacement, Sequence, StreamTopic};
 use ledgerline_kafka::{Client, OffsetOf, ReplicaOrders, TopicPartition};
+use ledgerline_protocol::{LaneId, Mark, Partition, Place, Replacement, Sequence, StreamTopic};
 use tokio::time::{Instant, sleep};
 
 use super::placement::Wanted;

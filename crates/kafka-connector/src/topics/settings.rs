@@ -1,8 +1,8 @@
 //! The settings that each kind of topic needs. One table both creates and checks them.
 
 use ledgerline_config::KafkaConfig;
-use ledgerline_engine::StreamTopic;
 use ledgerline_kafka::{Settings, TRANSACTION_STATE_TOPIC, Topic};
+use ledgerline_protocol::StreamTopic;
 
 const MIB: i64 = 1 << 20;
 const HOUR_MS: i64 = 3_600_000;

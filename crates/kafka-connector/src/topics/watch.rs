@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Input, Partition, StreamTopic};
+use ledgerline_engine::Input;
 use ledgerline_kafka::{BrokerId, Client, Metadata};
+use ledgerline_protocol::{Partition, StreamTopic};
 use ledgerline_support::Inputs;
 use tokio::time::Instant;
 

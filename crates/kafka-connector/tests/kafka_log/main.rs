@@ -19,13 +19,13 @@ use ledgerline_api::erased::{EventPayload, StreamId};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, CheckpointsConfig, KafkaConfig};
-use ledgerline_engine::{
-    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, LogPosition, NodeId, Partition,
-    Position, ShardId,
-};
+use ledgerline_engine::{Input, LogCommand};
 use ledgerline_kafka::Client;
 use ledgerline_kafka_connector::{self as kafka, KafkaLog, TopicNames};
 use ledgerline_local::TestCluster;
+use ledgerline_protocol::{
+    Checkpoint, Decision, LaneId, Layout, LogPosition, NodeId, Partition, Position, ShardId,
+};
 use ledgerline_support::{Bulletins, CaughtUp, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
-use ledgerline_engine::{Epoch, Results};
 use ledgerline_kafka::OffsetOf;
 use ledgerline_kafka_connector::Start;
+use ledgerline_protocol::{Epoch, Results};
 use ledgerline_tables::TopicPositions;
 
 use super::retention::eventually;

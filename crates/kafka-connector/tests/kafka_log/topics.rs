@@ -1,7 +1,7 @@
 //! Topics that are missing, replaced, used or unsafe, and brokers that are down.
 
-use ledgerline_engine::{Epoch, Results};
 use ledgerline_kafka::{BatchWriter, Compression, OffsetOf, TopicPartition};
+use ledgerline_protocol::{Epoch, Results};
 
 use super::retention::eventually;
 use super::*;

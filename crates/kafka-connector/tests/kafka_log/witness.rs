@@ -1,8 +1,8 @@
 //! A results partition as a witness of the order log.
 
-use ledgerline_engine::{Epoch, Results};
 use ledgerline_kafka::OffsetOf;
 use ledgerline_kafka_connector::Published;
+use ledgerline_protocol::{Epoch, Results};
 
 use super::*;
 

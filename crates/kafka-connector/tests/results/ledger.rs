@@ -9,15 +9,16 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::{CheckpointStore, Delta, SortedPart, StartingTables};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
-use ledgerline_engine::{
-    Checkpoint, Epoch, Input, Layout, NodeId, Partition, Results, ShardId, SourceState,
-};
+use ledgerline_engine::Input;
 use ledgerline_kafka::{
     BatchWriter, Batches, Client, Compression, FetchLimits, FetchOutcome, FetchPartition, NewTopic,
     OffsetOf, Position, ProducerSequence, Scratch, TopicPartition,
 };
 use ledgerline_kafka_connector::results::{Destinations, Publishing};
 use ledgerline_local::TestCluster;
+use ledgerline_protocol::{
+    Checkpoint, Epoch, Layout, NodeId, Partition, Results, ShardId, SourceState,
+};
 use ledgerline_publisher::{Doubt, Hold, Settings};
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
@@ -166,7 +167,7 @@ impl Ledger {
     /// Completes a checkpoint that holds all results up to `epoch`.
     pub fn checkpoint(&mut self, epoch: u64) {
         let previous = std::mem::replace(&mut self.checkpoint.epoch, Epoch(epoch));
-        let (position, results) = (ledgerline_engine::Position::START, epoch * PER_EPOCH);
+        let (position, results) = (ledgerline_protocol::Position::START, epoch * PER_EPOCH);
         self.checkpoint.lanes[0].sources =
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {

@@ -10,9 +10,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use ledger::{Ledger, PARTITIONS, PER_EPOCH, Replica, TOPIC};
-use ledgerline_engine::Epoch;
 use ledgerline_kafka::TopicPartition;
 use ledgerline_local::TestCluster;
+use ledgerline_protocol::Epoch;
 use ledgerline_publisher::Doubt;
 
 /// Stops a load even if the faults beside it panic.

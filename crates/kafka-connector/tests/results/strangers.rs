@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use ledgerline_engine::Epoch;
 use ledgerline_kafka::{Acks, BatchWriter, Compression, NewTopic, OffsetOf};
 use ledgerline_local::{Slowness, TestCluster};
+use ledgerline_protocol::Epoch;
 use ledgerline_publisher::{Doubt, Mark};
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};

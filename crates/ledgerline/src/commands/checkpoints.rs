@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_engine::{LaneState, Partition, SourceState};
+use ledgerline_protocol::{LaneState, Partition, SourceState};
 use serde_json::json;
 
 use crate::Application;

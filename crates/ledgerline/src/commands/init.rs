@@ -10,16 +10,16 @@ use anyhow::ensure;
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
-use ledgerline_engine::{Checkpoint, Partition, Position};
 use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
+use ledgerline_protocol::{Checkpoint, Partition, Position};
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
 use super::kafka::undo_sidelines;
 use super::origin::{Origin, Past};
-use crate::Application;
-use crate::snapshot::{self, MAY_LACK_EVENTS};
+use crate::snapshot::MAY_LACK_EVENTS;
+use crate::{Application, snapshot};
 
 /// The arguments of `init`.
 #[derive(Debug, clap::Args)]

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Manifest, StartingTables};
 use ledgerline_config::identity::KafkaIdentity;
-use ledgerline_engine::{Epoch, Layout};
 use ledgerline_kafka_connector::Start;
+use ledgerline_protocol::{Epoch, Layout};
 use ledgerline_tables::{self as tables, Snapshot, SourcePositions, TopicPositions};
 use tokio::task::spawn_blocking;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_engine::Decision;
+use ledgerline_protocol::Decision;
 use ledgerline_publisher::{Doubt, Hold};
 use ledgerline_runtime::status::{Status, Surveyor, listening};
 use ledgerline_support::HeldResults;

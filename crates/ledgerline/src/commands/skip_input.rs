@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_engine::{Decision, Partition};
 use ledgerline_kafka::{OffsetOf, TopicPartition};
 use ledgerline_kafka_connector::{TopicNames, patiently, skip_arguments};
+use ledgerline_protocol::{Decision, Partition};
 use ledgerline_runtime::status::Surveyor;
 
 use crate::{Application, decisions};

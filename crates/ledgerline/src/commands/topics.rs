@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ledgerline_config::Config;
-use ledgerline_engine::{Checkpoint, StreamTopic};
 use ledgerline_kafka_connector::TopicNames;
+use ledgerline_protocol::{Checkpoint, StreamTopic};
 
 use crate::{Application, reconfiguration, snapshot};
 

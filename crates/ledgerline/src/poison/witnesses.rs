@@ -9,8 +9,9 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::{CallId, Epoch, NodeId};
+use ledgerline_engine::CallId;
 use ledgerline_kafka_connector::Published;
+use ledgerline_protocol::{Epoch, NodeId};
 use ledgerline_runtime::poison::{self, Exhibit, Reach, Testimony};
 use ledgerline_runtime::status::{accepted, addressed_to};
 

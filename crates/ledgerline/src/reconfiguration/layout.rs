@@ -7,8 +7,8 @@ use anyhow::{Result, bail, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
 use ledgerline_config::Config;
 use ledgerline_config::identity::{Identity, Member};
-use ledgerline_engine::Layout;
 use ledgerline_kafka_connector as kafka;
+use ledgerline_protocol::Layout;
 use ledgerline_runtime::log::order;
 
 use super::{Reconfiguration, proposal};

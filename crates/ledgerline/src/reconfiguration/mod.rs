@@ -16,10 +16,10 @@ use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::{Epoch, Layout, StreamTopic};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
+use ledgerline_protocol::{Epoch, Layout, StreamTopic};
 use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ledgerline_api::erased::SLOTS;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_runtime::poison;
 use ledgerline_runtime::stored_rows::{
     check_placements, compare_versions, placed_tables, retyped_tables,

@@ -5,7 +5,8 @@ use std::net::TcpStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use ledgerline_engine::{Epoch, Input, Message, Payload};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Epoch, Message, Payload};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{Node, Site, eventually, id, name, payload};

@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{
-    Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, Payload, ShardId, Step,
-};
+use ledgerline_engine::{Input, MeshCommand};
 use ledgerline_mesh::{Limits, Mesh, MeshReport};
+use ledgerline_protocol::{Epoch, Layout, Message, Name, NodeId, Payload, ShardId, Step};
 use ledgerline_security::TlsFiles;
 use ledgerline_support::{Bulletins, Inputs};
 use tempfile::TempDir;

@@ -5,7 +5,8 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ledgerline_engine::{Epoch, MeshCommand, Message, Payload};
+use ledgerline_engine::MeshCommand;
+use ledgerline_protocol::{Epoch, Message, Payload};
 
 use crate::harness::{Node, Site, id, name, payload};
 

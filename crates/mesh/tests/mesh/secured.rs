@@ -1,6 +1,7 @@
 //! Mutual TLS: only holders of a certificate from the ledger's authority are peers.
 
-use ledgerline_engine::{Input, Message};
+use ledgerline_engine::Input;
+use ledgerline_protocol::Message;
 use ledgerline_security::{TestFiles, TlsFiles};
 use tempfile::TempDir;
 

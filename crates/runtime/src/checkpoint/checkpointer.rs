@@ -11,7 +11,8 @@ use futures::FutureExt;
 use ledgerline_checkpoints::{
     CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp,
 };
-use ledgerline_engine::{Changes, Epoch, Input, Layout, NodeId, Part};
+use ledgerline_engine::{Changes, Input, Part};
+use ledgerline_protocol::{Epoch, Layout, NodeId};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::disk::Unstored;
 use ledgerline_support::{Inputs, background};

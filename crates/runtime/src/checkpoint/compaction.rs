@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
-use ledgerline_engine::{Checkpoint, NodeId};
+use ledgerline_protocol::{Checkpoint, NodeId};
 use ledgerline_state::{Resources, StateStore};
 use ledgerline_support::{Alert, background};
 use tokio::sync::watch::{self, error::RecvError};

@@ -9,7 +9,8 @@ use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{
     CheckpointStore, CheckpointStoreError, Manifest, Piece, Plan, block_on, put_row, rows_in,
 };
-use ledgerline_engine::{Checkpoint, Epoch, Layout, RestoredKeys, ShardId};
+use ledgerline_engine::RestoredKeys;
+use ledgerline_protocol::{Checkpoint, Epoch, Layout, ShardId};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::{Alert, background};
 use tokio_util::sync::CancellationToken;

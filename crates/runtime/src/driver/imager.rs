@@ -10,8 +10,9 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{CheckpointStore, Stamp};
+use ledgerline_engine::Replica;
 use ledgerline_engine::packed::PackedRows;
-use ledgerline_engine::{Epoch, Replica};
+use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
 use ledgerline_support::background;
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{CheckpointStore, Stamp, block_on};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
 
 use super::imager::Request;

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use ledgerline_config::identity::Member;
-use ledgerline_engine::{Awaited, NodeId, Trace};
+use ledgerline_engine::{Awaited, Trace};
+use ledgerline_protocol::NodeId;
 
 use crate::log::Log;
 use crate::metrics::Passage;

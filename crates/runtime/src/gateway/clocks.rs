@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use ledgerline_engine::agreed_time_ms;
+use ledgerline_protocol::agreed_time_ms;
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 

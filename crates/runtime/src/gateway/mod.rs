@@ -21,10 +21,9 @@ use futures::stream::FuturesUnordered;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
-use ledgerline_engine::{
-    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket, spilled,
-};
+use ledgerline_engine::{Input, Report};
 use ledgerline_mesh::Mesh;
+use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket, spilled};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;

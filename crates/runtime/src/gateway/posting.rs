@@ -8,7 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::LONGEST_RECEIPT;
-use ledgerline_engine::{Epoch, Input, LineResults, Post, Request, RequestKey, Seal, Ticket};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Epoch, LineResults, Post, Request, RequestKey, Seal, Ticket};
 use tokio::time::timeout;
 
 use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
@@ -165,7 +166,7 @@ impl Gateway {
             match results {
                 LineResults::Text(text) => {
                     lines.extend_from_slice(&text);
-                    ledgerline_engine::spilled::check(&text);
+                    ledgerline_protocol::spilled::check(&text);
                 }
                 LineResults::Stored { partition, first } => {
                     let numbers = first..first + u64::from(count);

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_engine::{Input, LineResults, NodeId, Post, PostOutcome, PostReply};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{LineResults, NodeId, Post, PostOutcome, PostReply};
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_checkpoints::CheckpointStore;
-use ledgerline_engine::{Partition, Results};
+use ledgerline_protocol::{Partition, Results};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -95,7 +95,7 @@ impl StoredAnswers {
 mod tests {
     use ledgerline_api::erased::StreamId;
     use ledgerline_config::CheckpointsConfig;
-    use ledgerline_engine::{Epoch, LaneId};
+    use ledgerline_protocol::{Epoch, LaneId};
 
     use super::*;
 

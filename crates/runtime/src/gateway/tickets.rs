@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledgerline_engine::{NodeId, Reply, Ticket};
+use ledgerline_protocol::{NodeId, Reply, Ticket};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 

@@ -13,10 +13,9 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
-use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, LogCommand, Receipt, Results, ShardId, SourceState,
-};
+use ledgerline_engine::{Input, LogCommand};
 use ledgerline_kafka_connector::KafkaLog;
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipt, Results, ShardId, SourceState};
 use ledgerline_support::{
     Alert, Bulletins, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
 };

@@ -7,7 +7,8 @@ pub mod cluster;
 pub mod embedded;
 pub mod order;
 
-use ledgerline_engine::{Checkpoint, Epoch, LaneId, LogCommand, SourceState};
+use ledgerline_engine::LogCommand;
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, SourceState};
 use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](ledgerline_support::Inputs),

@@ -10,22 +10,22 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{
-    Checkpoint, Epoch, Issuer, LaneId, Layout, NodeId, Partition, Replica, Setup, Spill,
-};
+use ledgerline_engine::{Issuer, Replica, Setup, Spill};
 use ledgerline_mesh::Mesh;
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Layout, NodeId, Partition};
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
-use crate::checkpoint::{self, Checkpointer};
+use crate::checkpoint;
+use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
-use crate::log::Log;
-use crate::log::cluster::{self, ClusterLog};
+use crate::log::cluster::ClusterLog;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::order::HaltedLog;
+use crate::log::{Log, cluster};
 use crate::poison::{Sentry, Tenure};
 use crate::spill::Spiller;
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, NodeId};
+use ledgerline_protocol::{Epoch, NodeId};
 use ledgerline_state::StateStore;
 use tokio::time::{sleep, timeout};
 

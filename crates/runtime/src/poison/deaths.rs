@@ -18,7 +18,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledgerline_engine::{CallId, Epoch};
+use ledgerline_engine::CallId;
+use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::suspect::{Glimpse, Scope, Suspect, WORDS};

@@ -23,7 +23,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::{Case, CheckpointStore, CheckpointStoreError, Finding, patiently};
-use ledgerline_engine::{CallId, Epoch, LaneId, Report, Ruling};
+use ledgerline_engine::{CallId, Report, Ruling};
+use ledgerline_protocol::{Epoch, LaneId};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -13,7 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{self as checkpoint_store, CheckpointStore};
-use ledgerline_engine::{Call, CallId, Epoch, Finished, Guard, Job, Report, Ruling};
+use ledgerline_engine::{Call, CallId, Finished, Guard, Job, Report, Ruling};
+use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
 
 use super::crash::{self, NoteFile, SignalStack};

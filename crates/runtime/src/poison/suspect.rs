@@ -6,7 +6,8 @@ use std::fmt;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId};
 use ledgerline_checkpoints::{Case, Finding};
-use ledgerline_engine::{Call, CallId, CallKind, Epoch, Partition};
+use ledgerline_engine::{Call, CallId, CallKind};
+use ledgerline_protocol::{Epoch, Partition};
 use serde::{Deserialize, Serialize};
 
 /// The ledger, configuration and build under which a call was made. A suspicion holds for no

@@ -11,8 +11,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_engine::{Epoch, NodeId, Report};
+use ledgerline_engine::Report;
 use ledgerline_mesh::MeshReport;
+use ledgerline_protocol::{Epoch, NodeId};
 use ledgerline_state::StateStoreReport;
 use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,8 @@
 //! The way of the engine's parts into the checkpoint store and the state store.
 
 use ledgerline_checkpoints::SortedPart;
-use ledgerline_engine::{Epoch, Input, ShardId};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Epoch, ShardId};
 use ledgerline_runtime::checkpoint::restore;
 use tempfile::tempdir;
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::sync::Arc;
 
-use ledgerline_engine::Checkpoint;
+use ledgerline_protocol::Checkpoint;
 use ledgerline_tables::{self as tables, Format};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use tempfile::tempdir;

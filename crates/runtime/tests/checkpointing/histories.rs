@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use ledgerline_api::erased::{TableId, table_of};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use tempfile::tempdir;
 
 use crate::fixture::*;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_state::{StateStore, StateStoreError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use ledgerline_api::erased::{LedgerTime, SLOTS, StreamId};
 use ledgerline_checkpoints::{SortedPart, Stamp};
-use ledgerline_engine::{
-    Checkpoint, Epoch, KeyRecords, KeyWindow, LaneId, Part, Partition, RequestKey, RestoredKeys,
-    Results, Seal, ShardId, Ticket,
+use ledgerline_engine::{KeyRecords, Part, RestoredKeys};
+use ledgerline_protocol::{
+    Checkpoint, Epoch, KeyWindow, LaneId, Partition, RequestKey, Results, Seal, ShardId, Ticket,
 };
 use ledgerline_runtime::checkpoint::{damage_alert, restore_with_keys};
 use tempfile::tempdir;

@@ -236,7 +236,7 @@ async fn save_until_killed(folder: &Path) {
     let replica = ledger.replica(0).await;
     let first = replica.state_store.epoch().unwrap().0 + 1;
     // Said ahead, so that the replica waits for no sibling.
-    replica.checkpointer.completed(ledgerline_engine::Epoch(u64::MAX));
+    replica.checkpointer.completed(ledgerline_protocol::Epoch(u64::MAX));
     for epoch in first.. {
         replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
         replica.stored().await.unwrap();

@@ -21,7 +21,7 @@ use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
-use ledgerline_engine::Checkpoint;
+use ledgerline_protocol::Checkpoint;
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
 use ledgerline_tables::{self as tables, Snapshot};

@@ -22,7 +22,7 @@ use super::pauses::Connection;
 use super::{Api, JSON, Shared, answer};
 
 const NDJSON: &str = "application/x-ndjson";
-const MAX_BATCH_EVENTS: usize = ledgerline_engine::Request::MAX_LINES;
+const MAX_BATCH_EVENTS: usize = ledgerline_protocol::Request::MAX_LINES;
 /// About what an event costs beside its bytes: its reply and its line of the answer.
 const EVENT_BYTES: usize = 256;
 /// A client that takes longer to send its body must not keep others waiting.

@@ -3,7 +3,7 @@
 use aws_lc_rs::digest::{Context, SHA256, digest};
 use axum::http::HeaderMap;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::RequestKey;
+use ledgerline_protocol::RequestKey;
 
 use super::error::{Error, Kind};
 

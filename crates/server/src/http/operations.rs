@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::Decision;
+use ledgerline_protocol::Decision;
 use ledgerline_runtime::poison::{self, Testimony};
 use ledgerline_runtime::status::{Overview, Status, Surveyor};
 use ledgerline_support::HeldResults;

@@ -8,7 +8,7 @@ use axum::http::Uri;
 use axum::response::Response;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{TableSchema, table_of};
-use ledgerline_engine::{Read, ReadAnswer};
+use ledgerline_protocol::{Read, ReadAnswer};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::Value;

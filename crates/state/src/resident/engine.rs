@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::packed::PackedRows;
-use ledgerline_engine::{Epoch, EvictedTable, Input, ResidentTable};
+use ledgerline_engine::{EvictedTable, Input, ResidentTable};
+use ledgerline_protocol::Epoch;
 
 use super::{Table, most};
 use crate::StateStore;

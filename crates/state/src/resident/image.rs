@@ -20,8 +20,8 @@ use std::path::PathBuf;
 
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{Lineage, Stamp};
-use ledgerline_engine::Epoch;
 use ledgerline_engine::packed::{PackedRows, Records};
+use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 use ledgerline_support::disk::BackgroundFile;
 use serde::{Deserialize, Serialize};

@@ -22,8 +22,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use ledgerline_checkpoints::Row;
+use ledgerline_engine::MOST_RESIDENT_SLOT_BYTES;
 use ledgerline_engine::packed::{PackedRows, Size, key_hash};
-use ledgerline_engine::{Epoch, MOST_RESIDENT_SLOT_BYTES};
+use ledgerline_protocol::Epoch;
 use parking_lot::{Mutex, RwLock};
 
 pub use self::image::Image;

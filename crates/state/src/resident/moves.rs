@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
 use ledgerline_engine::packed::{PackedRows, Records, Size};
-use ledgerline_engine::{Epoch, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES};
+use ledgerline_engine::{MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES};
+use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
 
 use super::{Lag, Status, Table};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_api::erased::{TableId, slot_of, table_of};
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use tempfile::{TempDir, tempdir};
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use crate::cache::{Rig, keys, replace};
 use crate::fixture::*;

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::TableId;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, Fetch, ShardId};
+use ledgerline_engine::Fetch;
+use ledgerline_protocol::{Epoch, ShardId};
 use ledgerline_state::{Resources, StateStore, StateStoreError};
 use tempfile::{TempDir, tempdir};
 

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStoreError;
 
 use crate::cache::{EndOnDrop, Rig, keys};

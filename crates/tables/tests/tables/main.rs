@@ -11,7 +11,7 @@ use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Layout};
+use ledgerline_protocol::{Checkpoint, Layout};
 use ledgerline_tables::{self as tables, Format, Snapshot};
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -351,7 +351,7 @@ fn no_changed_bit_of_snapshot_json_changes_what_it_says() {
     let out = exported_notes(2, Format::Csv);
     let path = out.path().join("snapshot.json");
     let mut snapshot = tables::Snapshot::of_folder(out.path()).unwrap().unwrap();
-    let position = ledgerline_engine::Position::new(3, 1200);
+    let position = ledgerline_protocol::Position::new(3, 1200);
     let (topic, topic_id, partitions) = ("notes".into(), "id".into(), [(0, position)].into());
     snapshot.sources.insert(
         "notes".into(),

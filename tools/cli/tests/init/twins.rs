@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, Deposition};
 use ledgerline_config::Config;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::site::Site;

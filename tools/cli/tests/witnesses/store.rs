@@ -1,7 +1,7 @@
 //! The checkpoint store as a witness.
 
 use ledgerline_checkpoints::{Deposition, block_on};
-use ledgerline_engine::{Epoch, LaneId, LogPosition};
+use ledgerline_protocol::{Epoch, LaneId, LogPosition};
 
 use crate::cluster::Cluster;
 use crate::{CONFIG, NODES, assert_says, epoch_of};

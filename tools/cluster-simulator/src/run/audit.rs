@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, SLOTS};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_engine::{Epoch, LaneState};
+use ledgerline_protocol::{Epoch, LaneState};
 use ledgerline_simulated_os::{self as os, Weather};
 use ledgerline_simulator::shared::Tables;
 use ledgerline_simulator::{Coverage, Promise};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_engine::{Epoch, ReadAnswer};
+use ledgerline_protocol::{Epoch, ReadAnswer};
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{Key, locate, millis, stored_key};
 use reqwest::{Method, RequestBuilder, StatusCode};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_config::Config;
-use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_protocol::{NodeId, ShardId};
 use ledgerline_runtime::MemoryGauge;
 use ledgerline_server::{Server, listen, log_server};
 use ledgerline_simulated_os::{self as os, MachineId, ProcessId};

@@ -18,7 +18,7 @@ mod witness;
 use std::cell::RefCell;
 use std::time::Duration;
 
-use ledgerline_engine::Limits;
+use ledgerline_protocol::Limits;
 use ledgerline_simulated_os as os;
 use ledgerline_simulator::shared::{Dice, History, Key, Model, Row, millis};
 use ledgerline_simulator::{Failure, Promise};

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{LaneId, Partition};
+use ledgerline_protocol::{LaneId, Partition};
 use ledgerline_simulated_os as os;
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{millis, value_of};

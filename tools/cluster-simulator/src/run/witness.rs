@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 use ledgerline_simulated_os as os;
 use ledgerline_simulator::{Coverage, Failure, Promise};
 use tracing::field::{Field, Visit};

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Epoch, LaneId, Partition, ReadAnswer, Results};
+use ledgerline_protocol::{Epoch, LaneId, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 

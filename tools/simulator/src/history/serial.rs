@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_engine::{Epoch, ReadAnswer};
+use ledgerline_protocol::{Epoch, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};

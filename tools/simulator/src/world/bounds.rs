@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_engine::{Limits, Message, Payload, Results, Step};
+use ledgerline_protocol::{Limits, Message, Payload, Results, Step};
 
 use super::World;
-use crate::script::{self, Content, Key};
+use crate::script;
+use crate::script::{Content, Key};
 use crate::verdict::{Verdict, check};
 
 /// More than a key, a row without a text, or the framing of either takes.

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, table_of};
-use ledgerline_engine::{
-    Changes, Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
-};
-use ledgerline_engine::{RestoredKeys, ShardId};
+use ledgerline_engine::RestoredKeys;
+use ledgerline_engine::{Changes, Input, KeyRecords, Part};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout, Partition, Results, ShardId};
 use ledgerline_publisher as publisher;
 
 use super::World;

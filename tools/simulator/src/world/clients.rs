@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_engine::{
-    Epoch, Input, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket,
-};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Epoch, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket};
 
 use super::World;
 use crate::dice::millis;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::agreed_time_ms;
+use ledgerline_protocol::agreed_time_ms;
 
 use super::World;
 use super::machine::MachineId;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, Epoch, Input, Layout, Partition, Position};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Checkpoint, Epoch, Layout, Partition, Position};
 
 use super::World;
 use super::process::ProcessId;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::Epoch;
+use ledgerline_protocol::Epoch;
 
 use super::World;
 use crate::dice::millis;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_engine::{Epoch, Message, NodeId};
+use ledgerline_protocol::{Epoch, Message, NodeId};
 
 use super::World;
 use crate::dice::millis;

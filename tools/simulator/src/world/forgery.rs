@@ -3,7 +3,7 @@
 //! No promise survives them. The engine may stop or stall, and must only never panic.
 
 use bytes::Bytes;
-use ledgerline_engine::{Message, Payload};
+use ledgerline_protocol::{Message, Payload};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::World;

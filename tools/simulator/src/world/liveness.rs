@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Input, LaneId};
+use ledgerline_engine::Input;
+use ledgerline_protocol::LaneId;
 
 use super::World;
 use super::machine::MachineId;

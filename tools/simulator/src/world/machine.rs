@@ -1,6 +1,6 @@
 //! A machine: its disk, the faults that it is under, and how its process ends and starts again.
 
-use ledgerline_engine::{Epoch, NodeId};
+use ledgerline_protocol::{Epoch, NodeId};
 
 use super::World;
 use super::process::ProcessId;

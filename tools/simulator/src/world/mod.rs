@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_engine::{Layout, NodeId, Partition};
+use ledgerline_protocol::{Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
 use self::bounds::Sizes;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Input, MeshCommand, Message, Name, NodeId, Payload, Step};
+use ledgerline_engine::{Input, MeshCommand};
+use ledgerline_protocol::{Message, Name, NodeId, Payload, Step};
 
 use super::World;
 use super::machine::MachineId;

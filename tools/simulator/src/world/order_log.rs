@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Epoch, Input, LaneId, Receipt, Results};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Epoch, LaneId, Receipt, Results};
 
 use super::World;
 use super::process::{LEDGER, ProcessId};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Decision, Input, Partition, Proposal};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{Decision, Partition, Proposal};
 use ledgerline_publisher::{Author, Hold, Sequence};
 
 use super::World;

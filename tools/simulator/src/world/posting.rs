@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{
-    Epoch, Input, Layout, LineResults, Partition, Post, PostOutcome, PostReply, Request,
-    RequestKey, Seal, Ticket,
+use ledgerline_engine::Input;
+use ledgerline_protocol::{
+    Epoch, Layout, LineResults, Partition, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
+    Ticket,
 };
 
 use super::World;
@@ -376,7 +377,7 @@ impl World<'_> {
 
     pub(super) fn shortest(
         &self,
-        of: impl Fn(&ledgerline_engine::Settings) -> Duration,
+        of: impl Fn(&ledgerline_protocol::Settings) -> Duration,
     ) -> Duration {
         self.scenario.settings.iter().map(|(settings, _)| of(settings)).min().unwrap_or_default()
     }

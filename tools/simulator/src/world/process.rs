@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
-use ledgerline_engine::{Issuer, Partition, Replica, Setup, Spill, Stop, Threads};
+use ledgerline_engine::{Fetch, Input, LogCommand, Output};
+use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
+use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition};
 use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;

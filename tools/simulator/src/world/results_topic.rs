@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_engine::{self as engine, Partition};
+use ledgerline_engine::{self as engine};
+use ledgerline_protocol::Partition;
 use ledgerline_publisher::{
     Author, Batch, Broker, Input, Leader, Marks, Outcome, Output, Published, Request, Stored,
 };

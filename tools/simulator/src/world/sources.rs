@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use ledgerline_api::erased::MAX_EVENT_BYTES;
-use ledgerline_engine::{ChunkBuilder, Input, Partition, Position};
+use ledgerline_engine::Input;
+use ledgerline_protocol::{ChunkBuilder, Partition, Position};
 
 use super::World;
 use super::process::ProcessId;

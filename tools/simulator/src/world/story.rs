@@ -13,7 +13,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, Epoch, Partition, Position};
+use ledgerline_protocol::{Checkpoint, Epoch, Partition, Position};
 
 use super::{PRODUCER_EXPIRY, World};
 use crate::dice::millis;

@@ -5,7 +5,8 @@ use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 use std::time::Duration;
 
-use ledgerline_engine::{Input, LogCommand, MeshCommand, Message, Output};
+use ledgerline_engine::{Input, LogCommand, MeshCommand, Output};
+use ledgerline_protocol::Message;
 use ledgerline_publisher as publisher;
 use xxhash_rust::xxh3::Xxh3Default;
 

@@ -11,7 +11,8 @@ mod synced_end;
 
 use std::path::Path;
 
-use ledgerline_engine::{Checkpoint, LogCommand};
+use ledgerline_engine::LogCommand;
+use ledgerline_protocol::Checkpoint;
 use ledgerline_support::Inputs;
 
 use self::order_log::OrderLog;

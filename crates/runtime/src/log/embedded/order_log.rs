@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use ledgerline_engine::{Input, LaneId};
+use ledgerline_engine::Input;
+use ledgerline_protocol::LaneId;
 use ledgerline_support::{Inputs, background};
 use parking_lot::{Condvar, Mutex};
 

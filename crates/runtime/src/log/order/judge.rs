@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use futures::future::try_join_all;
 use ledgerline_checkpoints::{CheckpointStore, Finding, LogLosses, Lost, patiently};
-use ledgerline_engine::{CallKind, Chain, Checkpoint, Epoch, LaneId, LaneState, LogPosition};
+use ledgerline_engine::CallKind;
 use ledgerline_kafka_connector::LastResult;
 use ledgerline_order_log::{Client, History, Origin, ReadError};
+use ledgerline_protocol::{Chain, Checkpoint, Epoch, LaneId, LaneState, LogPosition};
 
 use super::Unpacker;
 

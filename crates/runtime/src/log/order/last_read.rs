@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::Deposition;
-use ledgerline_engine::{Epoch, LaneId, LogPosition};
 use ledgerline_kafka_connector::Provenance;
+use ledgerline_protocol::{Epoch, LaneId, LogPosition};
 use ledgerline_security::resources::read_unless_lost;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;

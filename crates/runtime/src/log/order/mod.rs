@@ -28,9 +28,10 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServers};
-use ledgerline_engine::{Checkpoint, Epoch, Input, LaneId};
+use ledgerline_engine::Input;
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, Plan};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_checkpoints::Lost;
-use ledgerline_engine::{Input, LaneId, LogPosition};
+use ledgerline_engine::Input;
 use ledgerline_order_log::{Origin, ReadError, Records};
+use ledgerline_protocol::{LaneId, LogPosition};
 use ledgerline_support::CaughtUp;
 use tokio::sync::mpsc::UnboundedReceiver;
 

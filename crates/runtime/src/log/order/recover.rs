@@ -9,9 +9,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, LogLosses, patiently};
 use ledgerline_config::Config;
-use ledgerline_engine::Epoch;
 use ledgerline_kafka_connector::Published;
 use ledgerline_order_log::Recovered;
+use ledgerline_protocol::Epoch;
 use tokio::time::timeout;
 
 use super::connect;

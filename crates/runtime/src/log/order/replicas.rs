@@ -19,8 +19,8 @@ use futures::future::{join_all, try_join_all};
 use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::{Epoch, LaneId, LogPosition, ShardId};
 use ledgerline_order_log::{Client, History};
+use ledgerline_protocol::{Epoch, LaneId, LogPosition, ShardId};
 use tokio::time::timeout;
 
 use super::connect;

@@ -13,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServerConfig, LogServers};
-use ledgerline_engine::Layout;
 use ledgerline_order_log::{Client, LaneSummary, LogStatus, Member};
+use ledgerline_protocol::Layout;
 use tokio::time::{Instant, sleep};
 
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);

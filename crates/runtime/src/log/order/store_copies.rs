@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_engine::NodeId;
+use ledgerline_protocol::NodeId;
 use ledgerline_support::Alert;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};

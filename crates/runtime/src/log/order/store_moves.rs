@@ -7,8 +7,8 @@
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_engine::LaneId;
 use ledgerline_order_log::{Client, Label};
+use ledgerline_protocol::LaneId;
 use ledgerline_support::Alert;
 
 /// The mark before the first move, which every copy counts as having.

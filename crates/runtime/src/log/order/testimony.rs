@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::{join_all, select_all};
 use ledgerline_checkpoints::{Deposition, patiently};
-use ledgerline_engine::LaneId;
+use ledgerline_protocol::LaneId;
 use tokio::time::sleep;
 
 use super::replicas::is_unused;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use ledgerline_checkpoints::Deposition;
-use ledgerline_engine::LaneId;
+use ledgerline_protocol::LaneId;
 use tokio::sync::watch;
 use tokio::time::sleep;
 

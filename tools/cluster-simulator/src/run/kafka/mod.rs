@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Epoch, LaneId, Partition, Results};
 use ledgerline_kafka::{BatchWriter, Batches, Compression, ProducerSequence, Scratch};
+use ledgerline_protocol::{Epoch, LaneId, Partition, Results};
 use ledgerline_simulated_os as os;
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{millis, value_of};

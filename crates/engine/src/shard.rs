@@ -5,8 +5,8 @@ use ledgerline_protocol::{Malformed, Name, Payload};
 use crate::Stop;
 use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
-use crate::in_flight::InFlight;
-use crate::rows::Rows;
+use crate::owner::rows::Rows;
+use crate::sequencer::in_flight::InFlight;
 
 pub(crate) struct Shard {
     pub context: Context,

@@ -3,7 +3,7 @@
 use ledgerline_protocol::Epoch;
 
 use super::Replica;
-use crate::jobs::forwarding;
+use crate::executor::forwarding;
 use crate::shard::Shard;
 use crate::{Report, Wait};
 

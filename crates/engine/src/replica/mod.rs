@@ -13,16 +13,17 @@ use std::time::Duration;
 use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Message, Progress};
 
-use crate::cadence::Cadence;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
-use crate::gateway::Gateway;
 use crate::groups::Groups;
-use crate::in_flight::InFlight;
-use crate::lane::{Lane, Pace};
-use crate::rows::Rows;
-use crate::rows::packed::PackedRows;
+use crate::owner::rows::Rows;
+use crate::owner::rows::packed::PackedRows;
+use crate::posted::gateway::Gateway;
 use crate::saving::Saving;
+use crate::sequencer::cadence::Cadence;
+use crate::sequencer::cutter::Pace;
+use crate::sequencer::in_flight::InFlight;
+use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
 

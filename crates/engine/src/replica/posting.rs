@@ -4,8 +4,8 @@ use ledgerline_protocol::mark::Published;
 use ledgerline_protocol::{Inquiry, LaneId, Message, Post, PostReply, Request, Seal};
 
 use super::Replica;
-use crate::gateway::Sending;
-use crate::lane::Lane;
+use crate::posted::gateway::Sending;
+use crate::sequencer::lane::Lane;
 
 /// A message of replies is closed once it has about this much.
 const MESSAGE_BYTES: usize = 256 << 10;

@@ -7,8 +7,9 @@ use ledgerline_protocol::codec::is_stored_key;
 use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Proposal, Read};
 
 use super::Replica;
-use crate::jobs::{Declared, Product};
-use crate::lane::Lane;
+use crate::jobs::Product;
+use crate::sequencer::declare::Declared;
+use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
 use crate::{Awaited, Finished, Input, LogCommand, Output, Stop};
 

@@ -1,0 +1,167 @@
+//! Row forwarding between two large epochs: rows that both use go from executor to executor.
+//!
+//! ```text
+//! owner --Redirect--> the last epoch's executor --Forward--> this epoch's executor
+//! ```
+//!
+//! An owner can then lend all other rows while the last epoch still runs. So only running, and one
+//! small hop, are serial; lending and returning have two epochs' time. Which rows are redirected
+//! follows from the two plans alone, and never from what happens to have come back already.
+//!
+//! A ledger of one shard forwards to itself, so that its owner and its executor work side by side.
+
+use std::collections::BTreeMap;
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Step};
+
+use crate::Setup;
+use crate::executor::worked::Worked;
+use crate::owner::lending::Lent;
+use crate::owner::rows::Addresses;
+
+/// Smaller epochs come back soon enough, and are spared the messages.
+const LEAST_EXECUTORS_WORTH: usize = 3;
+
+/// Whether the epoch after one of this size uses row forwarding, unless a checkpoint lies between.
+pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
+    let share = setup.layout.events_per_executor as usize;
+    // On one shard those messages stay in the process, and a replay gains by them.
+    let least =
+        if setup.layout.shards == 1 { share.div_ceil(2) } else { LEAST_EXECUTORS_WORTH * share };
+    transactions >= least && obstacle(setup).is_none()
+}
+
+/// Why this ledger never forwards rows, if it doesn't.
+pub(crate) fn obstacle(Setup { layout, application, .. }: &Setup) -> Option<&'static str> {
+    if layout.shards > layout.relay_above_shards {
+        return Some("the ledger has so many shards that their messages go through relays");
+    }
+    // Only its owner can tell whether a row has expired from one epoch to the next.
+    application.expiring_tables().next().map(|_| "the application has a table whose rows expire")
+}
+
+/// The rows that a range has lent to an executor of the epoch before, and that may have changed.
+pub(crate) type Away = (ExecutorId, Arc<Addresses>);
+
+/// The rows of one loan that the executor gets from elsewhere.
+#[derive(Default)]
+pub(crate) struct Redirected {
+    /// The last epoch's executors that have any.
+    holders: Vec<ExecutorId>,
+    /// In order, each row's place in the loan, and its holder's index.
+    rows: Vec<(usize, usize)>,
+}
+
+/// Finds what is away of each of a range's loans, and asks every holder to forward that.
+pub(crate) fn redirect<'a>(
+    (epoch, range): (Epoch, RangeId),
+    away: &[Away],
+    loans: impl Iterator<Item = (ExecutorId, &'a Addresses, &'a mut Redirected)>,
+) -> Vec<Payload> {
+    if away.is_empty() {
+        return Vec::new();
+    }
+    // Each row as its holder's index, and its place in that holder's loan.
+    let mut held = HashTable::with_capacity(away.iter().map(|(_, loan)| loan.len()).sum());
+    let address_at = |&(holder, at): &(u16, u32)| away[usize::from(holder)].1.get(at as usize);
+    for (holder, (_, loan)) in (0..).zip(away) {
+        for (at, address) in (0..).zip(loan.iter()) {
+            let is_same = |it: &_| address_at(it).key == address.key;
+            let entry = held.entry(address.table_hash(), is_same, |it| address_at(it).table_hash());
+            // A row that several executors hold is written by none, so any copy will do.
+            entry.or_insert((holder, at));
+        }
+    }
+    let mut bodies = vec![Vec::new(); away.len()];
+    for (executor, addresses, redirected) in loans {
+        let mut wanted = vec![Vec::new(); away.len()];
+        for (place, address) in addresses.iter().enumerate() {
+            let is_same = |it: &_| address_at(it).key == address.key;
+            if let Some(&(holder, at)) = held.find(address.table_hash(), is_same) {
+                wanted[usize::from(holder)].put_number(at.into());
+                redirected.add(place, away[usize::from(holder)].0);
+            }
+        }
+        for (body, places) in bodies.iter_mut().zip(wanted).filter(|(_, it)| !it.is_empty()) {
+            body.put_number(executor.0.into());
+            body.put_bytes(&places);
+        }
+    }
+    let name =
+        |to: &ExecutorId| Name { epoch, slice: 0, step: Step::Redirect, from: range.0, to: to.0 };
+    away.iter().zip(bodies).map(|((to, _), body)| Payload::new(name(to), body)).collect()
+}
+
+impl Redirected {
+    fn add(&mut self, place: usize, holder: ExecutorId) {
+        let index = self.holders.iter().position(|&known| known == holder).unwrap_or_else(|| {
+            self.holders.push(holder);
+            self.holders.len() - 1
+        });
+        self.rows.push((place, index));
+    }
+
+    /// A loan's body starts with its holders. Then comes, for each row, a [`Lent`] or a holder.
+    pub fn write_holders(&self, body: &mut Vec<u8>) {
+        body.put_list(&self.holders, |body, holder| body.put_number(holder.0.into()));
+    }
+
+    /// Says in a loan's body that the next row comes from the holder with this index.
+    pub fn write_row(holder: usize, body: &mut Vec<u8>) {
+        body.put_count((holder + 1) << 1 | 1);
+    }
+
+    /// The place and the holder's index of each row, from this place on.
+    pub fn holders_from(&self, place: usize) -> Peekable<impl Iterator<Item = (usize, usize)>> {
+        let start = self.rows.partition_point(|(at, _)| *at < place);
+        self.rows[start..].iter().copied().peekable()
+    }
+
+    pub fn has(&self, place: usize) -> bool {
+        self.rows.binary_search_by_key(&place, |(at, _)| *at).is_ok()
+    }
+}
+
+/// A holder's answer to its lenders' requests: for each new executor, the rows of each owner.
+pub(crate) fn forward(
+    (epoch, holder): (Epoch, ExecutorId),
+    worked: &Worked,
+    requests: impl Iterator<Item = (RangeId, Bytes)>,
+    layout: &Layout,
+) -> Result<Vec<Payload>, Malformed> {
+    let mut bodies: BTreeMap<u16, Vec<u8>> = BTreeMap::new();
+    let mut rows = Vec::new();
+    for (owner, request) in requests {
+        let (loan, mut request) = (worked.loan_of(owner), Reader(&request));
+        while !request.is_empty() {
+            let body = bodies.entry(request.below(layout.executors())?).or_default();
+            let mut places = Reader(request.bytes()?);
+            rows.clear();
+            while !places.is_empty() {
+                let row = loan(places.number()?)?;
+                let has_room = body.len() + rows.len() < layout.limits.forward_bytes();
+                if has_room { row } else { Lent::Withheld }.write(&mut rows);
+            }
+            body.put_number(owner.0.into());
+            body.put_bytes(&rows);
+        }
+    }
+    let name = |to| Name { epoch, slice: 0, step: Step::Forward, from: holder.0, to };
+    Ok(bodies.into_iter().map(|(to, body)| Payload::new(name(to), body)).collect())
+}
+
+/// The executors that forward any rows of these loans.
+pub(crate) fn holders_of(loans: &[Bytes], executors: u16) -> Result<Vec<ExecutorId>, Malformed> {
+    let mut holders = Vec::new();
+    for loan in loans {
+        holders.extend(Reader(loan).list(|item| item.below(executors).map(ExecutorId))?);
+    }
+    holders.sort_unstable();
+    holders.dedup();
+    Ok(holders)
+}

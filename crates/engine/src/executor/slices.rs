@@ -1,0 +1,241 @@
+//! An executor's epoch, in as many slices as its bytes need. Nearly always that is one.
+//!
+//! ```text
+//! owner --Lend 0--> executor --Return 0, with a request--> owner --Lend 1--> executor --Return 1--> ...
+//! ```
+//!
+//! Only owners know how large rows are, and only running shows what transactions write. So nobody
+//! plans the slices. An owner withholds the rows that are over its share, and the executor runs
+//! until it lacks a row or is full. It then returns every changed row, sends the outcomes so far,
+//! forgets all rows, and asks for those of the next few transactions. No other executor needs to
+//! know, as they share no written row, and the next epoch waits for the last return as it would for
+//! the only one. Each step follows from the payloads before it, so all replicas cut the same
+//! slices.
+
+use bytes::Bytes;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Step};
+
+use crate::Setup;
+use crate::executor::run_loop::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran, Stretch};
+use crate::executor::worked::Worked;
+use crate::guard::{Guard, Unfinished};
+use crate::owner::lending::{Ask, Request};
+use crate::planner::placed_keys;
+use crate::planner::plan::Work;
+use crate::planner::remainder::{Remainder, Slice};
+
+/// An executor's work in one epoch, between two slices.
+pub(crate) struct Slices {
+    epoch: Epoch,
+    pub(crate) executor: ExecutorId,
+    pub(crate) lenders: Vec<RangeId>,
+    /// The number of the slice that runs next.
+    pub(crate) number: u32,
+    next: Slice,
+    stage: Stage,
+    remainder: Remainder,
+    /// The last lane that was sent outcomes, and how many times.
+    outcomes_sent: Option<(LaneId, u32)>,
+    read_bytes: usize,
+}
+
+/// What the owners have been asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Their shares of a slice.
+    Shares,
+    /// The size of one event's rows, which did not fit into those shares.
+    Sizes,
+    /// All the rows of one transaction.
+    Whole,
+}
+
+/// What a slice gave.
+pub(crate) struct Executed {
+    pub executor: ExecutorId,
+    /// Returns, and then outcomes.
+    pub payloads: Vec<Payload>,
+    /// The rows to forward to the next epoch's executors.
+    pub worked: Worked,
+    pub rest: Option<Box<Slices>>,
+    /// Whether it ran on several [tracks](crate::executor::tracks).
+    pub is_from_tracks: bool,
+}
+
+/// What ends a body of outcomes.
+#[derive(Clone, Copy)]
+pub(crate) struct Trailer {
+    /// The bytes of the events' rows and outcomes, by which the sequencer sizes later batches.
+    pub weight: u64,
+    /// A digest of the rows that they changed.
+    pub writes: u64,
+    /// Whether the same executor sends more outcomes to this lane.
+    pub has_more: bool,
+}
+
+impl Trailer {
+    /// Cuts it off the end of a body.
+    pub fn take(body: &mut Bytes) -> Result<Trailer, Malformed> {
+        let at = body.len().checked_sub(16).ok_or(Malformed("outcomes are cut short"))?;
+        let trailer = body.split_off(at);
+        let mut reader = Reader(ledgerline_protocol::spilled::check(&trailer));
+        let (writes, bits) = (reader.fixed()?, reader.fixed()?);
+        Ok(Trailer { weight: bits >> 1, writes, has_more: bits & 1 == 1 })
+    }
+}
+
+impl Slices {
+    /// `events` has a body for each of the work's lanes.
+    pub(crate) fn new(epoch: Epoch, work: Work, events: &[Bytes]) -> Result<Slices, Malformed> {
+        let stretch = |(&(lane, count), body): (&(LaneId, u32), &Bytes)| Stretch {
+            lane,
+            count,
+            transactions: body.clone(),
+        };
+        let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
+        let planned =
+            work.uses.map(|uses| Slice { stretches: stretches.clone(), uses, ..Slice::default() });
+        Ok(Slices {
+            epoch,
+            executor: work.executor,
+            remainder: Remainder { lanes: stretches.into(), is_planned: planned.is_some() },
+            lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
+            number: 0,
+            next: planned.unwrap_or_default(),
+            stage: Stage::Shares,
+            outcomes_sent: None,
+            read_bytes: 0,
+        })
+    }
+
+    pub(crate) fn next_stretches(&self) -> &[Stretch] {
+        &self.next.stretches
+    }
+
+    /// Runs the next slice on what its lenders have sent.
+    pub(crate) fn run(
+        mut self: Box<Self>,
+        (setup, guard): (&Setup, &dyn Guard),
+        borrowing: &Borrowing,
+    ) -> Result<Executed, Unfinished> {
+        let (slice, mut worked, mut all_ran) = (&self.next, Worked::default(), Vec::new());
+        if self.stage == Stage::Sizes {
+            all_ran.extend(verdict_on_sizes(setup, borrowing)?);
+        } else {
+            let caller = Caller { setup, guard, epoch: self.epoch };
+            let mut executor = Executor::new(caller, &slice.uses, borrowing)?;
+            executor.runner.read_bytes = self.read_bytes;
+            for stretch in &slice.stretches {
+                all_ran.push(executor.run(stretch)?);
+                if all_ran.last().is_some_and(|ran| ran.count < stretch.count) {
+                    break;
+                }
+            }
+            (self.read_bytes, worked) = (executor.runner.read_bytes, executor.runner.rows);
+        }
+        borrowing.check(&slice.stretches);
+        Ok(self.hand_on(setup, worked, all_ran)?)
+    }
+
+    /// Makes the payloads of the slice that has run.
+    pub(crate) fn hand_on(
+        mut self: Box<Self>,
+        setup: &Setup,
+        mut worked: Worked,
+        all_ran: Vec<Ran>,
+    ) -> Result<Executed, Malformed> {
+        let slice = std::mem::take(&mut self.next);
+        let count: usize = all_ran.iter().map(|ran| ran.count as usize).sum();
+        let outcomes = self.outcomes(&slice, all_ran);
+        let requests = match self.remainder.is_left_after(count) {
+            true => self.prepare_next(setup, count)?,
+            false => Vec::new(),
+        };
+
+        // Rows go first, since later epochs wait for them.
+        let mut payloads = Vec::new();
+        let copied_bytes = self.next.placed_keys.len() * self.lenders.len();
+        for (index, owner) in self.lenders.iter().enumerate() {
+            let mut body = Vec::new();
+            Request::write(requests.get(index), &mut body);
+            worked.put_changes(index, &mut body);
+            let payload = setup.payload(self.name(Step::Return, owner.0, self.number), body);
+            payloads.push(placed_keys::spill_if_many(setup, payload, copied_bytes));
+        }
+        payloads.extend(outcomes);
+        let is_over = self.next.stretches.is_empty();
+        // Several executors' rows may wait on one node to be forwarded, so huge ones don't.
+        if !is_over || self.number > 0 || worked.bytes() > 2 * setup.layout.limits.slice_bytes {
+            worked = Worked::default();
+        }
+        self.number += 1;
+        let (executor, rest) = (self.executor, (!is_over).then_some(self));
+        Ok(Executed { executor, payloads, worked, rest, is_from_tracks: false })
+    }
+
+    fn outcomes(&mut self, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
+        let mut all = Vec::new();
+        for (stretch, Ran { count, mut outcomes, weight, writes }) in
+            slice.stretches.iter().zip(all_ran)
+        {
+            if count == 0 {
+                continue;
+            }
+            let has_more = count < self.remainder.count_of(stretch.lane);
+            outcomes.put_fixed(writes);
+            outcomes.put_fixed((weight as u64) << 1 | u64::from(has_more));
+            let sent = self.outcomes_sent.filter(|(lane, _)| *lane == stretch.lane);
+            let sent = sent.map_or(0, |(_, times)| times);
+            self.outcomes_sent = Some((stretch.lane, sent + 1));
+            all.push(Payload::new(self.name(Step::Outcomes, stretch.lane.0, sent), outcomes));
+        }
+        all
+    }
+
+    /// Moves on by `count` transactions, and says what to ask of each lender for the next slice.
+    fn prepare_next(&mut self, setup: &Setup, count: usize) -> Result<Vec<Request>, Malformed> {
+        self.remainder.skip(count)?;
+        self.stage = match self.stage {
+            _ if count > 0 || self.number == 0 => Stage::Shares,
+            Stage::Shares if self.remainder.next_may_be_too_large()? => Stage::Sizes,
+            Stage::Shares | Stage::Sizes => Stage::Whole,
+            Stage::Whole => return Err(Malformed("rows are withheld that were all asked for")),
+        };
+        // Naming rows that are then withheld is wasted, so the last slice sizes the next.
+        let most = match self.stage {
+            Stage::Shares if self.number == 0 => usize::MAX,
+            Stage::Shares => 2 * count,
+            Stage::Sizes | Stage::Whole => 1,
+        };
+        let defers_reads = self.read_bytes >= setup.layout.limits.read_bytes;
+        let (slice, wanted) = self.remainder.cut(setup, &self.lenders, most, defers_reads)?;
+        self.next = slice;
+        let (all_rows, lenders) = (wanted.iter().map(|it| it.0).sum(), wanted.len());
+        let request = |(rows, keys): (usize, Vec<u8>)| {
+            let ask = match self.stage {
+                Stage::Shares => Ask::Rows(setup.layout.limits.loan_bytes(rows, all_rows, lenders)),
+                Stage::Sizes => Ask::Size,
+                Stage::Whole => Ask::Rows(usize::MAX),
+            };
+            Request { ask, keys: keys.into(), placed_keys: self.next.placed_keys.clone() }
+        };
+        Ok(wanted.into_iter().map(request).collect())
+    }
+
+    fn name(&self, step: Step, to: u16, slice: u32) -> Name {
+        Name { epoch: self.epoch, slice, step, from: self.executor.0, to }
+    }
+}
+
+/// Rejects the event whose rows the owners have measured, if those are over the limit.
+fn verdict_on_sizes(setup: &Setup, borrowing: &Borrowing) -> Result<Option<Ran>, Malformed> {
+    let mut bytes = 0usize;
+    for (_, size) in &borrowing.loans {
+        bytes = bytes.saturating_add(Reader(size).number()?);
+    }
+    let mut outcomes = Vec::new();
+    outcomes.put_bytes(ROWS_TOO_LARGE);
+    let ran = Ran { count: 1, weight: outcomes.len(), outcomes, writes: 0 };
+    Ok((bytes > setup.layout.limits.transaction_bytes).then_some(ran))
+}

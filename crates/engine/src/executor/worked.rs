@@ -1,0 +1,138 @@
+//! The rows that an executor has borrowed, with what its transactions have made of them.
+
+use std::ops::Range;
+
+use ledgerline_protocol::RangeId;
+use ledgerline_protocol::codec::{Malformed, Put};
+
+use crate::owner::lending::Lent;
+
+pub(crate) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
+
+/// The rows of an executor's slice.
+#[derive(Clone, Default)]
+pub(crate) struct Worked {
+    /// In order of first use, which gives them their numbers.
+    rows: Vec<Borrowed>,
+    values: Vec<u8>,
+    /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
+    loans: Vec<(RangeId, Vec<u32>)>,
+}
+
+#[derive(Clone)]
+struct Borrowed {
+    /// Where its value is. That is empty if it is absent or withheld.
+    place: Range<u32>,
+    is_present: bool,
+    changed: bool,
+    withheld: bool,
+}
+
+impl Worked {
+    /// Has room for about so many rows, and bytes of their values.
+    pub fn new(
+        lenders: impl ExactSizeIterator<Item = RangeId>,
+        rows: usize,
+        bytes: usize,
+    ) -> Worked {
+        let rows_each = rows / lenders.len().max(1);
+        let loans = lenders.map(|owner| (owner, Vec::with_capacity(rows_each))).collect();
+        Worked { rows: Vec::with_capacity(rows), values: Vec::with_capacity(bytes), loans }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// What the values take, those that were outgrown included.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.values.len()
+    }
+
+    /// Adds the next row of the lender with this index, and returns its number.
+    #[inline(always)]
+    pub fn add(&mut self, lender: usize, lent: Lent) -> usize {
+        let (value, withheld) = match lent {
+            Lent::Row(value) => (value, false),
+            Lent::Withheld => (None, true),
+        };
+        let place = value.map_or(0..0, |value| append(&mut self.values, value));
+        self.loans[lender].1.push(self.rows.len() as u32);
+        self.rows.push(Borrowed { place, is_present: value.is_some(), changed: false, withheld });
+        self.rows.len() - 1
+    }
+
+    /// Adds a track's copy of a row, and returns its number.
+    #[inline(always)]
+    pub fn add_copy(&mut self, value: Option<&[u8]>, changed: bool) -> usize {
+        let place = value.map_or(0..0, |value| append(&mut self.values, value));
+        self.rows.push(Borrowed { place, is_present: value.is_some(), changed, withheld: false });
+        self.rows.len() - 1
+    }
+
+    #[inline]
+    pub fn is_changed(&self, number: usize) -> bool {
+        self.rows[number].changed
+    }
+
+    pub fn is_withheld(&self, number: usize) -> bool {
+        self.rows[number].withheld
+    }
+
+    #[inline]
+    pub fn get(&self, number: usize) -> Option<&[u8]> {
+        let Borrowed { place, is_present, .. } = &self.rows[number];
+        is_present.then(|| &self.values[place.start as usize..place.end as usize])
+    }
+
+    /// Puts a value where the old one was if it fits, and otherwise at the end.
+    #[inline]
+    pub fn set(&mut self, number: usize, value: Option<&[u8]>) {
+        let row = &mut self.rows[number];
+        (row.is_present, row.changed) = (value.is_some(), true);
+        let value = value.unwrap_or_default();
+        if value.len() <= row.place.len() {
+            row.place.end = row.place.start + value.len() as u32;
+            self.values[row.place.start as usize..row.place.end as usize].copy_from_slice(value);
+        } else {
+            row.place = append(&mut self.values, value);
+        }
+    }
+
+    /// Looks an owner's rows up by their place in its loan.
+    pub fn loan_of<'a>(&'a self, owner: RangeId) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
+        let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
+        move |place| {
+            if self.loans.is_empty() {
+                return Ok(Lent::Withheld);
+            }
+            let number =
+                *loan.and_then(|(_, numbers)| numbers.get(place)).ok_or(NOT_LENT)? as usize;
+            Ok(if self.is_withheld(number) { Lent::Withheld } else { Lent::Row(self.get(number)) })
+        }
+    }
+
+    /// Appends a lender's changed rows: how many lent rows to skip, and then the new value.
+    pub fn put_changes(&self, lender: usize, body: &mut Vec<u8>) {
+        let Some((_, loan)) = self.loans.get(lender) else { return };
+        body.reserve(3 * self.bytes() / (2 * self.loans.len()));
+        let mut skipped = 0;
+        for number in loan.iter().map(|&number| number as usize) {
+            if self.rows[number].changed {
+                body.put_count(std::mem::take(&mut skipped));
+                body.put_optional(self.get(number));
+            } else {
+                skipped += 1;
+            }
+        }
+    }
+}
+
+#[inline]
+fn append(values: &mut Vec<u8>, value: &[u8]) -> Range<u32> {
+    values.extend_from_slice(value);
+    let end = u32::try_from(values.len()).expect("a slice and one event's rows are under 4 GiB");
+    end - value.len() as u32..end
+}

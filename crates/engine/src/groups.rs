@@ -1,0 +1,223 @@
+//! Conflict groups: an epoch takes four hops, however contended it is.
+//!
+//! ```text
+//! sequencer --Declare--> planner --Plan--> owner ------Lend----> executor --Return----> owner
+//!                                --Plan--> sequencer --Events--> executor --Outcomes--> sequencer
+//! ```
+//!
+//! Transactions joined by a row that one of them writes form a group, and each group runs whole on
+//! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
+//! An executor whose rows or outcomes are too large to hold at once works in
+//! [slices](crate::executor::slices). This file follows one epoch through a shard's four roles. What
+//! they compute is in [`crate::jobs`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::codec::Malformed;
+use ledgerline_protocol::{Epoch, LaneId, Name, Step};
+
+use crate::context::Urgency;
+use crate::exchange::Gather;
+use crate::executor::borrower::Borrower;
+use crate::executor::holder::Holder;
+use crate::executor::slices::Executed;
+use crate::jobs::Product;
+use crate::owner::Owner;
+use crate::planner::placed_keys;
+use crate::planner::plan::Plan;
+use crate::sequencer::declare::{Declared, Split};
+use crate::sequencer::dispatch::Dispatch;
+use crate::shard::Shard;
+use crate::{Stop, planner};
+
+pub(crate) struct Groups {
+    epochs: BTreeMap<Epoch, Duties>,
+    owner: Owner,
+    /// Its executors of the epoch before each of these, which may not have begun yet.
+    holders: BTreeMap<Epoch, Vec<Holder>>,
+}
+
+/// What a shard still has to do for one epoch, other than as an owner.
+#[derive(Default)]
+struct Duties {
+    /// As the planner.
+    declarations: Option<Gather>,
+    plan: Option<Gather>,
+    /// As a sequencer.
+    lanes: BTreeMap<LaneId, Dispatch>,
+    /// Its executors, each until all that it needs is here.
+    borrowers: Vec<Borrower>,
+}
+
+impl Groups {
+    pub fn new(done: Epoch) -> Groups {
+        Groups { epochs: BTreeMap::new(), owner: Owner::new(done), holders: BTreeMap::new() }
+    }
+
+    /// An epoch has begun and fits into the window. Epochs open and close in order.
+    pub fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
+        let (layout, this) = (shard.context.layout(), shard.context.shard());
+        let plans = layout.planner_of(epoch) == this;
+        let name =
+            |from: LaneId| Name { epoch, slice: 0, step: Step::Declare, from: from.0, to: this.0 };
+        let declarations = layout.all_lanes().map(name);
+        let duties = Duties {
+            lanes: layout.lanes_of(this).map(|lane| (lane, Dispatch::default())).collect(),
+            declarations: plans.then(|| shard.gather(declarations)),
+            plan: Some(shard.gather([plan_name(epoch, shard)])),
+            ..Duties::default()
+        };
+        self.epochs.insert(epoch, duties);
+        self.holders_for(epoch).for_each(|holder| holder.await_requests(epoch, shard));
+    }
+
+    /// One of this sequencer's batches is declared.
+    pub fn handle_declared(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        declared: Arc<Declared>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        shard.send(declared.for_planner.clone())?;
+        self.dispatch(epoch, lane).declared = Some(declared);
+        self.handle_payloads(epoch, shard)
+    }
+
+    /// A job has dealt a batch out. Its outcomes may be here already, if a sibling was quicker.
+    pub fn handle_split(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        split: Split,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.dispatch(epoch, lane).send(epoch, lane, split, shard)?;
+        self.handle_payloads(epoch, shard)
+    }
+
+    fn dispatch(&mut self, epoch: Epoch, lane: LaneId) -> &mut Dispatch {
+        let dispatch = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
+        dispatch.expect("only this sequencer's batches of open epochs are worked on")
+    }
+
+    /// Payloads may have arrived for an epoch.
+    pub fn handle_payloads(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        // Nothing may run beyond the configuration's end, where a verdict on a poison event could come
+        // to name another event. Owners see to that, except for an executor that borrows nothing.
+        let is_certain = self.epochs.range(..epoch).all(|(_, earlier)| earlier.plan.is_none())
+            && !shard.context.is_beyond_configuration(epoch);
+        let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
+        let lacked_plan = duties.plan.is_some();
+        if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
+            shard.context.trace(epoch).gathered = Some(shard.context.now);
+            shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                planner::plan(setup, epoch, &declarations).map(Product::Planned)
+            });
+        }
+        if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
+            let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
+            placed_keys::check(&shard.context.setup, &plan.placed_keys)?;
+            if plan.boundary == Boundary::Configuration {
+                shard.context.last = Some(epoch);
+            }
+            self.owner.handle_plan(epoch, &mut plan);
+            let works = plan.works.iter().filter(|_| plan.forwards_rows);
+            let mut holders: Vec<_> = works.filter_map(Holder::after).collect();
+            duties.take_on(epoch, plan, shard)?;
+            if shard.context.open.contains_key(&epoch.next()) {
+                holders.iter_mut().for_each(|holder| holder.await_requests(epoch.next(), shard));
+            }
+            self.holders.extend((!holders.is_empty()).then_some((epoch.next(), holders)));
+        }
+        for borrower in std::mem::take(&mut duties.borrowers) {
+            match is_certain || !borrower.needs_no_loan() {
+                true => duties.borrowers.extend(borrower.advance(epoch, shard)?),
+                false => duties.borrowers.push(borrower),
+            }
+        }
+        for (&lane, dispatch) in &mut duties.lanes {
+            dispatch.advance(epoch, lane, shard)?;
+        }
+        if lacked_plan && duties.plan.is_none() {
+            let later = self.epochs.range(epoch.next()..);
+            let waiting = later.filter(|(_, it)| it.borrowers.iter().any(Borrower::needs_no_loan));
+            for later in Vec::from_iter(waiting.map(|(&later, _)| later)) {
+                self.handle_payloads(later, shard)?;
+            }
+        }
+        self.forward(epoch, shard)
+    }
+
+    /// One of this shard's executors has run a slice of its groups of an epoch.
+    pub fn handle_executed(
+        &mut self,
+        epoch: Epoch,
+        Executed { executor, payloads, worked, rest, is_from_tracks }: Executed,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        // The next epoch waits for what is forwarded, so that leaves first.
+        if let Some(holder) = self.holders_for(epoch.next()).find(|it| it.executor == executor) {
+            holder.worked = Some(worked);
+        }
+        self.forward(epoch.next(), shard)?;
+        shard.context.trace(epoch).used_tracks |= is_from_tracks;
+        shard.exchange.spread(epoch, payloads, &mut shard.context)?;
+        let Some(rest) = rest else { return Ok(()) };
+        let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
+        duties.borrowers.extend(Borrower::resuming(epoch, rest, shard).advance(epoch, shard)?);
+        Ok(())
+    }
+
+    fn holders_for(&mut self, epoch: Epoch) -> impl Iterator<Item = &mut Holder> {
+        self.holders.get_mut(&epoch).into_iter().flatten()
+    }
+
+    fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        for mut holder in self.holders.remove(&epoch).unwrap_or_default() {
+            if !holder.forward(epoch, shard)? {
+                self.holders.entry(epoch).or_default().push(holder);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes one step as an owner, and says whether there was one to take.
+    pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        self.owner.step(shard)
+    }
+
+    /// Forgets the oldest epoch if no duty in it is left, and says whether it did.
+    pub fn close(&mut self, epoch: Epoch) -> bool {
+        let done = self.owner.returned >= epoch
+            && self.epochs[&epoch].borrowers.is_empty()
+            && !self.holders.contains_key(&epoch);
+        done && self.epochs.remove(&epoch).is_some()
+    }
+}
+
+fn plan_name(epoch: Epoch, shard: &Shard) -> Name {
+    let from = shard.context.layout().planner_of(epoch).0;
+    Name { epoch, slice: 0, step: Step::Plan, from, to: shard.context.shard().0 }
+}
+
+impl Duties {
+    fn take_on(&mut self, epoch: Epoch, plan: Plan, shard: &mut Shard) -> Result<(), Stop> {
+        let now = shard.context.now;
+        let trace = shard.context.trace(epoch);
+        (trace.planned, trace.time) = (Some(now), plan.time);
+        (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.is_planned);
+        (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
+        for route in plan.routes {
+            let dispatch = self.lanes.get_mut(&route.lane);
+            let dispatch = dispatch.ok_or(Malformed("the plan routes another sequencer's lane"))?;
+            dispatch.route = Some(route);
+        }
+        shard.context.trace(epoch).executors = plan.works.len() as u8;
+        let borrower = |work| Borrower::new(epoch, work, plan.largest_group, shard);
+        self.borrowers = plan.works.into_iter().map(borrower).collect();
+        Ok(())
+    }
+}

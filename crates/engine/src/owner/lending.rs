@@ -1,0 +1,116 @@
+//! What executors and owners say to each other about rows: the request for a slice's rows, and the
+//! rows that are lent.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::{ExecutorId, RangeId};
+
+/// What an executor wants of the rows that it names.
+#[derive(Clone, Copy)]
+pub(crate) enum Ask {
+    /// The rows, until they have this many bytes. The last may go over.
+    Rows(usize),
+    /// Only their size in all.
+    Size,
+}
+
+impl Ask {
+    pub fn most_bytes(self) -> usize {
+        if let Ask::Rows(most_bytes) = self { most_bytes } else { usize::MAX }
+    }
+}
+
+/// What an executor asks of a lender for its next slice. It precedes the rows of a return.
+pub(crate) struct Request {
+    pub ask: Ask,
+    /// The rows' keys, as byte strings.
+    pub keys: Bytes,
+    /// The keys of all lenders whose [placement](crate::planner::placed_keys) no plan has had checked.
+    pub placed_keys: Bytes,
+}
+
+impl Request {
+    pub fn write(request: Option<&Request>, out: &mut Vec<u8>) {
+        out.put_optional(request.map(|request| &request.keys[..]));
+        let Some(Request { ask, placed_keys, .. }) = request else { return };
+        match ask {
+            Ask::Rows(most_bytes) => out.put_count((*most_bytes).max(1)),
+            Ask::Size => out.put_count(0),
+        }
+        out.put_bytes(placed_keys);
+    }
+
+    pub fn read(body: &Bytes, reader: &mut Reader) -> Result<Option<Request>, Malformed> {
+        let Some(keys) = reader.optional()? else { return Ok(None) };
+        let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
+        let [keys, placed_keys] = [keys, reader.bytes()?].map(|it| body.slice_ref(it));
+        Ok(Some(Request { ask, keys, placed_keys }))
+    }
+}
+
+/// What an executor gets for a row, from its owner or from a holder.
+#[derive(Clone, Copy)]
+pub(crate) enum Lent<'a> {
+    Row(Option<&'a [u8]>),
+    /// There was no room for it. Its owner lends it with a later slice.
+    Withheld,
+}
+
+impl<'a> Lent<'a> {
+    #[inline]
+    pub fn write(self, body: &mut Vec<u8>) {
+        let Lent::Row(row) = self else { return body.put_count(1) };
+        body.put_count(row.map_or(0, |row| row.len() + 1) << 1);
+        body.extend_from_slice(row.unwrap_or_default());
+    }
+
+    /// Reads one, or else the index of the holder that has it.
+    #[inline(always)]
+    fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
+        Ok(match reader.number::<usize>()? {
+            0 => Ok(Lent::Row(None)),
+            1 => Ok(Lent::Withheld),
+            bits if bits & 1 == 0 => Ok(Lent::Row(Some(reader.take((bits >> 1) - 1)?))),
+            bits => Err((bits >> 1) - 1),
+        })
+    }
+}
+
+/// Reads one loan's rows in order, wherever they came from.
+pub(crate) struct LoanReader<'a> {
+    lent: Reader<'a>,
+    forwarded: Vec<Reader<'a>>,
+}
+
+impl<'a> LoanReader<'a> {
+    pub fn new(
+        owner: RangeId,
+        loan: &'a [u8],
+        forwards: &'a BTreeMap<ExecutorId, Bytes>,
+    ) -> Result<LoanReader<'a>, Malformed> {
+        let mut lent = Reader(loan);
+        let forwarded = lent.list(|item| {
+            let body = forwards.get(&ExecutorId(item.number()?)).ok_or(NOT_FORWARDED)?;
+            let mut sections = Reader(body);
+            loop {
+                let (from, rows) = (RangeId(sections.number()?), sections.bytes()?);
+                if from == owner {
+                    return Ok(Reader(rows));
+                }
+            }
+        })?;
+        Ok(LoanReader { lent, forwarded })
+    }
+
+    #[inline(always)]
+    pub fn next_row(&mut self) -> Result<Lent<'a>, Malformed> {
+        Lent::read(&mut self.lent)?.or_else(|holder| {
+            let forwarded = self.forwarded.get_mut(holder).ok_or(NOT_FORWARDED)?;
+            Lent::read(forwarded)?.map_err(|_| NOT_FORWARDED)
+        })
+    }
+}
+
+const NOT_FORWARDED: Malformed = Malformed("a row was redirected and not forwarded");

@@ -1,0 +1,248 @@
+//! An owner's part in each epoch: reserve rows ahead, lend them, and take them back once their
+//! executors have run.
+//!
+//! This is where epochs wait for each other. An epoch lends only when the one before has had its
+//! rows returned, or with [row forwarding](crate::executor::forwarding), the one before that. An
+//! executor that needs several [slices](crate::executor::slices) gets the later ones only once its
+//! epoch is the oldest.
+
+pub(crate) mod lending;
+pub(crate) mod loan;
+pub(crate) mod rows;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{Epoch, Name, Payload, RangeId, Step, spilled};
+
+use crate::Stop;
+use crate::exchange::Gather;
+use crate::executor::forwarding;
+use crate::executor::forwarding::Away;
+use crate::owner::lending::Request;
+use crate::owner::loan::Loan;
+use crate::planner::placed_keys;
+use crate::planner::plan::Plan;
+use crate::shard::Shard;
+
+/// Only for judging how many threads some keys are worth.
+const USUAL_KEY_BYTES: usize = 12;
+
+pub(crate) struct Owner {
+    /// The last epoch whose rows have all come back.
+    pub returned: Epoch,
+    /// Epochs whose loans have no cells yet.
+    planned: BTreeMap<Epoch, Lending>,
+    /// The epochs right after `returned`.
+    reserved: VecDeque<Lending>,
+    /// What the last epoch to find its cells lends, if rows are forwarded from it.
+    away: Vec<(RangeId, Away)>,
+}
+
+struct Lending {
+    epoch: Epoch,
+    time: LedgerTime,
+    checkpoint: bool,
+    /// Whether the next epoch gets rows forwarded from this one.
+    forwards_rows: bool,
+    /// Whether the plan names its rows. If not, they are reserved slice by slice.
+    is_planned: bool,
+    /// The loans whose executors have yet to return the last slice.
+    loans: Vec<Loan>,
+    slice: u32,
+    /// The bodies of the first few loans for this slice, while the next waits for the state store.
+    written: Vec<Payload>,
+    stage: Stage,
+    returns: Option<Gather>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// An epoch without a plan has had a slice returned, and reserves anew for the next.
+    BetweenSlices,
+    Fetching,
+    Lent,
+}
+
+impl Owner {
+    pub fn new(returned: Epoch) -> Owner {
+        let (planned, reserved, away) = Default::default();
+        Owner { returned, planned, reserved, away }
+    }
+
+    /// Takes a plan's loans.
+    pub fn handle_plan(&mut self, epoch: Epoch, plan: &mut Plan) {
+        let lending = Lending {
+            epoch,
+            time: plan.time,
+            checkpoint: plan.boundary.is_checkpoint(),
+            forwards_rows: plan.forwards_rows,
+            is_planned: plan.is_planned,
+            loans: plan.loans.drain(..).map(Loan::new).collect(),
+            slice: 0,
+            written: Vec::new(),
+            stage: Stage::Fetching,
+            returns: None,
+        };
+        self.planned.insert(epoch, lending);
+    }
+
+    /// Takes the most pressing of the three steps, and says whether there was one to take.
+    pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        Ok(self.lend(shard)? || self.take_back(shard)? || self.reserve(shard)?)
+    }
+
+    /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
+    fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let between = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices);
+        let Some(only) = between else { return self.reserve_next_epoch(shard) };
+        if shard.rows.need_room(&shard.context) {
+            return Ok(shard.rows.make_room(&mut shard.context));
+        }
+        only.stage = Stage::Fetching;
+        reserve(only.epoch, &mut only.loans, Vec::new(), shard).map(|()| true)
+    }
+
+    /// Goes on lending the next epoch's or slice's rows, and says whether it could.
+    fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let is_ahead =
+            self.reserved.front().is_some_and(|it| it.forwards_rows && it.stage == Stage::Lent);
+        let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
+        let ready = next.stage == Stage::Fetching && shard.rows.are_fetched(next.epoch);
+        if ready {
+            next.lend(shard)?;
+        }
+        Ok(ready)
+    }
+
+    /// Takes a slice of the oldest epoch's rows back, and says whether it could.
+    fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let Some(oldest) = oldest else { return Ok(false) };
+        let epoch = oldest.epoch;
+        let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
+        let taken = oldest.take_back(&bodies, shard);
+        bodies.iter().for_each(|body| _ = spilled::check(body));
+        taken?;
+        if !oldest.loans.is_empty() {
+            oldest.slice += 1;
+            oldest.stage = if oldest.is_planned { Stage::Fetching } else { Stage::BetweenSlices };
+            shard.context.trace(epoch).later_slices += 1;
+            oldest.await_returns(shard);
+            return Ok(true);
+        }
+        if oldest.checkpoint {
+            shard.rows.seal(epoch);
+        }
+        shard.context.trace(epoch).returned = Some(shard.context.now);
+        self.returned = epoch;
+        self.reserved.pop_front();
+        Ok(true)
+    }
+
+    fn reserve_next_epoch(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        // An address is good only for as long as its table and its generation stay where they are.
+        if shard.rows.need_room(&shard.context) {
+            return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
+        }
+        let epoch = self.returned.plus(self.reserved.len() as u64).next();
+        if !self.planned.contains_key(&epoch)
+            || shard.context.is_beyond_configuration(epoch)
+            || shard.rows.must_await_store(&shard.context)
+            // An epoch without a plan may yet write any row, so no later one can fetch ahead.
+            || self.reserved.back().is_some_and(|last| !last.is_planned)
+        {
+            return Ok(false);
+        }
+        if self.reserved.back().is_some_and(|last| last.checkpoint && !shard.rows.close(last.epoch))
+        {
+            return Ok(false);
+        }
+        let mut lending = self.planned.remove(&epoch).expect("it was there just now");
+        lending.await_returns(shard);
+        reserve(epoch, &mut lending.loans, std::mem::take(&mut self.away), shard)?;
+        let away = lending.loans.iter().filter(|loan| loan.writes && lending.forwards_rows);
+        self.away = away.map(|loan| (loan.range, (loan.executor, loan.rows.clone()))).collect();
+        self.reserved.push_back(lending);
+        Ok(true)
+    }
+}
+
+/// Finds the loans' cells, and sends for the rows that are in the state store or away.
+fn reserve(
+    epoch: Epoch,
+    loans: &mut [Loan],
+    away: Vec<(RangeId, Away)>,
+    shard: &mut Shard,
+) -> Result<(), Stop> {
+    let keys = loans.iter().map(|loan| loan.keys.len() / USUAL_KEY_BYTES).sum();
+    let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
+    let requests = shard.rows.in_each_range(by_range, keys, |id, range, mut loans| {
+        loans.iter_mut().try_for_each(|loan| loan.reserve(range))?;
+        let away: Vec<_> = away.iter().filter(|it| it.0 == id).map(|it| it.1.clone()).collect();
+        let loans = loans.into_iter().map(|it| (it.executor, &*it.rows, &mut it.redirected));
+        Ok::<_, Malformed>(forwarding::redirect((epoch, id), &away, loans))
+    });
+    for requests in requests {
+        requests?.into_iter().try_for_each(|request| shard.send(request))?;
+    }
+    loans.iter_mut().for_each(|loan| loan.prefetch(epoch, shard));
+    shard.rows.fetch_reserved(epoch, &mut shard.context);
+    Ok(())
+}
+
+impl Lending {
+    /// Even an executor that only reads answers, as it may need another slice.
+    fn await_returns(&mut self, shard: &mut Shard) {
+        let (epoch, slice, step) = (self.epoch, self.slice, Step::Return);
+        let name = |it: &Loan| Name { epoch, slice, step, from: it.executor.0, to: it.range.0 };
+        self.returns = Some(shard.gather(self.loans.iter().map(name)));
+    }
+
+    /// Lends the current slice, or else gets as far as it can and asks the state store for rows.
+    fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
+        let Lending { epoch, slice, time, .. } = *self;
+        // The loans of later slices may be huge, so only one of those is in memory at a time.
+        if slice == 0 && self.written.is_empty() {
+            let rows = self.loans.iter().map(|loan| loan.rows.len()).sum();
+            let loans = self.loans.iter_mut().map(|loan| (loan.range, loan));
+            shard.rows.in_each_range(loans, rows, |_, range, loans| {
+                loans.into_iter().for_each(|loan| _ = loan.write(range, time));
+            });
+        }
+        for loan in &mut self.loans[self.written.len()..] {
+            let Some(body) = loan.finish(epoch, time, shard) else { return Ok(()) };
+            let name =
+                Name { epoch, slice, step: Step::Lend, from: loan.range.0, to: loan.executor.0 };
+            self.written.push(shard.context.setup.payload(name, body));
+        }
+        let loans = std::mem::take(&mut self.written);
+        self.stage = Stage::Lent;
+        if slice > 0 {
+            return loans.into_iter().try_for_each(|loan| shard.send(loan));
+        }
+        shard.context.trace(epoch).lent = Some(shard.context.now);
+        shard.exchange.lend(epoch, loans, &mut shard.context)
+    }
+
+    /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
+    fn take_back(&mut self, bodies: &[Bytes], shard: &mut Shard) -> Result<(), Stop> {
+        let (mut requests, mut returns) = (Vec::new(), Vec::new());
+        for (loan, body) in self.loans.iter().zip(bodies) {
+            let mut reader = Reader(body);
+            requests.push(Request::read(body, &mut reader)?);
+            returns.push((loan.range, &*loan.rows, reader.0));
+        }
+        shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
+        for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
+            if let Some(request) = request {
+                placed_keys::check(&shard.context.setup, &request.placed_keys)?;
+                loan.renew(request, self.is_planned, shard)?;
+                self.loans.push(loan);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Finding an epoch's groups.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::codec::{Malformed, Reader};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::planner::packing::Groups;
+use crate::transaction::Key;
+
+/// A sample has one transaction in so many at most, so many of them, and so many keys of each.
+const SAMPLE_ONE_IN: usize = 32;
+const SAMPLED_TRANSACTIONS: usize = 16;
+const SAMPLED_KEYS: usize = 16;
+
+/// Which transaction declares which row. Both are numbered in order of appearance.
+#[derive(Default)]
+pub(crate) struct Conflicts<'a> {
+    pub boundary: Boundary,
+    pub time: LedgerTime,
+    /// Whether some lane had no room for all of its keys.
+    pub is_incomplete: bool,
+    pub rows: Vec<Row<'a>>,
+    /// The transactions of each lane.
+    pub lanes: Vec<Range<usize>>,
+    /// Every declared key, as twice its row's number, and one more if it may be written.
+    declared: Vec<u32>,
+    /// Where in `declared` each transaction's keys start, and where the last one's end.
+    starts: Vec<u32>,
+}
+
+pub(crate) struct Row<'a> {
+    pub key: &'a [u8],
+    /// Whether any transaction declares that it writes it.
+    pub written: bool,
+    first_user: u32,
+}
+
+impl<'a> Conflicts<'a> {
+    /// Reads each lane's declaration: a boundary, a time, whether keys are left out, and the keys.
+    pub fn read(declarations: &'a [Bytes], seed: u64) -> Result<Conflicts<'a>, Malformed> {
+        let expected_keys = declarations.iter().map(Bytes::len).sum::<usize>() / 12;
+        let mut this = Conflicts {
+            rows: Vec::with_capacity(expected_keys),
+            declared: Vec::with_capacity(expected_keys),
+            starts: vec![0],
+            ..Conflicts::default()
+        };
+        let mut index = HashTable::with_capacity(expected_keys);
+        for declaration in declarations {
+            let mut reader = Reader(declaration);
+            this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
+            this.time = this.time.max(LedgerTime(reader.number()?));
+            this.is_incomplete |= reader.flag()?;
+            let first = this.transactions();
+            while !reader.is_empty() {
+                for _ in 0..reader.count()? {
+                    this.declare(Key::read(&mut reader)?, &mut index, seed);
+                }
+                this.starts.push(this.declared.len() as u32);
+            }
+            this.lanes.push(first..this.transactions());
+        }
+        Ok(this)
+    }
+
+    #[inline]
+    fn declare(&mut self, key: Key<'a>, index: &mut HashTable<u32>, seed: u64) {
+        let first_user = self.transactions() as u32;
+        let rows = &mut self.rows;
+        let hash = |bytes| xxh3_64_with_seed(bytes, seed);
+        let entry = index.entry(
+            hash(key.bytes),
+            |&row| rows[row as usize].key == key.bytes,
+            |&row| hash(rows[row as usize].key),
+        );
+        let row = *entry.or_insert(rows.len() as u32).get();
+        match rows.get_mut(row as usize) {
+            Some(known) => known.written |= key.writes,
+            None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
+        }
+        self.declared.push(row << 1 | u32::from(key.writes));
+    }
+
+    pub fn transactions(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// Each of a transaction's rows, and whether it may write it.
+    #[inline]
+    pub fn keys_of(&self, transaction: usize) -> impl ExactSizeIterator<Item = (usize, bool)> {
+        let keys = self.starts[transaction] as usize..self.starts[transaction + 1] as usize;
+        self.declared[keys].iter().map(|&bits| (bits as usize >> 1, bits & 1 == 1))
+    }
+
+    /// The written keys of a few evenly spaced transactions, from which a shell finds hot keys.
+    pub fn sample(&self, epoch: Epoch) -> Vec<Vec<Vec<u8>>> {
+        let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
+        let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
+        let written_keys = |transaction| {
+            let rows = self.keys_of(transaction).map(|(row, _)| &self.rows[row]);
+            rows.filter(|row| row.written).take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
+        };
+        (first..self.transactions()).step_by(step).map(written_keys).collect()
+    }
+
+    /// Joins the transactions that use a row which any of them writes.
+    pub fn groups(&self) -> Groups {
+        let mut groups = Groups::new(self.transactions());
+        for transaction in 0..self.transactions() {
+            for (row, _) in self.keys_of(transaction) {
+                let Row { written, first_user, .. } = self.rows[row];
+                if written && first_user as usize != transaction {
+                    groups.join(transaction as u32, first_user);
+                }
+            }
+        }
+        groups
+    }
+}

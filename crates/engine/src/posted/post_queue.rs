@@ -1,0 +1,176 @@
+//! The events of posted requests that are not yet in the order log, oldest first.
+//!
+//! A request stays until the log holds its last line. Cutting only moves a cursor, so giving up the
+//! batches under way moves it back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::posted::Piece;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Chunk, LaneId, Partition, Position, Post, Request, RequestKey, Ticket};
+
+use crate::sequencer::queue::Room;
+
+/// About what a request takes in memory beside its events.
+const OVERHEAD_BYTES: usize = 400;
+
+/// Names one copy of a request.
+pub(crate) type CopyId = (RequestKey, Ticket);
+
+#[derive(Default)]
+pub(crate) struct PostQueue {
+    /// By their numbers, which count arrivals.
+    posts: BTreeMap<u64, Queued>,
+    numbers: BTreeMap<CopyId, u64>,
+    arrivals: u64,
+    /// The batches under way leave nothing to cut of the requests with lower numbers.
+    cursor: u64,
+    /// For each key in those batches, its fingerprint and the lines that they hold.
+    under_way: BTreeMap<RequestKey, (u128, Range<u16>)>,
+    pub events: usize,
+    pub bytes: usize,
+    /// When the oldest request became the oldest, or some of its lines were ordered.
+    pub served_at: Duration,
+    /// How many batches since then had room for it.
+    pub passed_over: u64,
+}
+
+struct Queued {
+    post: Post,
+    arrived_at: Duration,
+    /// The line after its last piece, and where that line begins.
+    resume: (u16, usize),
+}
+
+impl PostQueue {
+    pub fn holds(&self, id: CopyId) -> bool {
+        self.numbers.contains_key(&id)
+    }
+
+    /// Gives a copy the events of another with the same key and body, if one is here.
+    pub fn with_events_of_twin(&self, request: Request) -> Option<Post> {
+        let copies = self.numbers.range((request.key, Ticket::FIRST)..);
+        let mut posts = copies.map(|(_, number)| &self.posts[number].post);
+        let post = posts.next().filter(|it| it.request.key == request.key)?;
+        let is_twin = post.request.fingerprint == request.fingerprint;
+        (is_twin && post.request.lines == request.lines).then(|| Post { request, ..post.clone() })
+    }
+
+    pub fn push(&mut self, post: Post, now: Duration) {
+        if self.posts.is_empty() {
+            (self.served_at, self.passed_over) = (now, 0);
+        }
+        self.events += usize::from(post.request.lines);
+        self.bytes += post.records.len() + OVERHEAD_BYTES;
+        self.numbers.insert((post.request.key, post.request.ticket), self.arrivals);
+        self.posts.insert(self.arrivals, Queued { post, arrived_at: now, resume: (0, 0) });
+        self.arrivals += 1;
+    }
+
+    pub fn remove(&mut self, id: CopyId, now: Duration) {
+        let Some(number) = self.numbers.remove(&id) else { return };
+        let Queued { post, .. } = self.posts.remove(&number).expect("both maps hold the same");
+        self.events -= usize::from(post.request.lines);
+        self.bytes -= post.records.len() + OVERHEAD_BYTES;
+        if self.posts.first_key_value().is_none_or(|(&oldest, _)| oldest > number) {
+            (self.served_at, self.passed_over) = (now, 0);
+        }
+    }
+
+    pub fn oldest(&self) -> Option<Request> {
+        self.posts.values().next().map(|queued| queued.post.request)
+    }
+
+    pub fn oldest_arrival(&self) -> Option<Duration> {
+        self.posts.values().next().map(|queued| queued.arrived_at)
+    }
+
+    pub fn has_uncut(&self) -> bool {
+        self.posts.last_key_value().is_some_and(|(&newest, _)| newest >= self.cursor)
+    }
+
+    pub fn next_uncut(&self) -> Option<Request> {
+        self.posts.range(self.cursor..).next().map(|(_, queued)| queued.post.request)
+    }
+
+    /// Cuts a piece of the next uncut request, of which the log holds `logged_lines`. Returns
+    /// whether the batch may take more. Only a batch's first request is split, so that most requests
+    /// are one piece; its last event may overfill the room.
+    pub fn cut(
+        &mut self,
+        logged_lines: u16,
+        lane: LaneId,
+        room: &mut Room,
+        taken: &mut Vec<(Piece, Chunk)>,
+    ) -> bool {
+        let Some((&number, queued)) = self.posts.range_mut(self.cursor..).next() else {
+            return false;
+        };
+        let request = queued.post.request;
+        let none = (request.fingerprint, logged_lines..logged_lines);
+        let (fingerprint, lines) = self.under_way.get(&request.key).cloned().unwrap_or(none);
+        let first_line = lines.end;
+        if lines.start != logged_lines {
+            // Those lines belong to an earlier use of the key, which has been forgotten since.
+            return false;
+        }
+        if fingerprint != request.fingerprint || first_line >= request.lines {
+            // Another copy has the key. This one is answered or refused once that batch counts.
+            self.cursor = number + 1;
+            return true;
+        }
+        let (line, start) = Some(queued.resume).filter(|it| it.0 <= first_line).unwrap_or_default();
+        let start = start + measure(&queued.post.records[start..], first_line - line, usize::MAX).1;
+        let rest = queued.post.records.slice(start..);
+        let mut size = (request.lines - first_line, rest.len());
+        let fits = usize::from(size.0) <= room.events && size.1 + Piece::BYTES <= room.bytes;
+        if !fits && !taken.is_empty() {
+            return false;
+        } else if !fits {
+            let most_lines = usize::from(size.0).min(room.events.max(1)) as u16;
+            size = measure(&rest, most_lines, room.bytes.max(1));
+        }
+        let (count, bytes) = size;
+        queued.resume = (first_line + count, start + bytes);
+        self.under_way.insert(request.key, (fingerprint, logged_lines..first_line + count));
+        room.events = room.events.saturating_sub(count.into());
+        room.bytes = room.bytes.saturating_sub(bytes + Piece::BYTES);
+        let (partition, from) = (Partition::posted(request.stream, lane), Position::START);
+        let records = rest.slice(..bytes);
+        let chunk = Chunk { partition, from, to: from, count: count.into(), records };
+        taken.push((Piece { first_line, count, ..Piece::whole(&request) }, chunk));
+        if first_line + count == request.lines {
+            self.cursor = number + 1;
+        }
+        fits
+    }
+
+    pub fn handle_ordered(&mut self, piece: &Piece, now: Duration) {
+        if let Some((fingerprint, lines)) = self.under_way.remove(&piece.key) {
+            let rest = piece.first_line + piece.count..lines.end;
+            self.under_way.extend((!rest.is_empty()).then_some((piece.key, (fingerprint, rest))));
+        }
+        if self.oldest().is_some_and(|oldest| oldest.key == piece.key) {
+            (self.served_at, self.passed_over) = (now, 0);
+        }
+    }
+
+    /// Undoes every cut that is not in the log, as those batches will never count.
+    pub fn give_up_under_way(&mut self) {
+        self.cursor = 0;
+        self.under_way.clear();
+    }
+}
+
+/// The count and size of the first records, up to either bound. The last may go over `most_bytes`.
+fn measure(records: &[u8], most_lines: u16, most_bytes: usize) -> (u16, usize) {
+    let (mut reader, mut count) = (Reader(records), 0);
+    while count < most_lines && records.len() - reader.0.len() < most_bytes {
+        Record::read(&mut reader).expect("a request's records are checked on arrival");
+        count += 1;
+    }
+    (count, records.len() - reader.0.len())
+}

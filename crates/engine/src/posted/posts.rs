@@ -1,0 +1,344 @@
+//! The posted requests that wait at one replica of a lane, for a place in a batch or for an answer.
+//!
+//! Tickets never enter the order log. Each replica answers the copies that it has been sent, and a
+//! gateway that hears nothing asks again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledgerline_api::erased::StreamId;
+use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::posted::Piece;
+use ledgerline_protocol::{
+    Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, Request, RequestKey, Seal, Ticket,
+};
+
+use crate::KeyRecords;
+use crate::context::Context;
+use crate::posted::answers::Answers;
+use crate::posted::lines::Passage;
+use crate::posted::post_queue::{CopyId, PostQueue};
+use crate::posted::request_keys::{KeyTable, Placed};
+use crate::posted::seals::Seals;
+use crate::sequencer::head::Head;
+use crate::sequencer::queue::Room;
+
+/// A lane is busy once a request has waited this many times a sibling's allowed silence.
+const BUSY_AFTER: u32 = 80;
+/// A replica takes over for a request that is left out, after this many times that silence.
+const LEFT_OUT_AFTER: u32 = 4;
+/// About the most of an answer that is sent again at once. The next inquiry gets more.
+const REPEATED_BYTES: usize = 8 << 20;
+/// The most copies that wait for an answer. The gateways of further ones ask again.
+const MOST_WAITERS: usize = 1 << 16;
+/// How many events may pass the bound on unpublished ones. A request that a gateway has sent can no
+/// longer be refused, so holding it would leave its client in doubt until Kafka is back.
+const MOST_OVERSHOOT: u64 = 1 << 20;
+
+pub(crate) struct Posts {
+    keys: KeyTable,
+    pub(crate) queue: PostQueue,
+    pub(crate) seals: Seals,
+    /// The copies that are owed an answer, whether or not their events are in the queue.
+    waiters: BTreeMap<CopyId, Request>,
+    /// The pieces that are in the order log and have not run.
+    running: VecDeque<(Epoch, Vec<Placed>)>,
+    answers: Answers,
+    /// For the epochs that are not done.
+    unsaved: VecDeque<KeyRecords>,
+    /// Whether a request was turned away since the last batch.
+    has_refused: bool,
+}
+
+impl Posts {
+    pub(crate) fn new(keys: KeyTable, state: &LaneState) -> Posts {
+        let (queue, seals, waiters, running, unsaved) = Default::default();
+        let answers = Answers::new(state);
+        Posts { keys, queue, seals, waiters, running, answers, unsaved, has_refused: false }
+    }
+
+    /// `leads` says whether this replica's word on the lane's load counts.
+    pub(crate) fn handle_post(
+        &mut self,
+        post: Post,
+        head: &Head,
+        leads: bool,
+        context: &mut Context,
+    ) {
+        let request = post.request;
+        if !self.lacks_events(&request, 0, head, context) {
+            return;
+        }
+        // This refuses nothing, but has the gateway ask before it sends more. It is said early of a
+        // growing backlog, so that gateways already ask when the bound is near.
+        let is_filling = self.unpublished(context) > context.settings().most_unpublished / 8;
+        if leads && (is_filling || self.is_busy(head, context)) {
+            context.reply_to_post(request.ticket, PostOutcome::Busy);
+        }
+        if self.has_room(context) {
+            self.waiters.insert(id_of(&request), request);
+            self.queue.push(post, context.now);
+        }
+    }
+
+    pub(crate) fn handle_inquiry(
+        &mut self,
+        Inquiry { request, answered_lines, was_sent }: Inquiry,
+        head: &Head,
+        leads: bool,
+        context: &mut Context,
+    ) {
+        if !self.lacks_events(&request, answered_lines, head, context) {
+            return;
+        }
+        if was_sent && let Some(post) = self.queue.with_events_of_twin(request) {
+            return self.handle_post(post, head, leads, context);
+        }
+        let may_send = if was_sent { self.has_room(context) } else { !self.is_busy(head, context) };
+        if may_send && (leads || was_sent) {
+            context.reply_to_post(request.ticket, PostOutcome::Wanted);
+        } else if leads {
+            self.has_refused = true;
+            context.reply_to_post(request.ticket, PostOutcome::Busy);
+        }
+    }
+
+    pub fn handle_seal(&mut self, seal: Seal) {
+        self.seals.push(seal);
+    }
+
+    /// Sends a copy what there is of its answer, and has it wait for the rest. Returns whether it
+    /// has lines that are neither in the order log nor in the queue.
+    fn lacks_events(
+        &mut self,
+        request: &Request,
+        answered_lines: u16,
+        head: &Head,
+        context: &mut Context,
+    ) -> bool {
+        let id = id_of(request);
+        let known = match self.keys.look_up(request, &head.state.keys, head.epoch) {
+            Ok(known) => known,
+            Err(refusal) => {
+                self.has_refused |= self.lacks_keys(head);
+                self.dismiss(id, refusal, head, context);
+                return false;
+            }
+        };
+        let (mut is_running, mut bytes) = (false, 0);
+        for piece in known.pieces() {
+            let Some(outcomes) = self.answers.of(piece, answered_lines) else {
+                is_running = true;
+                break;
+            };
+            for outcome in outcomes {
+                if bytes >= REPEATED_BYTES {
+                    break;
+                }
+                bytes += outcome.text_bytes();
+                context.reply_to_post(request.ticket, outcome);
+            }
+        }
+        let is_logged = known.lines() >= request.lines;
+        if is_logged && is_running && self.waiters.len() < MOST_WAITERS {
+            self.waiters.insert(id, *request);
+        }
+        !is_logged && !self.queue.holds(id)
+    }
+
+    /// Forgets a copy, and tells its gateway why if it is refused.
+    fn dismiss(
+        &mut self,
+        id @ (key, ticket): CopyId,
+        mut refusal: Option<PostOutcome>,
+        head: &Head,
+        context: &mut Context,
+    ) {
+        // A batch that has not run may yet be dropped with its configuration, which frees the key.
+        // Until then the gateway hears nothing, and asks again.
+        let has_run = |rival| self.answers.of(rival, 0).is_some();
+        refusal.take_if(|refusal| {
+            *refusal == PostOutcome::KeyReused
+                && !self.keys.first_piece(key, &head.state.keys).is_some_and(has_run)
+        });
+        self.waiters.remove(&id);
+        self.queue.remove(id, context.now);
+        refusal.into_iter().for_each(|outcome| context.reply_to_post(ticket, outcome));
+    }
+
+    fn has_room(&self, context: &Context) -> bool {
+        self.queue.bytes < context.settings().post_buffer_bytes && self.waiters.len() < MOST_WAITERS
+    }
+
+    /// It says so before it reaches its bounds, to leave room for the requests under way.
+    fn is_busy(&self, head: &Head, context: &Context) -> bool {
+        let settings = context.settings();
+        let patience = settings.takeover_after * BUSY_AFTER;
+        head.state.keys.pieces() >= nearly(settings.most_keys)
+            || self.unpublished(context) >= nearly(settings.most_unpublished)
+            || !self.has_room(context)
+            || self.queue.oldest_arrival().is_some_and(|at| at + patience <= context.now)
+    }
+
+    /// Whether a batch would take some of the queue.
+    pub(crate) fn are_due(&self, head: &Head, context: &Context) -> bool {
+        self.queue.has_uncut()
+            && head.state.keys.pieces() < context.settings().most_keys
+            && self.unpublished(context) < context.settings().most_unpublished + MOST_OVERSHOOT
+    }
+
+    /// Whether a batch would take the seals. Each takes a key's room.
+    pub(crate) fn are_seals_due(&self, head: &Head, context: &Context) -> bool {
+        self.seals.are_waiting() && head.state.keys.pieces() < context.settings().most_keys
+    }
+
+    /// How many posted events have a result and are not known to be in Kafka, if there is Kafka.
+    pub fn unpublished(&self, context: &Context) -> u64 {
+        if context.settings().publishes { self.answers.unpublished() } else { 0 }
+    }
+
+    pub fn handle_lost_topics(&mut self, streams: &[StreamId]) {
+        self.answers.lost_topics = streams.to_vec();
+    }
+
+    pub fn handle_published(&mut self, stream: StreamId, count: u64) {
+        self.answers.handle_published(stream, count);
+    }
+
+    /// Whether the lane remembers keys that the checkpoint store had lost when this replica started.
+    pub(crate) fn lacks_keys(&self, head: &Head) -> bool {
+        self.keys.lacks_keys(&head.state.keys)
+    }
+
+    /// Whether requests wait for keys to be forgotten. Only a batch moves the lane's time.
+    pub(crate) fn need_time(&self, head: &Head, context: &Context) -> bool {
+        (head.state.keys.pieces() >= nearly(context.settings().most_keys) || self.lacks_keys(head))
+            && (self.has_refused || self.queue.has_uncut() || self.seals.are_waiting())
+    }
+
+    /// Cuts pieces for the batch after those under way, and takes their size out of `room`.
+    /// Returns them, and a run of their events for each stream.
+    pub(crate) fn take(
+        &mut self,
+        room: &mut Room,
+        head: &Head,
+        context: &mut Context,
+    ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
+        let mut taken = Vec::new();
+        while self.are_due(head, context)
+            && let Some(request) = self.queue.next_uncut()
+        {
+            match self.keys.look_up(&request, &head.state.keys, head.epoch) {
+                Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
+                Ok(_) if self.seals.is_under_way(Seal::entry(request.key, request.sent_ms)) => {
+                    self.dismiss(id_of(&request), Some(PostOutcome::Expired), head, context);
+                }
+                Ok(known) => {
+                    if !self.queue.cut(known.lines(), head.state.lane, room, &mut taken) {
+                        break;
+                    }
+                }
+            }
+        }
+        taken.sort_by_key(|(piece, _)| piece.stream);
+        let (pieces, chunks): (_, Vec<Chunk>) = taken.into_iter().unzip();
+        let runs = chunks.chunk_by(|a, b| a.partition == b.partition).map(<[_]>::to_vec);
+        (pieces, runs.collect())
+    }
+
+    /// Takes in a batch that counts. `head` is at its epoch and time.
+    pub(crate) fn handle_ordered(&mut self, batch: &Batch, head: &mut Head, context: &mut Context) {
+        let (epoch, time) = (head.epoch, head.state.time);
+        self.has_refused = false;
+        self.seals.handle_ordered(epoch, &batch.posted.seals);
+        if !batch.posted.is_empty() {
+            let (placed, records) = self.keys.record(&batch.posted, (epoch, time), &mut head.state);
+            self.running.extend((!placed.is_empty()).then_some((epoch, placed)));
+            self.unsaved.push_back(records);
+        }
+        head.state.keys.advance(epoch, time);
+        self.keys.sweep(&head.state.keys);
+
+        let mut copies = Vec::new();
+        for piece in &batch.posted.pieces {
+            self.queue.handle_ordered(piece, context.now);
+            copies.extend(waiters_of(&self.waiters, piece.key).map(|(_, request)| *request));
+        }
+        for request in copies {
+            match self.keys.look_up(&request, &head.state.keys, epoch) {
+                Ok(known) if known.lines() < request.lines => {}
+                Ok(_) => self.queue.remove(id_of(&request), context.now),
+                Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
+            }
+        }
+        while let Some(oldest) =
+            self.queue.oldest().filter(|it| head.state.keys.is_too_late_for(it))
+        {
+            self.dismiss(id_of(&oldest), Some(PostOutcome::Stale), head, context);
+        }
+    }
+
+    /// Takes an epoch's answers. Epochs come in order.
+    pub(crate) fn handle_answered(
+        &mut self,
+        epoch: Epoch,
+        passages: Vec<Passage>,
+        head: &Head,
+        context: &mut Context,
+    ) {
+        let Some((_, pieces)) = self.running.pop_front_if(|(it, _)| *it == epoch) else { return };
+        let (mut passages, mut finished) = (passages.into_iter(), Vec::new());
+        for piece in pieces {
+            self.answers.add(epoch, piece, &mut passages);
+            for (&id, request) in waiters_of(&self.waiters, piece.key) {
+                // The log is read ahead, so the key may have been forgotten and even used again.
+                match self.keys.look_up(request, &head.state.keys, head.epoch) {
+                    Ok(known) if known.includes(piece) => {
+                        let outcomes = self.answers.of(piece, 0).expect("it has just been added");
+                        outcomes.for_each(|it| context.reply_to_post(request.ticket, it));
+                        let is_last = piece.first_line + piece.count >= request.lines;
+                        finished.extend(is_last.then_some((id, None)));
+                    }
+                    Ok(_) => {}
+                    Err(refusal) => finished.push((id, refusal)),
+                }
+            }
+        }
+        finished.into_iter().for_each(|(id, refusal)| self.dismiss(id, refusal, head, context));
+    }
+
+    /// Forgets a done epoch, and returns what a checkpoint must keep of it.
+    pub fn close(&mut self, epoch: Epoch, complete: Epoch) -> Option<KeyRecords> {
+        self.retire(complete);
+        self.unsaved.pop_front_if(|records| records.epoch == epoch)
+    }
+
+    /// Drops the answers that a complete checkpoint holds.
+    pub fn retire(&mut self, complete: Epoch) {
+        self.answers.retire(complete);
+    }
+
+    /// Whether the leading replica seems to lack the oldest request, as one does that hears no peer.
+    /// It has left that out for `patience`, or from more batches than can have been under way.
+    pub(crate) fn are_neglected(&self, patience: Duration, head: &Head, context: &Context) -> bool {
+        let (settings, waited) = (context.settings(), context.now - self.queue.served_at);
+        let is_left_out = self.queue.passed_over > settings.epochs_in_flight
+            && waited >= settings.takeover_after * LEFT_OUT_AFTER;
+        self.are_due(head, context) && (is_left_out || waited >= patience)
+    }
+}
+
+fn nearly(most: u64) -> u64 {
+    most - most / 8
+}
+
+fn id_of(request: &Request) -> CopyId {
+    (request.key, request.ticket)
+}
+
+fn waiters_of(
+    waiters: &BTreeMap<CopyId, Request>,
+    key: RequestKey,
+) -> impl Iterator<Item = (&CopyId, &Request)> {
+    waiters.range((key, Ticket::FIRST)..).take_while(move |((other, _), _)| *other == key)
+}

@@ -1,0 +1,188 @@
+//! Putting a batch's outcomes back into input order, as results and replies.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledgerline_protocol::batch::POSITIONS_PER_LANE;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Epoch, LaneId, NodeId, Reply, Results, Ticket, spilled};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Setup;
+use crate::posted::lines::{Lines, Passage};
+use crate::sequencer::declare::{Declared, Envelope};
+
+const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
+
+/// The outcomes of a batch's transactions, as they came back from the shards that ran them.
+pub(crate) struct Outcomes {
+    /// For each executor, its transactions' outcomes as byte strings, in their order, slice by slice.
+    pub bodies: Vec<Vec<Bytes>>,
+    /// For each transaction, the executor that has its outcome.
+    pub body_of: Vec<u16>,
+    /// The bytes of the events' rows and outcomes.
+    pub weight: u64,
+    /// A digest of the rows that they changed.
+    pub writes: u64,
+}
+
+/// All that a batch's clients get.
+#[derive(Default)]
+pub(crate) struct Answers {
+    /// How many events there were, and the bytes of their rows and outcomes.
+    pub ran: (usize, usize),
+    /// Of the outcomes and the writes. `None` if the batch has no event and no read.
+    pub digest: Option<u64>,
+    pub results: Vec<Results>,
+    /// The answers to posted requests, in the order of their pieces.
+    pub posted: Vec<Passage>,
+    pub replies: BTreeMap<NodeId, Vec<Reply>>,
+    pub rejections: BTreeMap<Vec<u8>, u32>,
+}
+
+pub(crate) fn answer(
+    setup: &Setup,
+    (epoch, lane): (Epoch, LaneId),
+    declared: &Declared,
+    first_results: &[u64],
+    outcomes: &Outcomes,
+) -> Result<Answers, Malformed> {
+    let mut bodies: Vec<_> = outcomes.bodies.iter().map(|all| (Reader(&[]), all.iter())).collect();
+    let mut body_of = outcomes.body_of.iter();
+    let mut next_outcome = || {
+        let body = body_of.next().and_then(|&body| bodies.get_mut(usize::from(body)));
+        let (body, later) = body.ok_or(Malformed("a transaction has no outcome"))?;
+        if body.is_empty()
+            && let Some(next) = later.next()
+        {
+            *body = Reader(spilled::check(next));
+        }
+        body.bytes()
+    };
+    let ran = (declared.events(), outcomes.weight as usize);
+    let mut answers = Answers { ran, ..Answers::default() };
+    let mut digest = outcomes.writes;
+    let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
+    let mut envelopes = Reader(&declared.envelopes);
+    let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
+    let (mut lines, publishes) = (Lines::new(&declared.pieces), setup.settings.publishes);
+
+    for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
+        let posted = partition.is_posted().then(|| posted_runs.next()).flatten();
+        let mut events = posted.map(|records| Reader(records));
+        let (mut first, end) = (first, first + u64::from(count));
+        let usual_bytes = if posted.is_some() && publishes { 320 } else { 176 };
+        while first < end {
+            let mut records = Vec::with_capacity((end - first) as usize * usual_bytes);
+            let mut count = 0;
+            while first + u64::from(count) < end
+                && records.len() < setup.layout.limits.results_bytes()
+            {
+                let envelope = Envelope::read(&mut envelopes)?;
+                let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+                digest = xxh3_64_with_seed(outcome, digest);
+                if let Some(rest) = outcome.strip_prefix(REJECTED) {
+                    answers
+                        .count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
+                }
+                let offset = posted.is_none().then_some(envelope.offset);
+                write_result(&mut json, (offset, envelope.id), epoch, position, outcome);
+                (position, count) = (position + 1, count + 1);
+                if let Some(events) = &mut events {
+                    lines.push(&json);
+                    if publishes {
+                        lines.wrap(&mut json, Record::read(events)?.payload);
+                    }
+                }
+                records.put_optional(envelope.id.filter(|_| publishes));
+                records.put_bytes(&json);
+            }
+            let keep = |bytes: Vec<u8>| match bytes.len() > count as usize * USUAL_OUTCOME_BYTES {
+                true => setup.spill.keep(bytes),
+                false => Bytes::from(bytes),
+            };
+            lines.finish(keep, &mut answers.posted);
+            if publishes || posted.is_some() {
+                answers.results.push(Results {
+                    partition,
+                    epoch,
+                    first,
+                    count,
+                    records: keep(records),
+                });
+            }
+            first += u64::from(count);
+        }
+    }
+    for (position, &ticket) in (position..).zip(&declared.reads) {
+        let (mut body, outcome) = (Vec::new(), next_outcome()?);
+        digest = xxh3_64_with_seed(outcome, digest);
+        // A deferred read has no outcome, and its reply has no body.
+        if !outcome.is_empty() {
+            body.put_number(epoch.0);
+            body.put_count(position);
+            body.extend_from_slice(outcome);
+        }
+        answers.reply(ticket, setup.spill_if_huge(body));
+    }
+    outcomes.bodies.iter().flatten().for_each(|body| _ = spilled::check(body));
+    answers.digest = (declared.events() + declared.reads.len() > 0).then_some(digest);
+    Ok(answers)
+}
+
+impl Answers {
+    fn count_rejection(&mut self, reason: &[u8]) {
+        match self.rejections.get_mut(reason) {
+            Some(count) => *count += 1,
+            None => _ = self.rejections.insert(reason.to_vec(), 1),
+        }
+    }
+
+    fn reply(&mut self, Ticket { node, number }: Ticket, body: Bytes) {
+        self.replies.entry(node).or_default().push(Reply { number, body });
+    }
+}
+
+#[inline]
+fn write_result(
+    json: &mut Vec<u8>,
+    (offset, id): (Option<i64>, Option<&[u8]>),
+    epoch: Epoch,
+    position: usize,
+    outcome: &[u8],
+) {
+    let mut digits = itoa::Buffer::new();
+    json.clear();
+    json.push(b'{');
+    if let Some(offset) = offset {
+        json.extend_from_slice(br#""offset":"#);
+        json.extend_from_slice(digits.format(offset).as_bytes());
+        json.push(b',');
+    }
+    json.extend_from_slice(br#""epoch":"#);
+    json.extend_from_slice(digits.format(epoch.0).as_bytes());
+    json.extend_from_slice(br#","position":"#);
+    json.extend_from_slice(digits.format(position).as_bytes());
+    if let Some(id) = id {
+        json.extend_from_slice(br#","id":"#);
+        write_string(json, id);
+    }
+    json.push(b',');
+    json.extend_from_slice(outcome);
+    json.push(b'}');
+}
+
+#[inline]
+fn write_string(json: &mut Vec<u8>, text: &[u8]) {
+    // Folding, unlike stopping at the first find, lets the compiler look at many bytes at once.
+    let needs_escapes = |any, &byte: &u8| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\');
+    if text.iter().fold(false, needs_escapes) {
+        serde_json::to_writer(json, &String::from_utf8_lossy(text)).expect("memory takes it");
+    } else {
+        json.push(b'"');
+        json.extend_from_slice(text);
+        json.push(b'"');
+    }
+}

@@ -1,0 +1,514 @@
+//! Cutting a lane's next batch out of what its sources hold.
+//!
+//! An idle ledger has no epochs. A sequencer with something to order begins one, and tells the
+//! other sequencers, which then owe a batch at once, even an empty one. So all lanes cut at about
+//! the same moment, and none waits in the log for the others. An epoch begins only when few enough
+//! are unfinished; under load that makes epochs longer, and the rest of the load waits in the
+//! sources.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::posted::{Piece, Pieces, Retention};
+use ledgerline_protocol::{
+    Chunk, Epoch, LaneId, LaneState, Message, Partition, Position, Proposal, Read,
+};
+
+use crate::context::Context;
+use crate::posted::posts::Posts;
+use crate::posted::request_keys::KeyTable;
+use crate::sequencer::clock::{Clock, IDLE_STEP};
+use crate::sequencer::head::Head;
+use crate::sequencer::leadership::Leadership;
+use crate::sequencer::queue::{Queue, Room};
+use crate::sequencer::reads::{MOST_READS, Reads};
+use crate::{Awaited, LogCommand, Stop};
+
+/// Until a batch has shown how many keys events declare, batches stay this small.
+const FIRST_BATCH_EVENTS: usize = 256;
+
+/// If the leading replica orders nothing of a partition for this many times the allowed silence,
+/// though this replica holds records of it, the leading replica probably cannot reach that source.
+const PATIENCE_WITH_A_SOURCE: u32 = 40;
+
+/// The wait before batches are appended again doubles each time, but no more often than this.
+const MOST_DOUBLINGS: u32 = 4;
+
+/// While requests wait for keys to be forgotten, an epoch moves the time on this often.
+const TICK: Duration = Duration::from_millis(100);
+
+/// The time between checkpoints while the order log is full. It takes several to let go of it.
+const CHECKPOINTS_WHILE_FULL: Duration = Duration::from_secs(1);
+
+/// The most decisions that wait for a batch. Whoever proposed one that is dropped asks again.
+const MOST_PROPOSALS: usize = 256;
+
+/// What the rest of the replica asks of its lanes.
+pub(crate) struct Pace {
+    /// The publisher is full, so there are no new events from sources.
+    pub has_backlog: bool,
+    /// Some node has no room for more until a checkpoint is complete, so new events wait for that.
+    pub is_full: bool,
+    /// The order log has room only for the batches that are under way, and for checkpoints.
+    pub log_is_full: bool,
+    /// No reads either, as their rows and payloads are kept too.
+    pub backpressure_on_reads: bool,
+    /// The time to leave between two epochs.
+    pub interval: Duration,
+    /// The last epoch that every shard is known to have done.
+    pub finished: Epoch,
+    /// A checkpoint at or after this epoch is wanted without waiting for its time.
+    pub checkpoint_wanted: Epoch,
+    /// A checkpoint is wanted at once, as the last of this configuration.
+    pub ends_configuration: bool,
+}
+
+pub(crate) struct Sequencer {
+    pub posts: Posts,
+    lane: LaneId,
+    queues: BTreeMap<Partition, Queue>,
+    reads: Reads,
+    proposals: Vec<Proposal>,
+    leadership: Leadership,
+    clock: Clock,
+    /// This replica's batches after the head, each following the one before.
+    under_way: VecDeque<UnderWay>,
+    /// When `under_way` last made headway or was appended again.
+    appended_at: Duration,
+    /// How often that wait has doubled. As in TCP, only a batch that needed no repeat ends this.
+    doublings: u32,
+    /// When siblings last heard of it.
+    announced_at: Duration,
+    batch_events: usize,
+    /// How many events like those that ran last fit into a batch.
+    runnable_events: usize,
+    /// Its part of an epoch's room, going by its part of the last epoch that it ran any events in.
+    earned_events: usize,
+    /// The last checkpoint that this lane named, and when that was read.
+    checkpoint: (Epoch, Duration),
+    /// The newest checkpoint that was complete when the lane last had a batch.
+    last_turn: Epoch,
+    deadline: Duration,
+}
+
+struct UnderWay {
+    header: Header,
+    digest: u64,
+    record: Bytes,
+    runs: Vec<Vec<Chunk>>,
+    reads: Vec<Read>,
+    is_repeated: bool,
+}
+
+impl Sequencer {
+    pub(crate) fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Sequencer {
+        let queues =
+            state.sources.iter().map(|s| (s.partition, Queue::new(s.partition, s.position)));
+        Sequencer {
+            posts: Posts::new(keys, state),
+            lane: state.lane,
+            queues: queues.collect(),
+            reads: Reads::new(context.settings().read_buffer_bytes),
+            proposals: Vec::new(),
+            leadership: Leadership::new(state.lane, context),
+            clock: Clock::resuming(state.time, context.now),
+            under_way: VecDeque::new(),
+            appended_at: context.now,
+            doublings: 0,
+            announced_at: context.now,
+            batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
+            runnable_events: usize::MAX,
+            earned_events: 0,
+            checkpoint: (context.done, context.now),
+            last_turn: context.complete,
+            deadline: Duration::MAX,
+        }
+    }
+
+    pub fn add_partition(&mut self, partition: Partition) {
+        self.queue(partition);
+    }
+
+    pub fn handle_chunk(&mut self, chunk: Chunk, context: &Context) -> Result<(), Stop> {
+        self.queue(chunk.partition).push(chunk, context.now)
+    }
+
+    pub fn handle_read(&mut self, read: Read, context: &Context) {
+        self.reads.push(read, context.now);
+    }
+
+    pub fn handle_proposal(&mut self, proposal: Proposal) {
+        if self.proposals.len() < MOST_PROPOSALS {
+            self.proposals.push(proposal);
+        }
+    }
+
+    pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
+        self.leadership.handle_announced(epoch, logged, context);
+    }
+
+    /// Keys are known only once a batch is declared, so each batch bounds the ones after it.
+    pub fn handle_declared(&mut self, events: usize, size: (usize, usize), context: &Context) {
+        if events > 0 {
+            let (settings, (keys, bytes)) = (context.settings(), size);
+            let most =
+                settings.batch_events.max(self.earned_events).min(POSITIONS_PER_LANE - MOST_READS);
+            let fitting = settings.batch_keys.saturating_mul(events) / keys.max(1);
+            let plannable = context.layout().declared_bytes() * 2 / 3 * events / bytes.max(1);
+            let fitting = fitting.min(plannable).min(self.runnable_events);
+            self.batch_events = fitting.min(self.batch_events * 2).clamp(1, most);
+        }
+    }
+
+    /// Likewise the bytes of rows and outcomes, which are known only once a batch has run.
+    pub fn handle_ran(&mut self, epoch: Epoch, (events, bytes): (usize, usize), context: &Context) {
+        if events > 0 {
+            // A lane's room grows to no more than twice what it has just used.
+            let room = context.settings().batch_events * usize::from(context.layout().lanes);
+            let all_events =
+                (context.open[&epoch].trace.all_events as usize).max(room / 2).max(events);
+            self.earned_events =
+                (room * events / all_events).min(context.settings().busy_batch_events);
+            let fitting = context.settings().batch_work_bytes.saturating_mul(events) / bytes.max(1);
+            self.runnable_events = fitting.max(1);
+            self.batch_events = self.batch_events.min(self.runnable_events);
+        }
+    }
+
+    pub(crate) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
+        let ours = self.under_way.pop_front_if(|ours| ours.digest == batch.digest);
+        if ours.as_ref().is_some_and(|ours| !ours.is_repeated) {
+            self.doublings = 0;
+        }
+        if ours.is_none() {
+            self.give_up_under_way(context.now);
+            self.last_turn = context.complete;
+            self.clock.set(batch.header.time, context.now);
+        }
+        self.clock.handle_ordered(batch.header.epoch, batch.header.time);
+        self.appended_at = context.now;
+        self.leadership.handle_ordered(batch.header.epoch, batch.header.leading_replica, context);
+        if batch.header.boundary.is_checkpoint() {
+            self.checkpoint = (batch.header.epoch, context.now);
+        }
+        for run in batch.runs.iter().filter(|run| !run.partition.is_posted()) {
+            self.queue(run.partition).handle_ordered(run.to, ours.is_some(), context.now);
+        }
+        let bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+        if batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2 {
+            self.posts.queue.passed_over += 1;
+        }
+        self.reads.handle_ordered(&batch.reads);
+        self.proposals.retain(|waiting| !batch.proposals.contains(waiting));
+    }
+
+    /// Another replica's batch counted, so none of those under way ever will.
+    fn give_up_under_way(&mut self, now: Duration) {
+        self.posts.queue.give_up_under_way();
+        self.posts.seals.give_up_under_way();
+        while let Some(lost) = self.under_way.pop_back() {
+            for chunks in lost.runs {
+                self.queue(chunks[0].partition).put_back(chunks);
+            }
+            self.reads.put_back(lost.reads, now);
+        }
+    }
+
+    pub(crate) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
+        self.deadline = Duration::MAX;
+        self.clock.handle_finished(pace.finished, context.now);
+        self.reads.drop_abandoned(context.now);
+        if head.at_end {
+            // A replica that lags would begin no epochs and publish late, so it takes no lane. It
+            // has all the batches that it needs in order to catch up.
+            let lags = head.epoch > context.done.plus(context.settings().epochs_in_flight);
+            if !self.is_leading(context) && !lags {
+                self.watch_leading_replica(head, pace, context);
+            }
+            if self.is_leading(context) {
+                self.append_due(head, pace, context);
+                self.repeat_under_way(context);
+            }
+        }
+        let queued_bytes: usize = self.queues.values().map(|queue| queue.bytes).sum();
+        let is_crowded = queued_bytes >= context.settings().lane_buffer_bytes;
+        self.queues.values_mut().for_each(|queue| queue.steer_reader(head, is_crowded, context));
+    }
+
+    pub fn is_leading(&self, context: &Context) -> bool {
+        !self.under_way.is_empty() || self.leadership.is_this_replica(context)
+    }
+
+    /// Whether it leads, and no sibling says that it does.
+    pub fn is_undisputed(&self, context: &Context) -> bool {
+        self.is_leading(context) && !self.leadership.has_announced()
+    }
+
+    pub fn queued_events(&self) -> usize {
+        self.queues.values().map(|queue| queue.events).sum::<usize>() + self.posts.queue.events
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
+    /// up the room that it made.
+    fn holds_events(&self, pace: &Pace, context: &Context) -> bool {
+        pace.log_is_full || (pace.is_full && self.last_turn == context.complete)
+    }
+
+    fn holds_sources(&self, pace: &Pace, context: &Context) -> bool {
+        pace.has_backlog || self.holds_events(pace, context)
+    }
+
+    /// Seals pass when reads do, as their clients wait to read.
+    fn has_seals(&self, head: &Head, pace: &Pace, context: &Context) -> bool {
+        !pace.backpressure_on_reads && self.posts.are_seals_due(head, context)
+    }
+
+    fn watch_leading_replica(&mut self, head: &Head, pace: &Pace, context: &Context) {
+        let due_at = match self.leadership.has_announced() {
+            true => Some(context.now),
+            false => self.due_at(head.epoch.next(), head, pace, context),
+        };
+        self.deadline = self.leadership.watch(due_at, context);
+        let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE
+            + self.leadership.hidden_for(context.now);
+        let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
+        if !self.holds_sources(pace, context)
+            && unserved_since.is_some_and(|since| since + patience <= context.now)
+        {
+            self.leadership.step_in();
+        }
+        if !self.holds_events(pace, context) && self.posts.are_neglected(patience, head, context) {
+            self.leadership.step_in();
+        }
+    }
+
+    fn append_due(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
+        self.deadline = loop {
+            let epoch = head.epoch.plus(self.under_way.len() as u64).next();
+            match self.due_at(epoch, head, pace, context) {
+                Some(due_at) if due_at <= context.now => self.append(epoch, head, pace, context),
+                due_at => break due_at.unwrap_or(Duration::MAX),
+            }
+        };
+    }
+
+    /// Keeps the batches under way from being forgotten, by the log or by siblings.
+    fn repeat_under_way(&mut self, context: &mut Context) {
+        let Some(newest) = self.under_way.back().map(|batch| batch.header.epoch) else { return };
+        if self.append_again_at(context) <= context.now {
+            self.appended_at = context.now;
+            self.doublings = (self.doublings + 1).min(MOST_DOUBLINGS);
+            for UnderWay { record, is_repeated, .. } in &mut self.under_way {
+                *is_repeated = true;
+                context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
+            }
+        }
+        let announce_every = context.settings().takeover_after / 2;
+        if self.announced_at + announce_every <= context.now {
+            self.announce(newest, context);
+        }
+        let repeat_at = self.append_again_at(context).min(self.announced_at + announce_every);
+        self.deadline = self.deadline.min(repeat_at);
+    }
+
+    fn append_again_at(&self, context: &Context) -> Duration {
+        self.appended_at + context.settings().append_again_after * (1 << self.doublings)
+    }
+
+    fn announce(&mut self, epoch: Epoch, context: &mut Context) {
+        self.announced_at = context.now;
+        context.tell(context.siblings(), Message::Appending(self.lane, epoch));
+    }
+
+    /// When the batch for `epoch` should be cut, if anything calls for one.
+    fn due_at(
+        &self,
+        epoch: Epoch,
+        head: &Head,
+        pace: &Pace,
+        context: &Context,
+    ) -> Option<Duration> {
+        if context.is_beyond_configuration(epoch) {
+            return None;
+        }
+        // Until every lane has checked the replay against its receipts, the rows may be wrong.
+        if head.replayed > context.done.min(pace.finished) {
+            return None;
+        }
+        if epoch <= context.begun {
+            return (epoch <= context.window_end()).then_some(context.now);
+        }
+        if epoch > context.done.plus(context.settings().epochs_in_flight) {
+            return None;
+        }
+        let has_events = !self.holds_sources(pace, context)
+            && self.queues.values().any(|queue| !queue.is_empty());
+        let has_reads = !pace.backpressure_on_reads && !self.reads.is_empty();
+        let has_posts = !self.holds_events(pace, context) && self.posts.are_due(head, context);
+        let has_orders = self.has_seals(head, pace, context) || !self.proposals.is_empty();
+        let wanted_at = match has_events || has_posts || has_reads || has_orders {
+            true => context.now,
+            // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
+            // would then come after it, and call for another.
+            false if !self.under_way.is_empty() => return None,
+            false => {
+                let needs_time =
+                    !self.holds_events(pace, context) && self.posts.need_time(head, context);
+                let tick_at = needs_time.then_some(context.begun_at + TICK);
+                self.checkpoint_due_at(epoch, pace, context).into_iter().chain(tick_at).min()?
+            }
+        };
+        // Waiting makes batches larger, unless they are full.
+        let least = context.settings().epoch_interval;
+        let is_full = self.queued_events() >= self.batch_events;
+        let interval = if is_full { least } else { pace.interval };
+        // Lanes take their turns a little apart, so that usually one begins and the others follow.
+        let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
+        Some(wanted_at.max(context.begun_at + interval + stagger))
+    }
+
+    /// From when on `epoch` should end in a checkpoint. One must complete before the next begins.
+    fn checkpoint_due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
+        let (last, last_at) = self.checkpoint;
+        let unfinished = last > context.complete
+            || self.under_way.iter().any(|b| b.header.boundary.is_checkpoint());
+        if self.lane != LaneId(0) || unfinished {
+            None
+        } else if pace.ends_configuration || pace.checkpoint_wanted > last {
+            Some(context.now)
+        } else {
+            let usual = (epoch > last.next()).then_some(context.settings().checkpoint_interval);
+            let idle = context.setup.application.expiring_tables().next().map(|_| IDLE_STEP);
+            let full = pace.log_is_full.then_some(CHECKPOINTS_WHILE_FULL);
+            usual.into_iter().chain(idle).chain(full).min().map(|interval| last_at + interval)
+        }
+    }
+
+    fn append(&mut self, epoch: Epoch, head: &Head, pace: &Pace, context: &mut Context) {
+        let boundary = match self.checkpoint_due_at(epoch, pace, context) {
+            Some(_) if pace.ends_configuration => Boundary::Configuration,
+            Some(due_at) if due_at <= context.now => Boundary::Checkpoint,
+            _ => Boundary::None,
+        };
+        let header = Header {
+            configuration: context.setup.configuration,
+            lane: self.lane,
+            epoch,
+            follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
+            leading_replica: context.setup.node.replica,
+            boundary,
+            time: self.clock.step(context.now),
+        };
+        if epoch > context.begun {
+            begin(epoch, context);
+        }
+        self.announce(epoch, context);
+        let last_author = self.leadership.last_author(context);
+        if last_author != context.setup.node && self.under_way.is_empty() {
+            context.note_arrival(epoch, Awaited::Takeover(self.lane, last_author));
+        }
+
+        let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
+        let reads = if pace.backpressure_on_reads {
+            Vec::new()
+        } else {
+            self.take_reads(&mut room, context)
+        };
+        let seals =
+            if self.has_seals(head, pace, context) { self.posts.seals.take() } else { Vec::new() };
+        let (pieces, posted_runs) = self.take_posts(&mut room, head, pace, context);
+        let pieces = Pieces { retention: Retention::of(context.settings()), pieces, seals };
+        let mut runs =
+            if self.holds_sources(pace, context) { Vec::new() } else { self.take_runs(room) };
+        self.last_turn = context.complete;
+        let source_runs = runs.len();
+        runs.extend(posted_runs);
+        let proposals = std::mem::take(&mut self.proposals);
+        let (record, digest) =
+            Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals, &pieces);
+        runs.truncate(source_runs);
+        context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
+        if self.under_way.is_empty() {
+            self.appended_at = context.now;
+        }
+        self.under_way.push_back(UnderWay {
+            header,
+            digest,
+            record,
+            runs,
+            reads,
+            is_repeated: false,
+        });
+    }
+
+    /// Reads get up to half of a batch.
+    fn take_reads(&mut self, room: &mut Room, context: &Context) -> Vec<Read> {
+        let (reads, bytes) = self.reads.take(room.bytes / 2, context.settings().batch_keys / 2);
+        room.bytes = room.bytes.saturating_sub(bytes);
+        reads
+    }
+
+    /// Posted events leave the sources up to half of the room, as far as those need it.
+    fn take_posts(
+        &mut self,
+        room: &mut Room,
+        head: &Head,
+        pace: &Pace,
+        context: &mut Context,
+    ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
+        if self.holds_events(pace, context) {
+            return Default::default();
+        }
+        let queues = self.queues.values().filter(|_| !self.holds_sources(pace, context));
+        let events = queues.clone().map(|queue| queue.events).sum::<usize>().min(room.events / 2);
+        let bytes = queues.map(|queue| queue.bytes).sum::<usize>().min(room.bytes / 2);
+        *room = Room { events: room.events - events, bytes: room.bytes - bytes };
+        let taken = self.posts.take(room, head, context);
+        *room = Room { events: room.events + events, bytes: (room.bytes + bytes).max(1) };
+        taken
+    }
+
+    /// Shares the room fairly: short queues go first, and leave what they don't need to the rest.
+    /// One large event can use it all up, so queues that were left out go before even those.
+    fn take_runs(&mut self, mut room: Room) -> Vec<Vec<Chunk>> {
+        let mut queues: Vec<_> = self.queues.values_mut().filter(|q| !q.is_empty()).collect();
+        queues.sort_by_key(|queue| (queue.times_left_out, std::cmp::Reverse(queue.bytes)));
+        let mut runs = Vec::new();
+        while let Some(queue) = queues.pop() {
+            let sharing = queues.len() + 1;
+            let events = (room.events / sharing).max(1);
+            let chunks = queue.take(Room { events, bytes: room.bytes.div_ceil(sharing) });
+            queue.times_left_out = if chunks.is_empty() { queue.times_left_out + 1 } else { 0 };
+            for chunk in &chunks {
+                room.events = room.events.saturating_sub(chunk.count);
+                room.bytes = room.bytes.saturating_sub(chunk.bytes());
+            }
+            runs.extend((!chunks.is_empty()).then_some(chunks));
+        }
+        runs
+    }
+
+    fn queue(&mut self, partition: Partition) -> &mut Queue {
+        self.queues.entry(partition).or_insert_with(|| Queue::new(partition, Position::START))
+    }
+}
+
+/// Begins an epoch, and tells the other sequencers. Siblings learn of it with the batch's
+/// announcement.
+fn begin(epoch: Epoch, context: &mut Context) {
+    context.learn_begun(epoch);
+    let layout = context.layout();
+    let mut sequencers: Vec<_> = layout.all_lanes().map(|lane| layout.sequencer_of(lane)).collect();
+    sequencers.dedup();
+    sequencers.retain(|&sequencer| sequencer != context.shard());
+    for sequencer in sequencers {
+        context.tell(context.layout().nodes_of(sequencer), Message::Begun(epoch));
+    }
+}

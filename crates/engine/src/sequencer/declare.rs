@@ -1,0 +1,253 @@
+//! Turning a batch's records into transactions with declared keys.
+
+use std::mem::MaybeUninit;
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
+use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Step, Ticket};
+
+use crate::Setup;
+use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
+use crate::planner::plan::Route;
+use crate::transaction::{Key, Transaction};
+
+/// An executor may [declare an event again](crate::planner::remainder), deeper in its stack and without a
+/// guard. So the first call gets this much less, and is the one to overflow.
+const SPARE_STACK_BYTES: usize = 32 << 10;
+
+/// A batch, made ready to be planned and run.
+///
+/// Its transactions are its events, less those rejected while being declared, and then its reads.
+pub(crate) struct Declared {
+    /// How many transactions there are.
+    pub count: usize,
+    /// What the planner needs: the epoch's boundary and time, whether keys are left out, and for each
+    /// transaction a count and that many [`Key`]s.
+    pub for_planner: Payload,
+    /// What an executor needs to run them all: each [`Transaction`].
+    pub for_executor: Bytes,
+    /// How many keys the events declare in all.
+    pub event_keys: usize,
+    /// What those keys take in memory, with what the events grew by in being packed.
+    pub event_bytes: usize,
+    /// The size of the batch's record.
+    pub batch_bytes: usize,
+    pub(crate) runs: Vec<(Partition, u32)>,
+    /// An [`Envelope`] for each event.
+    pub(crate) envelopes: Vec<u8>,
+    pub(crate) reads: Vec<Ticket>,
+    /// The records of each run of posted events.
+    pub(crate) posted: Vec<Bytes>,
+    /// How many of them each piece has.
+    pub(crate) pieces: Vec<u16>,
+}
+
+/// A batch's transactions, dealt out to their executors.
+pub(crate) struct Split {
+    pub payloads: Vec<Payload>,
+    /// For each transaction, the index of its payload.
+    pub executor_of: Vec<u16>,
+}
+
+impl Declared {
+    pub fn split(&self, (epoch, lane): (Epoch, LaneId), route: &Route) -> Result<Split, Malformed> {
+        let name =
+            |to: &ExecutorId| Name { epoch, slice: 0, step: Step::Events, from: lane.0, to: to.0 };
+        if let [only] = &route.executors[..] {
+            let payloads = vec![Payload::new(name(only), self.for_executor.clone())];
+            return Ok(Split { payloads, executor_of: vec![0; self.count] });
+        }
+        // Payloads are charged only for their length, so each gets no more room than it needs.
+        let (mut transactions, mut routed) =
+            (Reader(&self.for_executor), Reader(&route.executor_of));
+        let (mut parts, mut executor_of) = (vec![Vec::new(); route.executors.len()], Vec::new());
+        for _ in 0..self.count {
+            let (executor, start): (u16, _) = (routed.number()?, transactions.0);
+            Transaction::read(&mut transactions)?;
+            let part = parts
+                .get_mut(usize::from(executor))
+                .ok_or(Malformed("a route names no executor"))?;
+            part.push(&start[..start.len() - transactions.0.len()]);
+            executor_of.push(executor);
+        }
+        let payloads = route
+            .executors
+            .iter()
+            .zip(parts)
+            .map(|(to, part)| Payload::new(name(to), part.concat()));
+        Ok(Split { payloads: payloads.collect(), executor_of })
+    }
+
+    pub fn events(&self) -> usize {
+        self.runs.iter().map(|(_, count)| *count as usize).sum()
+    }
+}
+
+/// What stays with the sequencer while an event runs, to be put around its outcome.
+pub(crate) struct Envelope<'a> {
+    pub offset: i64,
+    pub id: Option<&'a [u8]>,
+    /// The outcome, if the event never became a transaction.
+    pub rejection: Option<&'a [u8]>,
+}
+
+impl<'a> Envelope<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        out.put_number(self.offset as u64);
+        out.put_optional(self.id);
+        out.put_optional(self.rejection);
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Envelope<'a>, Malformed> {
+        Ok(Envelope {
+            offset: reader.number()?,
+            id: reader.optional()?,
+            rejection: reader.optional()?,
+        })
+    }
+}
+
+pub(crate) fn declare(
+    Setup { application, layout, .. }: &Setup,
+    batch: &Batch,
+    guard: &dyn Guard,
+) -> Result<Declared, Unfinished> {
+    let spare = MaybeUninit::<[u8; SPARE_STACK_BYTES]>::uninit();
+    std::hint::black_box(&spare);
+    let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+    let mut out = Buffers {
+        keys: Vec::with_capacity(record_bytes / 2),
+        transactions: Vec::with_capacity(record_bytes),
+        envelopes: Vec::with_capacity(record_bytes / 3),
+        most_bytes: layout.declared_bytes(),
+        ..Buffers::default()
+    };
+    let Header { epoch, lane, boundary, time, .. } = batch.header;
+    out.keys.push(boundary as u8);
+    out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
+    out.keys.push(false.into());
+    let keys_start = out.keys.len();
+    for run in &batch.runs {
+        if usize::from(run.partition.stream.0) >= application.streams().len() {
+            return Err(Malformed("a batch holds events of an unknown stream").into());
+        }
+        let mut reader = Reader(&run.records);
+        for _ in 0..run.count {
+            out.add_event(application, guard, batch, run.partition, Record::read(&mut reader)?)?;
+        }
+    }
+    for read in &batch.reads {
+        out.count += 1;
+        let start = out.keys.len();
+        out.keys.put_count(read.keys.len());
+        for key in &read.keys {
+            // The gateway may run another build, which has yet to find that it misplaces this key.
+            let moved = application.placed_table_of(key).and_then(|table| table.moved(key));
+            Key { bytes: moved.as_ref().unwrap_or(key), writes: false }.write(&mut out.keys);
+        }
+        Transaction::Read(&out.keys[start..]).write(&mut out.transactions);
+    }
+    let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
+    // If the keys took too much, the later events are `Transaction::Undeclared`.
+    out.keys[keys_start - 1] = (out.event_bytes > out.most_bytes).into();
+    // Payloads may be kept until the next checkpoint, and are charged only for their length. They are
+    // copied, because the allocator shrinks a large buffer by splitting the huge pages under it.
+    let (keys, transactions) = (out.keys.to_vec(), out.transactions.to_vec());
+    let (from, to) = (lane.0, layout.planner_of(epoch).0);
+    let for_planner = Payload::new(Name { epoch, slice: 0, step: Step::Declare, from, to }, keys);
+    Ok(Declared {
+        count: out.count,
+        for_planner,
+        for_executor: transactions.into(),
+        event_keys: out.event_keys,
+        event_bytes: out.event_bytes,
+        batch_bytes: batch.bytes,
+        runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
+        envelopes: out.envelopes,
+        reads: batch.reads.iter().map(|read| read.ticket).collect(),
+        posted: posted.map(|run| run.records.clone()).collect(),
+        pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),
+    })
+}
+
+#[derive(Default)]
+struct Buffers {
+    count: usize,
+    event_keys: usize,
+    event_bytes: usize,
+    most_bytes: usize,
+    keys: Vec<u8>,
+    transactions: Vec<u8>,
+    envelopes: Vec<u8>,
+    declaration: Declaration,
+    events: u32,
+    /// An event's [`Origin`] and packed form.
+    parcel: Vec<u8>,
+}
+
+impl Buffers {
+    #[inline]
+    fn add_event(
+        &mut self,
+        application: &Application,
+        guard: &dyn Guard,
+        batch: &Batch,
+        partition: Partition,
+        record: Record,
+    ) -> Result<(), Unfinished> {
+        let origin = Origin { place: self.events, partition, offset: record.offset };
+        self.events += 1;
+        let kind = CallKind::Declare { batch: batch.digest };
+        let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
+        let event = if let EventPayload::Value(value) = record.payload { value } else { &[] };
+        let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
+        let declaration = &mut self.declaration;
+        let (id, rejection) = match guard.enter(&call) {
+            Ruling::Run => {
+                application.declare(partition.stream, record.payload, declaration);
+                if !guard.leave() {
+                    return Err(Unfinished::Held);
+                }
+                (declaration.id().map(str::as_bytes), declaration.rejection())
+            }
+            Ruling::Reject => (None, Some(POISON)),
+            Ruling::Hold => return Err(Unfinished::Held),
+        };
+        Envelope { offset: record.offset, id, rejection }.write(&mut self.envelopes);
+        if rejection.is_none() {
+            self.count += 1;
+            self.event_keys += declaration.keys().len();
+            let start = self.keys.len();
+            self.keys.put_count(declaration.keys().len());
+            for (bytes, writes) in declaration.keys() {
+                Key { bytes, writes }.write(&mut self.keys);
+            }
+            let key_bytes = self.keys.len() - start;
+            // The packed event has a copy of the keys.
+            self.event_bytes += declaration.keys().len() * KEY_OVERHEAD_BYTES
+                + (key_bytes + declaration.packed().len())
+                    .saturating_sub(event.len())
+                    .max(key_bytes);
+            self.parcel.clear();
+            origin.write(&mut self.parcel);
+            if self.event_bytes <= self.most_bytes {
+                self.parcel.extend_from_slice(declaration.packed());
+                Transaction::Event(partition.stream, &self.parcel).write(&mut self.transactions);
+            } else {
+                self.keys.truncate(start);
+                self.keys.put_count(0);
+                self.parcel.extend_from_slice(event);
+                Transaction::Undeclared(partition.stream, &self.parcel)
+                    .write(&mut self.transactions);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! One lane, as a replica of its sequencer sees it: reading its batches, and appending new ones.
+//!
+//! Reading alone decides the order. A batch counts if it is the first with the next epoch number
+//! that names the batch before it; all others are skipped, the same on every replica. So any
+//! replica may append at any time, and a wrong guess about who should costs only a wasted record.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Reply, StreamTopic, Ticket,
+};
+
+use crate::context::Context;
+use crate::posted::lines::Passage;
+use crate::posted::request_keys::KeyTable;
+use crate::sequencer::cutter::{Pace, Sequencer};
+use crate::sequencer::head::Head;
+use crate::sequencer::receipts::Receipts;
+use crate::{LogCommand, Stop};
+
+pub(crate) struct Lane {
+    pub sequencer: Sequencer,
+    pub receipts: Receipts,
+    head: Head,
+    /// Batches that count, and are beyond the window.
+    waiting: VecDeque<Ordered>,
+    /// The decisions that are logged in epochs that are not done. They are acknowledged only then,
+    /// as a batch may still be dropped with its configuration.
+    proposed: VecDeque<(Epoch, Ticket)>,
+    next_offset: i64,
+    reading: bool,
+    /// Whether that read passes over the batches, for want of room.
+    only_receipts: bool,
+    /// Whether the last answer was at the lane's end. If so, the next comes only with a new record.
+    read_to_end: bool,
+    /// Whether it has been read to its end at least once.
+    pub reached_end: bool,
+    /// See [`Input::LogEndsAt`](crate::Input::LogEndsAt).
+    pub ends_at: Option<Epoch>,
+}
+
+/// A batch that counts.
+pub(crate) struct Ordered {
+    pub batch: Batch,
+    /// For each run, how many results its partition had before it.
+    pub first_results: Vec<u64>,
+    pub state_after: LaneState,
+}
+
+impl Lane {
+    pub fn new(state: LaneState, keys: KeyTable, context: &Context) -> Lane {
+        Lane {
+            sequencer: Sequencer::new(&state, keys, context),
+            receipts: Receipts::new(state.lane, state.log_offset),
+            next_offset: state.log_offset,
+            head: Head { epoch: context.done, state, at_end: false, replayed: context.done },
+            waiting: VecDeque::new(),
+            proposed: VecDeque::new(),
+            reading: false,
+            only_receipts: false,
+            read_to_end: false,
+            reached_end: false,
+            ends_at: None,
+        }
+    }
+
+    pub fn id(&self) -> LaneId {
+        self.head.state.lane
+    }
+
+    /// The last epoch whose batch has been read.
+    pub fn logged(&self) -> Epoch {
+        self.head.epoch
+    }
+
+    /// About how many keys of posted requests it remembers.
+    pub fn remembered_keys(&self) -> u64 {
+        self.head.state.keys.pieces()
+    }
+
+    /// Whether this replica lacks some of those keys.
+    pub fn lacks_keys(&self) -> bool {
+        self.sequencer.posts.lacks_keys(&self.head)
+    }
+
+    pub fn handle_post(&mut self, post: Post, context: &mut Context) {
+        let leads = self.speaks_for_lane(post.request.after, context);
+        self.sequencer.posts.handle_post(post, &self.head, leads, context);
+    }
+
+    pub fn handle_inquiry(&mut self, inquiry: Inquiry, context: &mut Context) {
+        let leads = self.speaks_for_lane(inquiry.request.after, context);
+        self.sequencer.posts.handle_inquiry(inquiry, &self.head, leads, context);
+    }
+
+    /// Whether this replica leads the lane. One that has been cut off may only think so, which shows
+    /// when it has not read as far as the gateway that asks.
+    fn speaks_for_lane(&self, gateway_has: Epoch, context: &Context) -> bool {
+        self.sequencer.is_undisputed(context) && self.head.epoch >= gateway_has
+    }
+
+    /// Takes an epoch's answers to posted events.
+    pub fn handle_answered(&mut self, epoch: Epoch, passages: Vec<Passage>, context: &mut Context) {
+        self.sequencer.posts.handle_answered(epoch, passages, &self.head, context);
+    }
+
+    pub fn handle_records(
+        &mut self,
+        records: Vec<(i64, Bytes)>,
+        at_end: bool,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        self.reading = false;
+        self.receipts.reached_end |= at_end;
+        let lane = self.id();
+        for (offset, record) in records {
+            if offset < self.next_offset {
+                continue;
+            }
+            let corrupt = |error| {
+                Stop::Corrupt(format!(
+                    "the record at offset {offset} of lane {lane} is bad: {error}"
+                ))
+            };
+            self.receipts.search((offset, &record), context).map_err(corrupt)?;
+            if self.only_receipts {
+                continue;
+            }
+            self.next_offset = offset + 1;
+            let batch = Batch::decode(context.setup.ledger, &record).map_err(corrupt)?;
+            // Such a batch may hold events of a stream that this configuration does not have.
+            context.configuration_is_over |= batch
+                .as_ref()
+                .is_some_and(|it| it.header.configuration > context.setup.configuration);
+            if context.configuration_is_over {
+                self.read_to_end = false;
+                return Ok(());
+            }
+            if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
+                self.check_runs(&batch, context.layout())?;
+                self.accept(batch, context);
+            }
+        }
+        self.read_to_end = at_end && self.next_offset == self.receipts.next_offset;
+        self.reached_end |= self.read_to_end;
+        Ok(())
+    }
+
+    fn counts(&self, batch: &Batch) -> bool {
+        let lane = (self.id(), self.head.state.dealt_in);
+        batch.follows(lane, self.head.epoch, self.head.state.digest)
+            && self.ends_at.is_none_or(|last| batch.header.epoch <= last)
+    }
+
+    fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {
+        let is_ours = |partition| layout.knows(partition) && layout.lane_of(partition) == self.id();
+        if batch.runs.iter().all(|run| is_ours(run.partition)) {
+            return Ok(());
+        }
+        let (lane, epoch) = (self.id(), batch.header.epoch);
+        Err(Stop::Corrupt(format!("batch {epoch} of lane {lane} has events of another lane")))
+    }
+
+    fn accept(&mut self, mut batch: Batch, context: &mut Context) {
+        let Head { epoch, state, replayed, .. } = &mut self.head;
+        *epoch = batch.header.epoch;
+        if !self.reached_end {
+            *replayed = *epoch;
+        }
+        batch.header.time = super::clock::bounded(batch.header.time, state.time);
+        if self.ends_at == Some(*epoch) {
+            batch.header.boundary = batch.header.boundary.max(Boundary::Checkpoint);
+        }
+        state.time = batch.header.time;
+        state.digest = batch.digest;
+        state.log_offset = self.next_offset;
+        // A batch may be cut just before a topic is replaced, and run after that. Its events count,
+        // but its offsets mean nothing in the new topic.
+        let cut_in = batch.header.configuration;
+        for run in batch.runs.iter_mut().filter(|run| !run.partition.is_posted()) {
+            let mut before = state.source_mut(run.partition).position;
+            if cut_in < state.topic_since(StreamTopic::Source(run.partition.stream)) {
+                run.to = before;
+            }
+            before.trail.extend(run.to.trail.iter().copied());
+            run.to.trail = before.trail;
+        }
+        let first_results = batch.runs.iter().map(|run| {
+            if run.partition.is_posted() {
+                return state.posted.get(&run.partition.stream).copied().unwrap_or(0);
+            }
+            let source = state.source_mut(run.partition);
+            let first = source.results;
+            source.position = run.to;
+            source.results += u64::from(run.count);
+            first
+        });
+        let first_results = first_results.collect();
+        for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
+            if cut_in >= state.topic_since(decision.topic()) && !state.decisions.contains(&decision)
+            {
+                state.decisions.push(decision.clone());
+                context.log(LogCommand::Decided(decision));
+            }
+            self.proposed.push_back((*epoch, ticket));
+        }
+        context.learn_begun(*epoch);
+        if batch.header.boundary == Boundary::Configuration {
+            context.last = Some(*epoch);
+        }
+        self.sequencer.handle_ordered(&batch, context);
+        self.sequencer.posts.handle_ordered(&batch, &mut self.head, context);
+        let state_after = self.head.state.clone();
+        self.waiting.push_back(Ordered { batch, first_results, state_after });
+    }
+
+    /// The next batch, if there is room for its epoch.
+    pub fn next_ordered(&mut self, has_room: impl Fn(Epoch) -> bool) -> Option<Ordered> {
+        self.waiting.pop_front_if(|ordered| has_room(ordered.batch.header.epoch))
+    }
+
+    /// When to [`advance`](Lane::advance) again at the latest.
+    pub fn deadline(&self) -> Duration {
+        self.sequencer.deadline().min(self.receipts.deadline())
+    }
+
+    /// Reads on if there is room, and appends if it is time.
+    pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
+        while let Some((_, ticket)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
+            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
+        }
+        self.sequencer.posts.seals.acknowledge(context);
+        // Without room the log goes on unread, and this replica is in no position to append.
+        let waiting_bytes: usize = self.waiting.iter().map(|it| it.batch.bytes).sum();
+        let has_room = self.head.epoch < context.window_end()
+            && waiting_bytes < context.settings().lane_buffer_bytes;
+        self.head.at_end = self.read_to_end && has_room;
+        // Only receipts make room, and they may lie any distance ahead, as in a replay that appends
+        // them anew.
+        if !self.reading && (has_room || self.receipts.are_sought(context)) {
+            (self.reading, self.only_receipts) = (true, !has_room);
+            let offset = if has_room { self.next_offset } else { self.receipts.next_offset };
+            context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });
+        }
+        self.receipts.advance(context);
+        self.sequencer.advance(&self.head, pace, context);
+    }
+}

@@ -1,0 +1,222 @@
+//! The records of one source partition that have been read and are not yet in the order log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{Chunk, Partition, Position};
+
+use crate::context::Context;
+use crate::sequencer::head::Head;
+use crate::{LogCommand, Stop};
+
+pub(crate) struct Queue {
+    partition: Partition,
+    chunks: VecDeque<Chunk>,
+    /// Everything before this is ordered, in a batch under way, or in `chunks`.
+    tail: Position,
+    pub events: usize,
+    pub bytes: usize,
+    /// Since when it has held something of which nothing was ordered.
+    pub unserved_since: Option<Duration>,
+    /// How many batches in a row have had no room left for it.
+    pub times_left_out: u64,
+    reader: ReaderState,
+    /// Whether the reader must be told to go back to `tail`.
+    must_rewind: bool,
+    /// Whether it ever had to. What it had sent by then may begin beyond `tail`.
+    has_rewound: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReaderState {
+    Paused,
+    Following,
+    /// Following, but a sibling has ordered records that it has yet to read.
+    Overtaken,
+}
+
+/// How much more a batch may take.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    pub events: usize,
+    pub bytes: usize,
+}
+
+impl Queue {
+    pub fn new(partition: Partition, ordered: Position) -> Queue {
+        Queue {
+            partition,
+            chunks: VecDeque::new(),
+            tail: ordered,
+            events: 0,
+            bytes: 0,
+            unserved_since: None,
+            times_left_out: 0,
+            reader: ReaderState::Paused,
+            must_rewind: false,
+            has_rewound: false,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    pub fn push(&mut self, mut chunk: Chunk, now: Duration) -> Result<(), Stop> {
+        if departs(&chunk, self.tail) || (self.has_rewound && chunk.from > self.tail) {
+            self.rewind_reader();
+            return Ok(());
+        }
+        if chunk.from > self.tail {
+            let (partition, tail, from) = (self.partition, self.tail, chunk.from);
+            return Err(Stop::Corrupt(format!("{partition:?} skipped from {tail:?} to {from:?}")));
+        }
+        if chunk.to > self.tail {
+            drop_before(&mut chunk, self.tail);
+            self.tail = chunk.to;
+            self.unserved_since.get_or_insert(now);
+            self.add(&chunk);
+            self.chunks.push_back(chunk);
+        }
+        Ok(())
+    }
+
+    /// Removes records from the front until `room` is used up; the last one may overfill it.
+    pub fn take(&mut self, mut room: Room) -> Vec<Chunk> {
+        let mut taken = Vec::new();
+        while room.events > 0 && room.bytes > 0 {
+            let Some(mut chunk) = self.pop() else { break };
+            if chunk.count > room.events || chunk.bytes() > room.bytes {
+                let fits = |count, bytes, _| count < room.events && bytes < room.bytes;
+                if let Some(rest) = split_off(&mut chunk, fits) {
+                    self.put_back(vec![rest]);
+                }
+            }
+            room.events -= chunk.count;
+            room.bytes = room.bytes.saturating_sub(chunk.bytes());
+            taken.push(chunk);
+        }
+        taken
+    }
+
+    /// Undoes the latest [`Queue::take`], whose batch will not count.
+    pub fn put_back(&mut self, chunks: Vec<Chunk>) {
+        for chunk in chunks.into_iter().rev() {
+            self.add(&chunk);
+            self.chunks.push_front(chunk);
+        }
+    }
+
+    /// Drops what the order log now holds.
+    pub fn handle_ordered(&mut self, ordered: Position, is_ours: bool, now: Duration) {
+        // What was read from another log says nothing of what follows `ordered`. After a batch of
+        // our own the tail must not step back, as the batches under way hold records before it.
+        let is_other_log = !is_ours && self.chunks.iter().any(|it| departs(it, ordered));
+        while let Some(mut chunk) = self.pop() {
+            if chunk.to > ordered && !is_other_log {
+                drop_before(&mut chunk, ordered);
+                self.put_back(vec![chunk]);
+                break;
+            }
+        }
+        self.unserved_since = (!self.is_empty()).then_some(now);
+        if is_other_log {
+            self.tail = ordered;
+            self.rewind_reader();
+        } else if ordered > self.tail {
+            self.tail = ordered;
+            self.recall_reader();
+        }
+    }
+
+    fn rewind_reader(&mut self) {
+        (self.must_rewind, self.has_rewound) = (true, true);
+        self.recall_reader();
+    }
+
+    /// Has the reader told once more where to follow from.
+    fn recall_reader(&mut self) {
+        if self.reader == ReaderState::Following {
+            self.reader = ReaderState::Overtaken;
+        }
+    }
+
+    /// Pauses the reader when the queue or its lane is full, or a sibling has taken the lane far ahead. It
+    /// follows only from the log's end, as what lies before that is ordered already, and may have
+    /// been deleted from the source.
+    pub fn steer_reader(&mut self, head: &Head, is_crowded: bool, context: &mut Context) {
+        let is_left_behind = head.epoch > context.window_end();
+        if is_left_behind || is_crowded || self.bytes >= context.settings().source_buffer_bytes {
+            if self.reader != ReaderState::Paused {
+                self.reader = ReaderState::Paused;
+                context.log(LogCommand::Pause(self.partition));
+            }
+        } else if head.at_end && self.reader != ReaderState::Following {
+            self.reader = ReaderState::Following;
+            let (partition, from) = (self.partition, self.tail);
+            context.log(match std::mem::take(&mut self.must_rewind) {
+                true => LogCommand::Rewind { partition, from },
+                false => LogCommand::Follow { partition, from },
+            });
+        }
+    }
+
+    fn add(&mut self, chunk: &Chunk) {
+        self.events += chunk.count;
+        self.bytes += chunk.bytes();
+    }
+
+    fn pop(&mut self) -> Option<Chunk> {
+        let chunk = self.chunks.pop_front()?;
+        self.events -= chunk.count;
+        self.bytes -= chunk.bytes();
+        Some(chunk)
+    }
+}
+
+/// Whether a chunk was read from another log than the one in which `position` was reached.
+///
+/// Within one log, leader epochs and offsets put records in the same order. Where they do not, a tail
+/// was lost or a leader epoch is damaged, and only a reader that starts at `position` can tell which.
+fn departs(chunk: &Chunk, position: Position) -> bool {
+    let Chunk { from, to, .. } = chunk;
+    let may_repeat = || {
+        to.leader_epoch > position.leader_epoch
+            && chunk.records().next().map_or(to.offset - 1, |(first, _)| first) < position.offset
+    };
+    let may_skip = || from.leader_epoch < position.leader_epoch && from.offset > position.offset;
+    to.trail.contradicts(&position.trail)
+        || (*from != position && *to > position && (may_repeat() || may_skip()))
+}
+
+/// Drops the records before `position`, which is before the chunk's end.
+fn drop_before(chunk: &mut Chunk, position: Position) {
+    if chunk.from < position {
+        let to = chunk.to;
+        let rest = split_off(chunk, |_, _, after| after <= position);
+        let (count, records) = rest.map(|rest| (rest.count, rest.records)).unwrap_or_default();
+        *chunk = Chunk { partition: chunk.partition, from: position, to, count, records };
+    }
+}
+
+/// Keeps records while `keep` says so, given the count and bytes kept so far and the position
+/// after the record. Returns the others, if there are any.
+fn split_off(chunk: &mut Chunk, keep: impl Fn(usize, usize, Position) -> bool) -> Option<Chunk> {
+    let (mut count, mut bytes, mut end) = (0, 0, chunk.from);
+    let mut reader = Reader(&chunk.records);
+    while count < chunk.count {
+        let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
+        let after = Position::new(chunk.to.leader_epoch, record.offset + 1);
+        if !keep(count, bytes, after) {
+            let (records, end) =
+                (chunk.records.split_off(bytes), Position { trail: chunk.to.trail, ..end });
+            let rest = Chunk { from: end, count: chunk.count - count, records, ..*chunk };
+            (chunk.to, chunk.count) = (end, count);
+            return Some(rest);
+        }
+        (count, bytes, end) = (count + 1, chunk.bytes() - reader.0.len(), after);
+    }
+    None
+}

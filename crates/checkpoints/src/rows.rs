@@ -68,7 +68,7 @@ pub struct Rows {
     cursors: Vec<Cursor>,
     unpacker: Unpacker,
     /// The current batch, layer by layer.
-    batch: Vec<Place>,
+    batch: Vec<RowSpan>,
     /// The indexes of those of its rows that count, in key order, and how many were given out.
     order: Vec<u64>,
     given: usize,
@@ -82,14 +82,14 @@ pub struct Rows {
 }
 
 /// Where a row lies in a cursor's block.
-struct Place {
+struct RowSpan {
     cursor: u32,
     key: Range<u32>,
     /// `None` if it is deleted or has expired.
     value_end: Option<u32>,
 }
 
-impl Place {
+impl RowSpan {
     #[inline]
     fn row<'a>(&self, cursors: &'a [Cursor]) -> Row<'a> {
         let (raw, key_end) = (&cursors[self.cursor as usize].raw, self.key.end as usize);
@@ -139,7 +139,7 @@ impl Rows {
                 let key_end = (left.start - value.map_or(0, <[u8]>::len)) as u32;
                 let value = value.filter(|row| self.time.is_none_or(|now| !now.has_expired(row)));
                 let value_end = value.map(|_| left.start as u32);
-                batch.push(Place { cursor, key: key_end - key.len() as u32..key_end, value_end });
+                batch.push(RowSpan { cursor, key: key_end - key.len() as u32..key_end, value_end });
                 order.push(number);
             }
         }

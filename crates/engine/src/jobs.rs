@@ -8,7 +8,6 @@ use ledgerline_protocol::{Epoch, LaneId, Malformed};
 use crate::executor::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::planner::Planned;
-use crate::posted::lines::Passage;
 use crate::sequencer::answer::Answers;
 use crate::sequencer::declare::{Declared, Split};
 

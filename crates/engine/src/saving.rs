@@ -55,7 +55,7 @@ impl Saving {
         self.results.extend(results);
         self.keys.extend(keys);
         shard.rows.prepare_for_checkpoint();
-        if let Some(rows) = shard.rows.sealed_at(epoch, &shard.context) {
+        if let Some(rows) = shard.rows.frozen_at(epoch, &shard.context) {
             let previous = std::mem::replace(&mut self.passed, epoch);
             let (results, keys) =
                 (std::mem::take(&mut self.results), std::mem::take(&mut self.keys));

@@ -33,7 +33,7 @@ pub use decision::{Decision, Proposal};
 pub use ids::{Epoch, ExecutorId, LaneId, NodeId, Partition, RangeId, ShardId, Ticket};
 pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
-pub use mark::{Mark, Marks, Place, Published, Sequence};
+pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
 pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,

@@ -24,7 +24,7 @@ impl Sequence {
 
 /// A place between two batches of a results partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
+pub struct TopicOffset {
     /// The offset of the record after it.
     pub offset: u64,
     /// The leader epoch of the record before it, if there is one. With it, a broker can tell
@@ -39,7 +39,7 @@ pub struct Mark {
     /// How many results are published.
     pub count: u64,
     /// Up to where they were counted. It was under the high watermark.
-    pub place: Place,
+    pub place: TopicOffset,
     /// What the broker expected next at that place.
     pub next: Sequence,
 }
@@ -65,7 +65,7 @@ impl Mark {
         let leader_epoch = reader.number::<u32>()?.checked_sub(1).map(u32::cast_signed);
         let epoch = reader.number::<u16>()?.cast_signed();
         let next = Sequence { epoch, number: reader.number::<u32>()?.cast_signed() };
-        Ok(Mark { count, place: Place { offset, leader_epoch }, next })
+        Ok(Mark { count, place: TopicOffset { offset, leader_epoch }, next })
     }
 }
 

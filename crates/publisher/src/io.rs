@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Epoch, Partition, Results, StreamTopic};
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Marks, Place, Published, Sequence};
+use crate::{Mark, Marks, Published, Sequence, TopicOffset};
 
 /// A Kafka broker's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,7 +30,7 @@ pub struct Look {
     /// The read must fail unless the partition still has this leader.
     pub leader: Leader,
     /// Where to fetch batches from, if any are wanted.
-    pub from: Option<Place>,
+    pub from: Option<TopicOffset>,
     /// Whether [`End::producer`] is wanted in any case.
     pub wants_producer: bool,
 }
@@ -85,7 +85,7 @@ pub enum Author {
     Ledger {
         /// The batch's sequence.
         sequence: Sequence,
-        /// [`Batch::first`], if the batch bears a seal that proves it to be the ledger's.
+        /// [`Batch::first`], if the batch bears a signature that proves it to be the ledger's.
         first: Option<u64>,
     },
     /// Anybody else.

@@ -39,7 +39,7 @@ pub use io::{
     Author, Batch, Broker, Doubt, End, Found, Hold, Input, Leader, Look, Outcome, Output, Request,
     Settings, Stored,
 };
-pub use ledgerline_protocol::{Mark, Marks, Place, Published, Sequence};
+pub use ledgerline_protocol::{Mark, Marks, Published, Sequence, TopicOffset};
 use outlet::{Need, Outlet};
 
 /// The publishing side of one node. Times are spans since any fixed moment.
@@ -246,7 +246,7 @@ impl Publisher {
                 Some(&Outcome::Committed { offset }) if !outlet.has_counted(offset) => {
                     let records = counts.end - counts.start;
                     let place =
-                        Place { offset: offset + records, leader_epoch: Some(leader.epoch) };
+                        TopicOffset { offset: offset + records, leader_epoch: Some(leader.epoch) };
                     let mark = Mark { count: counts.end, place, next: sequence.after(records) };
                     outlet.wrote(mark, sent.at, now, &self.settings)
                 }

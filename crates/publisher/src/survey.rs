@@ -6,7 +6,7 @@
 //! of them: the survey *searches* ever longer stretches before the end.
 
 use crate::io::{Author, Doubt, End, Found, Stored};
-use crate::{Mark, Place, Sequence};
+use crate::{Mark, Sequence, TopicOffset};
 
 /// Each pass of a search reaches this many times further back than the one before.
 const SEARCH_GROWTH: u64 = 4;
@@ -26,7 +26,7 @@ pub(crate) struct Survey {
     /// Where the partition's results begin. Nothing before it is ever read.
     pub origin: Mark,
     /// Where to read next. `None` until a search has learnt where the partition ends.
-    at: Option<Place>,
+    at: Option<TopicOffset>,
     /// What the last batch under the ledger's producer id left the broker expecting.
     next: Sequence,
     /// The last place with a proven count. It is `at`, unless there is a doubt.
@@ -96,7 +96,7 @@ impl Survey {
     }
 
     /// Where the read that is about to be sent begins. Only its answer may move the survey.
-    pub fn begin_read(&mut self) -> Option<Place> {
+    pub fn begin_read(&mut self) -> Option<TopicOffset> {
         if let Some(mark) = self.offered.take() {
             self.resume_from(mark);
         }
@@ -135,7 +135,7 @@ impl Survey {
 
     fn search_before(&mut self, offset: u64, reach: u64) {
         let offset = offset.saturating_sub(reach).max(self.origin.place.offset);
-        (self.at, self.next) = (Some(Place { offset, leader_epoch: None }), self.origin.next);
+        (self.at, self.next) = (Some(TopicOffset { offset, leader_epoch: None }), self.origin.next);
         self.proven = Some(self.origin).filter(|origin| offset == origin.place.offset);
         self.doubt = self.proven.is_none().then_some(Doubt::Deleted);
         self.search = Some((offset, reach));
@@ -148,7 +148,7 @@ impl Survey {
         if offset > place.offset {
             self.doubt.get_or_insert(Doubt::Deleted);
         }
-        self.at = Some(Place { offset: batch.offsets.end, leader_epoch: batch.leader_epoch });
+        self.at = Some(TopicOffset { offset: batch.offsets.end, leader_epoch: batch.leader_epoch });
         let own = match batch.author {
             Author::Foreign => None,
             Author::Unknown => {
@@ -171,7 +171,7 @@ impl Survey {
     /// Steps over records that Kafka has deleted unread. If the broker still expects the sequence
     /// that it did before them, none of them was the ledger's.
     fn pass_deleted(&mut self, start: u64, producer: Option<Sequence>) {
-        (self.at, self.search) = (Some(Place { offset: start, leader_epoch: None }), None);
+        (self.at, self.search) = (Some(TopicOffset { offset: start, leader_epoch: None }), None);
         if self.doubt.is_none() && producer == Some(self.next) {
             self.proven = Some(self.reached());
         } else {

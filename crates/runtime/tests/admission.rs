@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, poll};
 use ledgerline_protocol::{Epoch, Layout, Settings};
-use ledgerline_runtime::gateway::{Place, Window};
+use ledgerline_runtime::gateway::{Permit, Window};
 
 /// What a request of a thousand small events counts for.
 const REQUEST_BYTES: usize = 400_000;
@@ -24,7 +24,7 @@ fn window(request_memory_bytes: usize) -> Arc<Window> {
     window
 }
 
-fn fill(window: &Arc<Window>) -> Vec<Place> {
+fn fill(window: &Arc<Window>) -> Vec<Permit> {
     let enter = || tokio::task::unconstrained(window.enter(REQUEST_BYTES)).now_or_never();
     std::iter::from_fn(|| enter().flatten()).collect()
 }

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 const LEDGER: u64 = 7;
 /// What follows the last batch of a synced segment.
-const SEAL_BYTES: usize = 32;
+const SYNC_MARKER_BYTES: usize = 32;
 
 fn new_log() -> (TempDir, Segments) {
     let folder = TempDir::new().unwrap();
@@ -88,7 +88,7 @@ fn a_change_to_any_byte_of_an_acknowledged_batch_is_refused() {
     log.append(&[batch(0, 40)]).unwrap();
     log.append(&[batch(1, 9), batch(2, 50)]).unwrap();
     let intact = fs::read(path).unwrap();
-    for position in 0..intact.len() - SEAL_BYTES {
+    for position in 0..intact.len() - SYNC_MARKER_BYTES {
         let mut damaged = intact.clone();
         damaged[position] ^= 0x10;
         fs::write(path, &damaged).unwrap();
@@ -120,7 +120,7 @@ fn a_log_that_has_lost_its_end_or_its_newest_segment_is_refused() {
     start().unwrap();
 
     let intact = fs::read(newest).unwrap();
-    let cut = &intact[..intact.len() - SEAL_BYTES - 1];
+    let cut = &intact[..intact.len() - SYNC_MARKER_BYTES - 1];
     for damaged in [cut, &[&intact[..20], &[0; 500]].concat()] {
         fs::write(newest, damaged).unwrap();
         assert!(start().unwrap_err().to_string().contains("has lost its end"));
@@ -149,11 +149,11 @@ proptest! {
         let path = &files(folder.path())[0];
             let batches = [batch(1, 70), batch(2, 30), batch(3, 90), batch(4, 5)];
         log.append(&batches[..1]).unwrap();
-        let synced_bytes = fs::read(path).unwrap().len() - SEAL_BYTES;
+        let synced_bytes = fs::read(path).unwrap().len() - SYNC_MARKER_BYTES;
         log.append(&batches[1..]).unwrap();
 
         let mut bytes = fs::read(path).unwrap();
-        let unsynced_bytes = bytes.len() - SEAL_BYTES - synced_bytes;
+        let unsynced_bytes = bytes.len() - SYNC_MARKER_BYTES - synced_bytes;
         for (start, length) in holes {
             let start = synced_bytes + start.index(unsynced_bytes);
             bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = 0);

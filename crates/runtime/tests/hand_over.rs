@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     Checkpoint, Epoch, LaneId, Layout, NodeId, Post, PostOutcome, PostReply, Request, RequestKey,
     Settings, ShardId, Ticket,
 };
-use ledgerline_runtime::gateway::{Allowance, Failure, Posts};
+use ledgerline_runtime::gateway::{Allowance, Failure, WaitingClients};
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
 
@@ -24,13 +24,13 @@ const REQUESTS: u64 = 100;
 /// One replica of a ledger that has no other, started from the first checkpoint.
 struct Bench<'a> {
     replica: Replica,
-    posts: &'a Posts,
+    posts: &'a WaitingClients,
     now: Duration,
     appended: Vec<Bytes>,
 }
 
 impl Bench<'_> {
-    fn new(posts: &Posts, settings: Settings) -> Bench<'_> {
+    fn new(posts: &WaitingClients, settings: Settings) -> Bench<'_> {
         let application = Arc::new(tallyway::application());
         let layout = Layout::new(&application, 1, 1, 1);
         let genesis = Checkpoint::genesis(&layout, []);
@@ -101,7 +101,7 @@ fn post(number: u64) -> Post {
 /// A refusal tells a client that it may send its events again, and they would then run twice.
 #[test]
 fn a_request_that_an_earlier_replica_ordered_is_not_refused_by_a_busy_lane() {
-    let (posts, (inputs, queued)) = (Posts::default(), Inputs::new());
+    let (posts, (inputs, queued)) = (WaitingClients::default(), Inputs::new());
     let queued = || queued.try_iter().map(Result::unwrap);
     let allowance = Allowance::new(1 << 20, &Arc::new(Semaphore::new(0)));
 
@@ -130,7 +130,7 @@ fn a_request_that_an_earlier_replica_ordered_is_not_refused_by_a_busy_lane() {
 /// A client that is told that its request has expired gives up on it, though it may be new.
 #[test]
 fn a_request_whose_gateway_was_far_behind_has_an_unknown_outcome_and_has_not_expired() {
-    let (posts, (inputs, queued)) = (Posts::default(), Inputs::new());
+    let (posts, (inputs, queued)) = (WaitingClients::default(), Inputs::new());
     posts.hand_over(NODE, &inputs);
     let claim = posts.send(post(0), Allowance::new(0, &Arc::new(Semaphore::new(0))));
     let Ok(Ok(Input::Post { post, .. })) = queued.try_recv() else { panic!("it was not sent") };

@@ -47,7 +47,7 @@ const KEY_TRAILER_BYTES: usize = 8;
 pub(super) enum Family {
     Rows(TableId),
     /// It belongs to no table.
-    Seal,
+    Barrier,
 }
 
 /// When a table is compacted.
@@ -268,7 +268,7 @@ impl Database {
     fn handle(&self, family: Family) -> &ColumnFamily {
         let name = match family {
             Family::Rows(table) => &self.families[usize::from(table.0)],
-            Family::Seal => DEFAULT_COLUMN_FAMILY_NAME,
+            Family::Barrier => DEFAULT_COLUMN_FAMILY_NAME,
         };
         self.database.cf_handle(name).expect("every column family was opened")
     }

@@ -229,7 +229,7 @@ impl Writer {
         }
         let sequence = match old.filter(|old| old.epoch == epoch && old.lacking == lacking) {
             Some(old) => old.sequence,
-            None => self.seal()?,
+            None => self.ingest_barrier()?,
         };
         let (newest, turn) = (self.store.newest(), self.turn()?);
         let filters = tables.filters.save();
@@ -248,7 +248,7 @@ impl Writer {
     ///
     /// It forgets the end of a damaged manifest without a word, and gives an ingested file a new
     /// number only if that overlaps another. So a one-row file goes in last, until one does.
-    fn seal(&self) -> Result<u64> {
+    fn ingest_barrier(&self) -> Result<u64> {
         let _turn = self.turn()?;
         let Tables { database, folder, .. } = &*self.store.tables;
         let write = |path: &Path| {
@@ -262,7 +262,7 @@ impl Writer {
             let written =
                 write(&path).map_err(|error| folder.disk_error("stage a checkpoint", error));
             let ingest = |()| {
-                let ingested = database.ingest(Family::Seal, std::slice::from_ref(&path));
+                let ingested = database.ingest(Family::Barrier, std::slice::from_ref(&path));
                 ingested.map_err(|error| folder.ingestion_error(error))
             };
             written.and_then(ingest).inspect_err(|_| drop(fs::remove_file(&path)))?;

@@ -11,7 +11,7 @@ use ledgerline::snapshot::{self, CsvStream, Format};
 use ledgerline_checkpoints::{CheckpointStore, Finding};
 use ledgerline_config::{Config, KafkaConfig};
 use ledgerline_trials::Stream;
-use ledgerline_trials::model::{Lines, Model, Place};
+use ledgerline_trials::model::{Lines, Model, SerialPosition};
 use ledgerline_trials::verify::kafka::{ResultCounts, Topics};
 use ledgerline_trials::verify::{SerialRun, Snapshot, recording};
 
@@ -101,7 +101,7 @@ impl Verify {
         &self,
         config: Option<&Config>,
         counts: ResultCounts,
-        verdicts: Vec<Place>,
+        verdicts: Vec<SerialPosition>,
     ) -> Result<SerialRun> {
         let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
         let snapshots = snapshots.collect::<Result<_>>()?;
@@ -158,10 +158,10 @@ async fn result_counts(config: &Config) -> Result<ResultCounts> {
 }
 
 /// The events that an operator has rejected with `poison reject`.
-async fn poison_verdicts(config: &Config) -> Result<Vec<Place>> {
+async fn poison_verdicts(config: &Config) -> Result<Vec<SerialPosition>> {
     let cases = CheckpointStore::open(&config.checkpoints)?.cases(&[]).await?.into_iter();
     let calls = cases.filter(|case| case.finding == Some(Finding::Poison)).map(|case| case.call);
-    Ok(calls.map(|call| Place { epoch: call.epoch.0, position: call.position }).collect())
+    Ok(calls.map(|call| SerialPosition { epoch: call.epoch.0, position: call.position }).collect())
 }
 
 /// A snapshot that is read straight from the checkpoint store.

@@ -9,7 +9,7 @@ use ledgerline_trials::chaos::{
     Export, Fate, Fault, Key, Keyed, KeyedCopy, Operation, Partition, Read, Record, Reply, Seen,
     Sent, Sources, Step, Verdict, check, interleave, schedule,
 };
-use ledgerline_trials::model::{Answer, Event, Model, Outcome, Place};
+use ledgerline_trials::model::{Answer, Event, Model, Outcome, SerialPosition};
 use ledgerline_trials::verify::{Promise, Snapshot, Violation};
 use serde_json::json;
 use tempfile::TempDir;
@@ -164,7 +164,7 @@ impl Story {
     /// Adds an event to the source and its result to the results, unseen by any client.
     fn run(&mut self, id: &str, position: u64) -> Answer {
         let (event, Partition { inputs, results, .. }) = (transfer(id), &mut self.partition);
-        let (offset, place) = (inputs.len() as u64, Place { epoch: self.epoch, position });
+        let (offset, place) = (inputs.len() as u64, SerialPosition { epoch: self.epoch, position });
         let answer = Answer {
             offset: Some(offset),
             place,
@@ -195,7 +195,7 @@ impl Story {
         self.epoch += 1;
         let keys = [Key::Wallet(1), Key::Wallet(2), Key::Entry("b".into()), Key::Entry("c".into())];
         let rows = keys.map(|key| (key.clone(), key.row_in(&self.model))).into();
-        let place = Place { epoch: self.epoch, position: 0 };
+        let place = SerialPosition { epoch: self.epoch, position: 0 };
         self.record.reads.push(Read { span: self.now(0)..self.now(500), place, rows });
     }
 
@@ -441,7 +441,7 @@ fn results_reads_and_snapshots_that_the_serial_run_lacks_are_caught() {
         ("half a transfer", |story| story.record.reads[0].rows[1].1["balance"] = json!(10)),
         ("a row is missing", |story| story.record.reads[0].rows[2].1 = json!(null)),
         ("it lacks an event before its place", |story| {
-            story.record.reads[0].place = Place { epoch: 4, position: 1 };
+            story.record.reads[0].place = SerialPosition { epoch: 4, position: 1 };
             story.record.reads[0].span.end = ms(4_500);
         }),
         ("one after the last event is stale", |story| {

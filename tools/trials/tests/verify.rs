@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use ledgerline_trials::Stream;
-use ledgerline_trials::model::{Event, Model, Place};
+use ledgerline_trials::model::{Event, Model, SerialPosition};
 use ledgerline_trials::verify::recording::{self, Recorder};
 use ledgerline_trials::verify::{
     Checked, History, Promise, Record, SerialRun, Snapshot, Violation,
@@ -21,7 +21,7 @@ struct Evidence {
     results: [Vec<Record>; 3],
     /// Holds the snapshots `genesis` and `final`.
     folder: TempDir,
-    verdicts: Vec<Place>,
+    verdicts: Vec<SerialPosition>,
 }
 
 fn vectors() -> PathBuf {
@@ -318,7 +318,7 @@ fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
     let mut sieve = ledgerline_trials::verify::Sieve::default();
     let records = [
         (0, None::<&[u8]>, &b"junk"[..], false),
-        // A stand-in's results bear no seal.
+        // A stand-in's results bear no signature.
         (1, None, result, true),
         (2, Some(b"1,2,0"), result, true),
         (3, None, b"a garbled result", true),
@@ -329,8 +329,8 @@ fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
         (5, None, result, false),
         (6, None, result, false),
     ];
-    for (offset, seal, value, is_result) in records {
-        assert_eq!(sieve.is_result(offset, seal, value), is_result, "at offset {offset}");
+    for (offset, signature, value, is_result) in records {
+        assert_eq!(sieve.is_result(offset, signature, value), is_result, "at offset {offset}");
     }
 }
 
@@ -346,10 +346,10 @@ fn an_event_may_be_rejected_as_poison_only_by_a_verdict_and_then_changes_no_tabl
             evidence.alter("odd", json!({"id": null}));
             evidence.transfers().last_mut().unwrap().key.clear();
         }
-        evidence.verdicts = vec![Place { epoch: LAST_EPOCH, position: 17 }];
+        evidence.verdicts = vec![SerialPosition { epoch: LAST_EPOCH, position: 17 }];
         let error = evidence.replay().err().unwrap();
         assert_eq!(error.downcast_ref::<Violation>().unwrap().promise, Promise::SerialResults);
-        evidence.verdicts = vec![Place { epoch: LAST_EPOCH, position: 18 }];
+        evidence.verdicts = vec![SerialPosition { epoch: LAST_EPOCH, position: 18 }];
         evidence.replay().unwrap();
     }
 }

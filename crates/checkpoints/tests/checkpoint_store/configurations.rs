@@ -2,7 +2,7 @@
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{Proposal, Verdict};
-use ledgerline_protocol::{Epoch, LaneId, LaneState, Mark, Marks, Place, ShardId};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, Mark, Marks, ShardId, TopicOffset};
 
 use crate::ledger::{
     Changes, IMPATIENT, Ledger, PARTITION, files_under, identity, key, open_folder, wait,
@@ -175,7 +175,7 @@ fn a_lane_that_is_dealt_a_partition_finds_its_newest_marks() {
     for (state, count) in [(lane(1, 0), 5), (lane(0, 1), 7), (lane(1, 2), 9)] {
         let store = open_folder(dir.path());
         assert_eq!(wait(store.load_marks(&state)).unwrap(), newest);
-        let place = Place { offset: count, leader_epoch: None };
+        let place = TopicOffset { offset: count, leader_epoch: None };
         let mark = Mark { count, place, ..Mark::default() };
         newest = vec![(PARTITION, Marks { newest: mark, settled: mark })];
         store.note_marks(&state, PARTITION, newest[0].1);

@@ -134,7 +134,7 @@ impl Owner {
             return Ok(true);
         }
         if oldest.checkpoint {
-            shard.rows.seal(epoch);
+            shard.rows.freeze(epoch);
         }
         shard.context.trace(epoch).returned = Some(shard.context.now);
         self.returned = epoch;

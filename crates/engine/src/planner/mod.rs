@@ -14,7 +14,6 @@ use crate::Setup;
 use crate::executor::forwarding;
 use crate::planner::conflicts::Conflicts;
 use crate::planner::packing::Packing;
-use crate::planner::placed_keys;
 use crate::planner::plan::{Loan, Plan, Route, Use, Work};
 
 pub(crate) struct Planned {

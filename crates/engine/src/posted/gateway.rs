@@ -30,7 +30,7 @@ pub(crate) enum Sending {
 }
 
 #[derive(Default)]
-pub(crate) struct Gateway {
+pub(crate) struct Courier {
     pub outbox: Vec<(LaneId, Sending)>,
     /// By ticket number. The shell bounds them, and withdraws those that it gives up on.
     pending: BTreeMap<u64, Pending>,
@@ -52,7 +52,7 @@ struct Pending {
     inquire_at: Duration,
 }
 
-impl Gateway {
+impl Courier {
     pub fn handle_post(&mut self, post: Post, is_new: bool, context: &Context) {
         let (lane, now) = (context.layout().lane_of_key(post.request.key), context.now);
         let wait = context.settings().inquire_after;

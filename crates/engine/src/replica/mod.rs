@@ -18,7 +18,7 @@ use crate::exchange::Exchange;
 use crate::groups::Groups;
 use crate::owner::rows::Rows;
 use crate::owner::rows::packed::PackedRows;
-use crate::posted::gateway::Gateway;
+use crate::posted::gateway::Courier;
 use crate::saving::Saving;
 use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
@@ -38,7 +38,7 @@ const STANDSTILL: Duration = Duration::from_millis(50);
 pub struct Replica {
     shard: Shard,
     lanes: Vec<Lane>,
-    gateway: Gateway,
+    gateway: Courier,
     groups: Groups,
     saving: Saving,
     cadence: Cadence,
@@ -88,7 +88,7 @@ impl Replica {
         let lanes = context.layout().lanes_of(context.shard());
         Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect(),
-            gateway: Gateway::default(),
+            gateway: Courier::default(),
             groups: Groups::new(done),
             cadence: Cadence::default(),
             saving: Saving::new(done),

@@ -81,14 +81,14 @@ const DISK: usize = 1;
 struct Target {
     /// Each kind has its own connection, as a broker serves a connection's requests one at a time.
     series: [Series; 2],
-    place: Place,
+    place: BrokerRole,
     joined_at: Option<Instant>,
     has_had_producers: bool,
 }
 
 /// A broker's part in the ledger's topics.
 #[derive(Default)]
-struct Place {
+struct BrokerRole {
     leads: bool,
     out_of_sync: BTreeSet<TopicPartition>,
     sources: Vec<TopicPartition>,
@@ -253,8 +253,8 @@ impl Target {
 }
 
 /// The place of each broker that has one. A fenced broker still answers on an open connection.
-fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, Place> {
-    let mut places: BTreeMap<BrokerId, Place> = BTreeMap::new();
+fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, BrokerRole> {
+    let mut places: BTreeMap<BrokerId, BrokerRole> = BTreeMap::new();
     for topic in names.topics() {
         let name: Arc<str> = names.of(topic).into();
         let is_source = matches!(topic, StreamTopic::Source(_));
@@ -273,7 +273,7 @@ fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, Place> 
         }
     }
     if places.is_empty() {
-        places.extend(metadata.brokers().map(|(broker, _)| (broker, Place::default())));
+        places.extend(metadata.brokers().map(|(broker, _)| (broker, BrokerRole::default())));
     }
     places
 }

@@ -11,7 +11,7 @@ use ledgerline_kafka::{
 };
 use ledgerline_protocol::{LogPosition, Partition};
 use ledgerline_publisher::{
-    Batch, Broker, End, Found, Input, Look, Outcome, Place, Request, Sequence,
+    Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence, TopicOffset,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::Provenance;
 use super::alerts::Troubles;
-use super::seal::{POSITION_HEADER, SEAL_HEADER, damaged};
+use super::signature::{POSITION_HEADER, SIGNATURE_HEADER, damaged};
 use super::topics::ResultsTopics;
 use crate::topics::{producer_expiry_ms, young_below_ms};
 
@@ -190,7 +190,7 @@ impl Link {
     async fn may_hide_lost_tail(
         &mut self,
         look: &Look,
-        from: Place,
+        from: TopicOffset,
     ) -> ledgerline_kafka::Result<bool> {
         if from.leader_epoch.is_none_or(|epoch| epoch == look.leader.epoch)
             || self.cleared.get(&look.partition) == Some(look)
@@ -254,7 +254,7 @@ impl Link {
         Ok(Some(Input::Produced(self.broker(), outcomes)))
     }
 
-    /// Leaves as committed only the batches whose seals are found where the broker said. Another
+    /// Leaves as committed only the batches whose signatures are found where the broker said. Another
     /// writer's batch with the same sequence gets the same answer, if it came just before.
     async fn read_back(
         &self,
@@ -315,9 +315,11 @@ impl Link {
 
     fn encode(&mut self, batch: &Batch, read: Option<&LogPosition>) -> bytes::Bytes {
         let signer = self.topics.signer;
-        let seal = signer.seal(batch.partition, batch.sequence, batch.first, batch.count as u64);
+        let signature =
+            signer.sign(batch.partition, batch.sequence, batch.first, batch.count as u64);
         let read = read.map(|&read| signer.position(read)).unwrap_or_default();
-        let mut headers = &[(SEAL_HEADER, seal.as_bytes()), (POSITION_HEADER, read.as_bytes())][..];
+        let mut headers =
+            &[(SIGNATURE_HEADER, signature.as_bytes()), (POSITION_HEADER, read.as_bytes())][..];
         for (key, value) in batch.iter() {
             self.writer.push(key, Some(value), std::mem::take(&mut headers));
         }

@@ -7,7 +7,7 @@
 mod alerts;
 mod link;
 mod published;
-mod seal;
+mod signature;
 mod topics;
 
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::alerts::Troubles;
 use self::link::Link;
 pub use self::published::{LastResult, Provenance, Published};
-pub use self::seal::SEAL_HEADER;
+pub use self::signature::SIGNATURE_HEADER;
 use self::topics::ResultsTopics;
 pub use self::topics::{Destinations, Withheld};
 use crate::brokers::Timings;

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use super::Destinations;
 use super::link::READ_LIMITS;
-use super::seal::POSITION_HEADER;
+use super::signature::POSITION_HEADER;
 use super::topics::ResultsTopics;
 use crate::TopicNames;
 use crate::topics::is_lost;

@@ -11,7 +11,7 @@ use ledgerline_protocol::{LaneId, Layout, Partition, ShardId, StreamTopic};
 use ledgerline_publisher::{Broker, Leader};
 use parking_lot::Mutex;
 
-use super::seal::Signer;
+use super::signature::Signer;
 use crate::TopicNames;
 use crate::topics::is_lost;
 

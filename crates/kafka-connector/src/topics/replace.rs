@@ -6,7 +6,9 @@ use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{Client, OffsetOf, ReplicaOrders, TopicPartition};
-use ledgerline_protocol::{LaneId, Mark, Partition, Place, Replacement, Sequence, StreamTopic};
+use ledgerline_protocol::{
+    LaneId, Mark, Partition, Replacement, Sequence, StreamTopic, TopicOffset,
+};
 use tokio::time::{Instant, sleep};
 
 use super::placement::Wanted;
@@ -163,6 +165,7 @@ async fn origin_of(
     let next = leader.next_sequence(partition, producer_id).await?;
     let next = next.map(|it| Sequence { epoch: it.producer_epoch, number: it.base_sequence });
     let which = if next.is_some() { OffsetOf::End } else { OffsetOf::Start };
-    let place = Place { offset: client.offset(partition, which).await? as u64, leader_epoch: None };
+    let place =
+        TopicOffset { offset: client.offset(partition, which).await? as u64, leader_epoch: None };
     Ok((Mark { count: 0, place, next: next.unwrap_or_default() }, next.is_some()))
 }

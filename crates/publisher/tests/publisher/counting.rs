@@ -34,9 +34,9 @@ fn the_count_is_found_behind_a_million_foreign_records_and_past_a_wrap() {
     let mut log: Vec<_> = earlier.into_iter().chain([last]).chain(later).collect();
     assert_eq!(story.reads(&log), format!("write 0: {count}..{}", count + 1));
 
-    // A batch without a seal is somebody else's.
+    // A batch without a signature is somebody else's.
     story.answer(Outcome::Unconfirmed);
-    log.push(unsealed(count..count + 1, count + 1_000_003));
+    log.push(unsigned(count..count + 1, count + 1_000_003));
     assert_eq!(story.reads(&log), "read 0, hold Impersonated");
 }
 
@@ -92,7 +92,7 @@ fn an_older_mark_stands_in_when_kafka_loses_the_only_results_that_it_still_had()
 #[test]
 fn a_release_still_counts_when_kafka_loses_a_later_one() {
     let mut story = Story::new();
-    let log = [unsealed(0..1, 0), unsealed(1..2, 1)];
+    let log = [unsigned(0..1, 0), unsigned(1..2, 1)];
     story.wait();
     for batches in 1..=2 {
         story.reads(&log[..batches]);

@@ -50,14 +50,14 @@ fn a_lost_topics_results_wait_in_checkpoints_and_hold_no_event_back() {
 fn a_held_partition_keeps_no_checkpointed_result_in_memory_and_holds_back_no_event() {
     let mut story = Story::at(0, Settings { backlog_bytes: 100, ..Settings::default() });
     story.wait();
-    story.reads(&[unsealed(0..1, 0)]);
+    story.reads(&[unsigned(0..1, 0)]);
     let Hold { resume, .. } = story.hold();
-    story.reads(&[unsealed(0..1, 0)]);
+    story.reads(&[unsigned(0..1, 0)]);
     assert_eq!(story.publish(1, 0..500, true), "");
     assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
     story.handle(Input::Checkpointed(Epoch(1)));
     assert_eq!(story.handle(Input::Released(FIRST, resume)), "read 0");
-    assert_eq!(story.reads(&[unsealed(0..1, 0)]), "recall 0");
+    assert_eq!(story.reads(&[unsigned(0..1, 0)]), "recall 0");
     story.handle(Input::Recalled(FIRST, vec![results(FIRST, 1, 0..500)]));
     let [Output::Send(_, Request::Produce { batches, .. })] = &story.outputs[..] else { panic!() };
     assert_eq!((batches[0].first, batches[0].sequence.number), (0, 1));

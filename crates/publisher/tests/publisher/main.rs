@@ -16,8 +16,8 @@ use ledgerline_protocol::{
     StreamTopic,
 };
 use ledgerline_publisher::{
-    Author, Batch, Broker, End, Found, Hold, Input, Leader, Mark, Marks, Outcome, Output, Place,
-    Published, Publisher, Request, Sequence, Settings, Stored,
+    Author, Batch, Broker, End, Found, Hold, Input, Leader, Mark, Marks, Outcome, Output,
+    Published, Publisher, Request, Sequence, Settings, Stored, TopicOffset,
 };
 
 const FIRST: Partition = Partition { stream: StreamId(0), index: 0 };
@@ -40,7 +40,7 @@ fn describe(batch: &Batch) -> String {
 
 /// The mark after `count` results, in a partition that holds nothing else.
 fn mark(count: u64) -> Mark {
-    let place = Place { offset: count, leader_epoch: Some(0) };
+    let place = TopicOffset { offset: count, leader_epoch: Some(0) };
     Mark { count, place, next: Sequence::default().after(count) }
 }
 
@@ -54,7 +54,7 @@ fn own(counts: Range<u64>, offset: u64) -> Stored {
     Stored { author, ..foreign(offset..offset + counts.end - counts.start) }
 }
 
-fn unsealed(counts: Range<u64>, offset: u64) -> Stored {
+fn unsigned(counts: Range<u64>, offset: u64) -> Stored {
     let author = Author::Ledger { sequence: mark(counts.start).next, first: None };
     Stored { author, ..own(counts, offset) }
 }
@@ -66,7 +66,7 @@ fn foreign(offsets: Range<u64>) -> Stored {
 struct Story {
     publisher: Publisher,
     /// Where the last read of each partition began.
-    read_from: BTreeMap<Partition, Option<Place>>,
+    read_from: BTreeMap<Partition, Option<TopicOffset>>,
     now: Duration,
     outputs: Vec<Output>,
     /// What [`Story::finds`] says of the ledger's last batch.
@@ -163,7 +163,8 @@ impl Story {
         appended: u64,
     ) -> String {
         loop {
-            let from = |partition| self.read_from[&partition].map(|place: Place| place.offset);
+            let from =
+                |partition| self.read_from[&partition].map(|place: TopicOffset| place.offset);
             let is_lost = |partition| from(partition).is_none_or(|offset| offset > appended);
             let end = |&partition: &Partition| {
                 let offsets = from(partition).unwrap_or(committed)..committed;

@@ -33,10 +33,10 @@ use tokio::time::{sleep, timeout};
 pub use self::allowance::Allowance;
 use self::clocks::Clocks;
 pub use self::posting::{Moment, Submission};
-pub use self::posts::Posts;
+pub use self::posts::WaitingClients;
 use self::stored::StoredAnswers;
 use self::tickets::Tickets;
-pub use self::window::{Place, Window, WindowReport};
+pub use self::window::{Permit, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
@@ -104,7 +104,7 @@ pub struct Gateway {
     /// The newest version in this binary.
     application: Arc<Application>,
     pub(crate) tickets: Tickets,
-    pub(crate) posts: Posts,
+    pub(crate) posts: WaitingClients,
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
@@ -141,7 +141,7 @@ impl Gateway {
         Gateway {
             application,
             tickets: Tickets::new(),
-            posts: Posts::default(),
+            posts: WaitingClients::default(),
             window: Arc::default(),
             disk: Arc::default(),
             stored: StoredAnswers::new(),

@@ -22,7 +22,7 @@ const FAR_BEHIND: &str = "this node was far behind the others when the request c
 pub(super) type Pieces = Vec<(u16, LineResults)>;
 
 /// A node's posted requests that have no answer yet.
-pub struct Posts(Mutex<State>);
+pub struct WaitingClients(Mutex<State>);
 
 struct State {
     /// The newest replica. What is sent to one that has ended is dropped.
@@ -43,21 +43,21 @@ struct Waiter {
 
 /// A request's place among those that wait. Dropping it withdraws the request.
 pub struct Claim<'a> {
-    posts: &'a Posts,
+    posts: &'a WaitingClients,
     number: u64,
     woken: oneshot::Receiver<Result<Pieces, Failure>>,
 }
 
-impl Default for Posts {
-    fn default() -> Posts {
+impl Default for WaitingClients {
+    fn default() -> WaitingClients {
         // Start at random, so that late replies to an earlier process of this node match no new
         // request.
         let next_number = rand::random::<u64>() >> 1;
-        Posts(Mutex::new(State { replica: None, next_number, waiters: BTreeMap::new() }))
+        WaitingClients(Mutex::new(State { replica: None, next_number, waiters: BTreeMap::new() }))
     }
 }
 
-impl Posts {
+impl WaitingClients {
     /// Gives a new replica the requests that the last one left unanswered.
     pub fn hand_over(&self, node: NodeId, inputs: &Inputs) {
         let mut state = self.0.lock();

@@ -83,7 +83,7 @@ pub struct WindowReport {
 }
 
 /// A request's place in the window. Dropping it makes room for the next.
-pub struct Place {
+pub struct Permit {
     window: Arc<Window>,
     number: u64,
     was_answered: bool,
@@ -121,7 +121,7 @@ impl Window {
     }
 
     /// Waits for a place for a request that counts for `bytes`, or returns `None` to refuse it.
-    pub async fn enter(self: &Arc<Self>, bytes: usize) -> Option<Place> {
+    pub async fn enter(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
         let (admit, admitted) = oneshot::channel();
         let place = {
             let state = &mut *self.0.lock();
@@ -131,7 +131,7 @@ impl Window {
             if !state.waiting.is_empty() && !std::mem::replace(&mut state.is_watched, true) {
                 tokio::spawn(self.clone().refuse_overdue());
             }
-            Place { window: self.clone(), number: state.arrivals, was_answered: false }
+            Permit { window: self.clone(), number: state.arrivals, was_answered: false }
         };
         admitted.await.ok().map(|()| place)
     }
@@ -194,7 +194,7 @@ impl State {
     }
 }
 
-impl Place {
+impl Permit {
     /// Changes what the request counts for. This never fails, even if it overfills the window.
     pub fn resize(&mut self, bytes: usize) {
         let state = &mut *self.window.0.lock();
@@ -209,7 +209,7 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for Permit {
     fn drop(&mut self) {
         let state = &mut *self.window.0.lock();
         state.waiting.remove(&self.number);

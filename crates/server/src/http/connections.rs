@@ -94,7 +94,7 @@ impl Use {
 
 /// How many connections a port takes.
 #[derive(Clone, Copy)]
-pub(super) struct Places {
+pub(super) struct ConnectionSlots {
     most: usize,
     /// The backlog is emptied after a pause. Connections beyond this many are then closed unread.
     most_after_a_pause: usize,
@@ -102,23 +102,23 @@ pub(super) struct Places {
     tenure: Duration,
 }
 
-impl Places {
+impl ConnectionSlots {
     /// RocksDB may take half of a node's files, and the rest of the node needs some too.
-    pub fn of_node(memory_bytes: u64, has_tls: bool) -> Places {
+    pub fn of_node(memory_bytes: u64, has_tls: bool) -> ConnectionSlots {
         let plain = (memory_bytes / MEMORY_BYTES_PER_CONNECTION).max(MIN_CONNECTIONS);
         let most = if has_tls { plain / FEWER_WITH_TLS } else { plain };
-        Places::within(most.min(MAX_CONNECTIONS), share_of_files(4))
+        ConnectionSlots::within(most.min(MAX_CONNECTIONS), share_of_files(4))
     }
 
     /// Only probes and operators use a log server's HTTP port.
-    pub fn of_log_server() -> Places {
-        Places::within(MIN_CONNECTIONS, share_of_files(16))
+    pub fn of_log_server() -> ConnectionSlots {
+        ConnectionSlots::within(MIN_CONNECTIONS, share_of_files(16))
     }
 
-    fn within(most: u64, files: usize) -> Places {
+    fn within(most: u64, files: usize) -> ConnectionSlots {
         let most = files.min(most as usize);
         let tenure = LEAST_TENURE.max(TENURE_PER_PLACE * most as u32);
-        Places { most, most_after_a_pause: most + most / 4, tenure }
+        ConnectionSlots { most, most_after_a_pause: most + most / 4, tenure }
     }
 }
 
@@ -127,7 +127,7 @@ pub(super) async fn serve(
     listener: TcpListener,
     acceptor: Acceptor,
     router: Router,
-    Places { most, most_after_a_pause, tenure }: Places,
+    ConnectionSlots { most, most_after_a_pause, tenure }: ConnectionSlots,
     closing: CancellationToken,
 ) {
     let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
@@ -297,7 +297,8 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let _strangers =
             Vec::from_iter((0..400).map(|_| std::net::TcpStream::connect(address).unwrap()));
-        let places = Places { most: 2, most_after_a_pause: 2, tenure: Duration::from_millis(5) };
+        let places =
+            ConnectionSlots { most: 2, most_after_a_pause: 2, tenure: Duration::from_millis(5) };
         let router = Router::new().fallback(async || "alive");
         tokio::spawn(serve(listener, Acceptor::default(), router, places, Default::default()));
         let probe = async || {
@@ -315,7 +316,7 @@ mod tests {
         // What one connection can hold, with some slack for the allocator.
         for (has_tls, held_kib) in [(false, 64), (true, 260)] {
             for memory_mib in [512, 768, 4096, 65_536] {
-                let places = Places::of_node(memory_mib << 20, has_tls);
+                let places = ConnectionSlots::of_node(memory_mib << 20, has_tls);
                 let held_mib = (places.most_after_a_pause as u64 * held_kib) >> 10;
                 assert!(held_mib <= memory_mib / 4, "{held_mib} of {memory_mib} MiB");
             }

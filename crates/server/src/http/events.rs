@@ -11,7 +11,7 @@ use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
-use ledgerline_runtime::gateway::{Failure, Place, Submission};
+use ledgerline_runtime::gateway::{Failure, Permit, Submission};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -148,7 +148,7 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
 }
 
 /// Reads a body. One that is slow in coming takes no room in the window until it is here.
-async fn receive(api: &Api, body: Unread, place: &mut Place) -> Result<(Bytes, Room), Error> {
+async fn receive(api: &Api, body: Unread, place: &mut Permit) -> Result<(Bytes, Room), Error> {
     let mut receiving = pin!(api.admission.receive(body));
     if let Ok(received) = timeout(PROMPT_BODY, &mut receiving).await {
         return received;

@@ -39,7 +39,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::admission::{Admission, Room};
-use self::connections::Places;
+use self::connections::ConnectionSlots;
 use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
@@ -77,7 +77,7 @@ pub(crate) fn serve(
     let survey = Survey::new(config, ledger.clone());
     let api = Arc::new(Api { gateway, admission, reads, survey });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
-    let places = Places::of_node(config.memory_bytes(), config.security.http.is_some());
+    let places = ConnectionSlots::of_node(config.memory_bytes(), config.security.http.is_some());
     accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)
 }
 
@@ -88,14 +88,20 @@ pub(crate) fn serve_routes(
     (config, ledger): (&Config, Arc<OnceLock<u64>>),
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    accept(listener, guard(routes, config)?, (config, ledger), Places::of_log_server(), closing)
+    accept(
+        listener,
+        guard(routes, config)?,
+        (config, ledger),
+        ConnectionSlots::of_log_server(),
+        closing,
+    )
 }
 
 fn accept(
     listener: TcpListener,
     router: Router,
     (config, ledger): (&Config, Arc<OnceLock<u64>>),
-    places: Places,
+    places: ConnectionSlots,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let router = router.layer(middleware::from_fn_with_state(ledger, access::check_ledger));

@@ -11,7 +11,7 @@ use std::sync::{Mutex, RwLock};
 
 use ledgerline_trials::Stream;
 use ledgerline_trials::load::{Accounts, Generator, Load};
-use ledgerline_trials::model::{Answer, Model, Outcome, Place, Reason};
+use ledgerline_trials::model::{Answer, Model, Outcome, Reason, SerialPosition};
 use rand::random_range;
 use reqwest::StatusCode;
 use serde_json::json;
@@ -136,7 +136,7 @@ impl Traffic {
     }
 
     /// A batch that is sent again may find that a first part of it took effect, and no other part.
-    fn send(&self, (stream, events): Batch, last_place: &mut Option<Place>) {
+    fn send(&self, (stream, events): Batch, last_place: &mut Option<SerialPosition>) {
         let path = format!("/v1/streams/{}/batch", stream.name());
         let (results, was_in_doubt) = self.post(&path, &events.join("\n"));
         let answers: Vec<_> =

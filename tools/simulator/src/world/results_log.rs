@@ -6,7 +6,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_publisher::{Author, Broker, End, Found, Leader, Look, Place, Sequence, Stored};
+use ledgerline_publisher::{
+    Author, Broker, End, Found, Leader, Look, Sequence, Stored, TopicOffset,
+};
 
 use super::{FLUSH_TIME, PRODUCER_EXPIRY};
 use crate::dice::Dice;
@@ -81,12 +83,12 @@ impl Log {
     }
 
     /// How many results lie before a place, unless the log has lost that place.
-    pub fn results_before(&self, place: Place) -> Option<u64> {
+    pub fn results_before(&self, place: TopicOffset) -> Option<u64> {
         self.holds(place).then(|| self.results_in(self.batches_before(place.offset)))
     }
 
     /// Kafka's check: the leader knows the epoch, and the epoch reaches the offset.
-    fn holds(&self, Place { offset, leader_epoch }: Place) -> bool {
+    fn holds(&self, TopicOffset { offset, leader_epoch }: TopicOffset) -> bool {
         let Some(epoch) = leader_epoch else { return offset <= self.end() };
         let up_to = self.batches.partition_point(|it| it.stored.leader_epoch <= Some(epoch));
         let last = self.batches[..up_to].last().and_then(|it| it.stored.leader_epoch);

@@ -24,7 +24,7 @@ use super::{Part, stock};
 use crate::Stream;
 use crate::load::Draft;
 use crate::model::{Answer, EventId};
-use crate::verify::{SEAL_HEADER, Sieve};
+use crate::verify::{SIGNATURE_HEADER, Sieve};
 
 /// A cluster's topics.
 #[derive(Clone, Debug)]
@@ -191,9 +191,9 @@ impl KafkaLink {
             let route = routes[partition];
             match delivery.content {
                 Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
-                    let (seal, value) =
-                        (record.header(SEAL_HEADER), record.value.unwrap_or_default());
-                    if sieves[route].is_result(record.offset as u64, seal, value) {
+                    let (signature, value) =
+                        (record.header(SIGNATURE_HEADER), record.value.unwrap_or_default());
+                    if sieves[route].is_result(record.offset as u64, signature, value) {
                         answers.push(Answer::parse(value));
                     }
                 })?,

@@ -177,7 +177,7 @@ impl Trial {
     ) -> Result<Verdict> {
         news("Exporting a final snapshot, reading the topics back, and checking".into());
         let mut record = clients.finish()?;
-        // A consumer that resumes in mid-batch after a lost tail also meets records without a seal.
+        // A consumer that resumes in mid-batch after a lost tail also meets records without a signature.
         record.disturbed.retain(|_| has_stranger);
         let partitions = topics::read(ledger, self, &record, has_stranger)?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)

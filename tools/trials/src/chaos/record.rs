@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 
 use crate::Stream;
-use crate::model::{Account, Answer, Currency, Event, EventId, Model, Place, Reason};
+use crate::model::{Account, Answer, Currency, Event, EventId, Model, Reason, SerialPosition};
 use crate::verify::{Promise, Snapshot};
 
 /// Everything that clients sent and saw.
@@ -162,7 +162,7 @@ pub struct Read {
     /// From the request to the answer.
     pub span: Range<Duration>,
     /// It claims to see exactly the events before this place.
-    pub place: Place,
+    pub place: SerialPosition,
     /// Each key with its row, or with null.
     pub rows: Vec<(Key, Value)>,
 }

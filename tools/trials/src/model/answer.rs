@@ -89,14 +89,14 @@ impl fmt::Display for Outcome {
 
 /// A place in the serial order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Place {
+pub struct SerialPosition {
     /// The epoch.
     pub epoch: u64,
     /// The position within it.
     pub position: u64,
 }
 
-impl fmt::Display for Place {
+impl fmt::Display for SerialPosition {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "epoch {}, position {}", self.epoch, self.position)
     }
@@ -108,7 +108,7 @@ pub struct Answer {
     /// The input record's offset. A posted event has none.
     pub offset: Option<u64>,
     /// The event's place in the serial order.
-    pub place: Place,
+    pub place: SerialPosition,
     /// The event's id, unless it was malformed.
     pub id: Option<EventId>,
     /// What became of the event.
@@ -137,7 +137,7 @@ impl Answer {
             (Some(b"rejected"), None, Some(reason)) => Outcome::Rejected(reason),
             _ => return Err("it is neither applied with a balance, nor rejected with a reason"),
         };
-        let place = Place {
+        let place = SerialPosition {
             epoch: epoch.ok_or("it has no epoch")?,
             position: position.ok_or("it has no position")?,
         };

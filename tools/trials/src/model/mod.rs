@@ -24,7 +24,7 @@ use std::hint::black_box;
 
 use hashbrown::HashMap;
 
-pub use self::answer::{Answer, Outcome, Place, Reason};
+pub use self::answer::{Answer, Outcome, Reason, SerialPosition};
 use self::entries::Entries;
 pub use self::event::{Currency, Event, EventId, Money};
 pub use self::files::{Comparison, Totals, totals_in};

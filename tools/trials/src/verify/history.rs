@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 
 use super::Promise;
 use crate::Stream;
-use crate::model::{Answer, Event, EventId, Outcome, Place, Reason};
+use crate::model::{Answer, Event, EventId, Outcome, Reason, SerialPosition};
 
 const STEPS_PER_CHUNK: usize = 1024;
 pub(super) const MAX_EVENT_BYTES: usize = 1 << 20;
@@ -69,7 +69,7 @@ impl History {
         }
     }
 
-    fn next_chunk(&mut self, last_place: &mut Option<Place>) -> Result<Vec<Step>> {
+    fn next_chunk(&mut self, last_place: &mut Option<SerialPosition>) -> Result<Vec<Step>> {
         let (mut input, mut result) = (Record::default(), Record::default());
         let mut steps = Vec::with_capacity(STEPS_PER_CHUNK);
         while steps.len() < STEPS_PER_CHUNK {

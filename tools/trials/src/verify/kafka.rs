@@ -16,7 +16,7 @@ use rdkafka::message::Headers;
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
 use super::odd_sources::{Source, SourceFeed};
-use super::{Feed, History, Promise, Record, SEAL_HEADER, Sieve, posted};
+use super::{Feed, History, Promise, Record, SIGNATURE_HEADER, Sieve, posted};
 use crate::Stream;
 
 /// A short patience is for results that are known to be missing. A busy broker may need longer.
@@ -100,7 +100,7 @@ impl Topics {
         Ok(topics)
     }
 
-    /// Leaves out the records that lack the ledger's seal. Otherwise each counts as a result, so that
+    /// Leaves out the records that lack the ledger's signature. Otherwise each counts as a result, so that
     /// one which the ledger itself wrote cannot pass for another writer's.
     pub fn skip_foreign_records(&mut self, skips: bool) {
         self.sieve = skips.then(Sieve::default);
@@ -285,8 +285,9 @@ impl PartitionFeed {
 
 fn is_foreign(sieve: &mut Sieve, message: &impl Message) -> bool {
     let mut headers = message.headers().into_iter().flat_map(Headers::iter);
-    let seal = headers.find(|header| header.key == SEAL_HEADER).and_then(|header| header.value);
-    !sieve.is_result(message.offset() as u64, seal, message.payload().unwrap_or_default())
+    let signature =
+        headers.find(|header| header.key == SIGNATURE_HEADER).and_then(|header| header.value);
+    !sieve.is_result(message.offset() as u64, signature, message.payload().unwrap_or_default())
 }
 
 impl Feed for PartitionFeed {

@@ -8,7 +8,7 @@ use std::thread::Scope;
 use anyhow::Result;
 
 use super::history::{History, Step};
-use crate::model::Place;
+use crate::model::SerialPosition;
 
 const CHUNKS_AHEAD: usize = 4;
 
@@ -22,7 +22,7 @@ struct Source {
 pub(super) struct Merge {
     sources: Vec<Source>,
     /// The next place of each source that has one, with the source's index.
-    heads: BinaryHeap<Reverse<(Place, usize)>>,
+    heads: BinaryHeap<Reverse<(SerialPosition, usize)>>,
 }
 
 impl Merge {

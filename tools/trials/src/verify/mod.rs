@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::history::Step;
 pub use self::history::{Feed, History, Record};
 use self::merge::Merge;
-pub use self::sieve::{SEAL_HEADER, Sieve};
-use crate::model::{Lines, Model, Outcome, Place, Reason, Totals};
+pub use self::sieve::{SIGNATURE_HEADER, Sieve};
+use crate::model::{Lines, Model, Outcome, Reason, SerialPosition, Totals};
 
 /// So many steps are warmed together. Their rows fit in the CPU's cache.
 const WINDOW_STEPS: usize = 256;
@@ -124,11 +124,11 @@ impl fmt::Display for Checked {
 pub struct SerialRun {
     model: Model,
     starting_totals: Totals,
-    last_place: Option<Place>,
+    last_place: Option<SerialPosition>,
     /// Whether a snapshot has been compared since the last event.
     has_compared_the_end: bool,
     checked: Checked,
-    verdicts: Vec<Place>,
+    verdicts: Vec<SerialPosition>,
 }
 
 impl SerialRun {
@@ -140,7 +140,7 @@ impl SerialRun {
     }
 
     /// Lets the events at these places, and no others, be rejected as poison.
-    pub fn allow_poison_at(&mut self, places: impl IntoIterator<Item = Place>) {
+    pub fn allow_poison_at(&mut self, places: impl IntoIterator<Item = SerialPosition>) {
         self.verdicts.extend(places);
     }
 

@@ -33,11 +33,11 @@ impl Address<'_> {
 pub(crate) struct Addresses {
     /// As byte strings.
     keys: Bytes,
-    places: Vec<Place>,
+    places: Vec<KeySpan>,
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct KeySpan {
     hash: u64,
     start: u32,
     end: u32,
@@ -54,7 +54,7 @@ impl Addresses {
             let end = end.filter(|_| slots.contains(&slot_of(key)));
             let end = end.ok_or(Malformed("a loan has too many keys, or another range's"))?;
             let (hash, start) = (key_hash(&key[KEY_PREFIX_BYTES..]), end - key.len() as u32);
-            places.push(Place { hash, start, end, cell: NO_CELL });
+            places.push(KeySpan { hash, start, end, cell: NO_CELL });
         }
         Ok(Addresses { keys, places })
     }
@@ -70,7 +70,7 @@ impl Addresses {
 
     #[inline]
     pub fn get(&self, place: usize) -> Address<'_> {
-        let Place { hash, start, end, cell } = self.places[place];
+        let KeySpan { hash, start, end, cell } = self.places[place];
         let key = &self.keys[start as usize..end as usize];
         Address { key, hash, cell: (cell != NO_CELL).then_some(cell) }
     }

@@ -33,8 +33,8 @@ pub(super) struct Generation {
 
 #[derive(Clone, Copy)]
 struct Cell {
-    key: Place,
-    row: Place,
+    key: ArenaAddress,
+    row: ArenaAddress,
     row_bytes: u32,
     /// How long a row fits at `row`.
     room_bytes: u32,
@@ -103,7 +103,7 @@ impl Generation {
         found.extend(hashes.iter().filter_map(|&hash| self.index.candidates(hash).next()));
         let cells = found.iter().map(|&cell| self.cell(cell));
         black_box(cells.clone().fold(0, |all, cell| all ^ cell.key_bytes));
-        let touch = |arena: &Arena, Place { block, offset }| {
+        let touch = |arena: &Arena, ArenaAddress { block, offset }| {
             arena.blocks[block as usize].get(offset as usize).copied().unwrap_or(0)
         };
         black_box(
@@ -128,7 +128,7 @@ impl Generation {
         let place = self.keys.push(key, key.len());
         self.cells[self.count / CELLS_PER_BLOCK].push(Cell {
             key: place,
-            row: Place { block: 0, offset: 0 },
+            row: ArenaAddress { block: 0, offset: 0 },
             row_bytes: 0,
             room_bytes: 0,
             key_bytes: u16::try_from(key.len()).expect("keys are short"),
@@ -243,14 +243,14 @@ pub(super) struct Overflow {
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct ArenaAddress {
     block: u32,
     offset: u32,
 }
 
 impl Arena {
     #[inline]
-    fn push(&mut self, bytes: &[u8], room_bytes: usize) -> Place {
+    fn push(&mut self, bytes: &[u8], room_bytes: usize) -> ArenaAddress {
         if self.blocks.last().is_none_or(|block| block.capacity() - block.len() < room_bytes) {
             self.add_block(room_bytes);
         }
@@ -260,7 +260,7 @@ impl Arena {
         block.extend_from_slice(bytes);
         block.resize(offset + room_bytes, 0);
         self.bytes += room_bytes;
-        Place { block: last as u32, offset: offset as u32 }
+        ArenaAddress { block: last as u32, offset: offset as u32 }
     }
 
     #[cold]
@@ -276,7 +276,7 @@ impl Arena {
     }
 
     #[inline]
-    fn get(&self, place: Place, length: usize) -> &[u8] {
+    fn get(&self, place: ArenaAddress, length: usize) -> &[u8] {
         let range = place.offset as usize..place.offset as usize + length;
         let in_memory = self.blocks[place.block as usize].get(range.clone());
         in_memory.unwrap_or_else(|| spilled::check(&self.spilled[&place.block][range]))
@@ -284,7 +284,7 @@ impl Arena {
 
     /// `None` if its block is spilled.
     #[inline]
-    fn get_mut(&mut self, place: Place, length: usize) -> Option<&mut [u8]> {
+    fn get_mut(&mut self, place: ArenaAddress, length: usize) -> Option<&mut [u8]> {
         let start = place.offset as usize;
         self.blocks[place.block as usize].get_mut(start..start + length)
     }

@@ -2,13 +2,13 @@
 //! state store, with one generation for each stretch between two checkpoints.
 //!
 //! Only the newest is open. A row gets a cell there when an epoch first needs it, and its value
-//! comes from an older generation or else from the state store. A checkpoint seals the generation,
+//! comes from an older generation or else from the state store. A checkpoint freezes the generation,
 //! which then *is* that checkpoint's changes; once the state store has taken them in, it is dropped
 //! whole. So nothing is ever pinned, copied out or evicted row by row, and a fetched value cannot be
 //! stale: no generation held the key, and nothing can write it before it has been lent.
 //!
 //! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
-//! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
+//! *closing*: it takes no new cells, and what the open one needs of it is copied when it freezes.
 //!
 //! A checkpoint can only follow a whole epoch, and an epoch may touch any number of rows. So a
 //! generation that outgrows the memory is *flushed*: it goes into the state store ahead of its
@@ -37,7 +37,7 @@ pub(super) struct Generations {
     open: Generation,
     closing: Option<Closing>,
     /// Oldest first, each with its checkpoint.
-    sealed: VecDeque<(Epoch, Arc<Generation>)>,
+    frozen: VecDeque<(Epoch, Arc<Generation>)>,
     next_index: NextIndex,
     /// How many cells the last generation came to, and so about how many the next will.
     usual_cells: usize,
@@ -69,7 +69,7 @@ impl Generations {
             filter: setup.filter.clone(),
             open: Generation::new(NextIndex::default().take(0), overflow.clone()),
             closing: None,
-            sealed: VecDeque::new(),
+            frozen: VecDeque::new(),
             next_index: NextIndex::default(),
             usual_cells: 0,
             overflow,
@@ -85,7 +85,7 @@ impl Generations {
             hashes.extend(keys.iter().map(|key| xxh3_64_with_seed(key, self.seed)));
             self.open.warm(&hashes, &mut found);
             self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
-            self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
+            self.frozen.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
             reserved.extend(keys.iter().zip(&hashes).map(|(key, &it)| self.reserve_one(key, it)));
         }
         // The filter knows only the state store, so it is asked only about what no generation has.
@@ -111,7 +111,7 @@ impl Generations {
             closing.carried.push((found, cell));
             return Reserved { cell, is_unfilled: false };
         }
-        let row = find_sealed(&self.sealed, hash, key);
+        let row = find_frozen(&self.frozen, hash, key);
         row.inspect(|&row| self.open.fill(cell, row));
         Reserved { cell, is_unfilled: row.is_none() }
     }
@@ -123,7 +123,7 @@ impl Generations {
         closing.map_or(&mut self.open, |closing| &mut closing.rows)
     }
 
-    /// Rows are lent from the oldest generation that is not sealed, and come back to it.
+    /// Rows are lent from the oldest generation that is not frozen, and come back to it.
     #[inline]
     fn lending(&self) -> &Generation {
         self.closing.as_ref().map_or(&self.open, |closing| &closing.rows)
@@ -151,7 +151,7 @@ impl Generations {
     pub fn get(&self, address @ Address { key, .. }: Address) -> Option<Option<&[u8]>> {
         match self.cell_of(address) {
             Some(cell) => self.lending().get(cell),
-            None => find_sealed(&self.sealed, xxh3_64_with_seed(key, self.seed), key),
+            None => find_frozen(&self.frozen, xxh3_64_with_seed(key, self.seed), key),
         }
     }
 
@@ -165,7 +165,7 @@ impl Generations {
     /// The writes to a table that the state store may lack, oldest first. No rows may be lent.
     pub fn writes_to(&self, table: TableId) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         assert!(self.closing.is_none(), "tables arrive only while no rows are lent");
-        let generations = self.sealed.iter().map(|(_, rows)| &**rows).chain([&self.open]);
+        let generations = self.frozen.iter().map(|(_, rows)| &**rows).chain([&self.open]);
         generations.flat_map(Generation::changes).filter(move |(key, _)| table_of(key) == table)
     }
 
@@ -176,7 +176,7 @@ impl Generations {
         let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
         let log = std::mem::take(&mut rows.log);
         // An older generation's cells may have overwritten its log, if the table had left before.
-        let older = self.sealed.iter().flat_map(|(_, older)| older.changes());
+        let older = self.frozen.iter().flat_map(|(_, older)| older.changes());
         let writes = older.chain(log.iter());
         for (key, row) in writes.filter(|(key, _)| table_of(key) == table) {
             let cell = rows.find_or_add(xxh3_64_with_seed(key, self.seed), key);
@@ -202,7 +202,7 @@ impl Generations {
         closing.checkpoint == checkpoint
     }
 
-    pub fn seal(&mut self, checkpoint: Epoch) {
+    pub fn freeze(&mut self, checkpoint: Epoch) {
         assert!(self.close(checkpoint));
         let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");
         for (from, to) in carried {
@@ -211,45 +211,45 @@ impl Generations {
                 None => self.open.leave_in_store(to),
             }
         }
-        self.sealed.push_back((checkpoint, Arc::new(rows)));
+        self.frozen.push_back((checkpoint, Arc::new(rows)));
     }
 
     /// The checkpoints that the state store has yet to take in, oldest first.
-    pub fn sealed(&self) -> impl Iterator<Item = &(Epoch, Arc<Generation>)> {
-        self.sealed.iter()
+    pub fn frozen(&self) -> impl Iterator<Item = &(Epoch, Arc<Generation>)> {
+        self.frozen.iter()
     }
 
     pub fn forget_stored(&mut self, stored: Epoch) {
-        self.sealed.retain(|(checkpoint, _)| *checkpoint > stored);
+        self.frozen.retain(|(checkpoint, _)| *checkpoint > stored);
     }
 
     /// Gives up the open generation, which must be the only one, and begins an empty one.
     pub fn flush(&mut self) -> Arc<Generation> {
-        assert!(self.closing.is_none() && self.sealed.is_empty());
+        assert!(self.closing.is_none() && self.frozen.is_empty());
         let mut next = Generation::new(NextIndex::default().take(0), self.overflow.clone());
         next.flushed_bytes = self.open.bytes();
         Arc::new(std::mem::replace(&mut self.open, next))
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let older = self.sealed.iter().map(|(_, rows)| &**rows);
+        let older = self.frozen.iter().map(|(_, rows)| &**rows);
         let all = older.chain(self.closing.iter().map(|it| &it.rows)).chain([&self.open]);
         all.map(Generation::memory_bytes).sum()
     }
 
     pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
-        let sealed = self.sealed.iter().filter(|(at, _)| *at > checkpoint);
+        let frozen = self.frozen.iter().filter(|(at, _)| *at > checkpoint);
         let closing = self.closing.as_ref().map_or(0, |closing| closing.rows.bytes());
-        self.open.bytes() + closing + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
+        self.open.bytes() + closing + frozen.map(|(_, rows)| rows.bytes()).sum::<u64>()
     }
 }
 
-/// A key's row or absence, if a sealed generation knows it.
+/// A key's row or absence, if a frozen generation knows it.
 #[inline]
-fn find_sealed<'a>(
-    sealed: &'a VecDeque<(Epoch, Arc<Generation>)>,
+fn find_frozen<'a>(
+    frozen: &'a VecDeque<(Epoch, Arc<Generation>)>,
     hash: u64,
     key: &[u8],
 ) -> Option<Option<&'a [u8]>> {
-    sealed.iter().rev().find_map(|(_, older)| older.get(older.find(hash, key)?))
+    frozen.iter().rev().find_map(|(_, older)| older.get(older.find(hash, key)?))
 }

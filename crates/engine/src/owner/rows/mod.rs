@@ -52,7 +52,7 @@ use crate::{Output, Setup, Threads};
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 256;
 
-/// Every sealed generation makes lookups slower, so only a few may wait for the state store.
+/// Every frozen generation makes lookups slower, so only a few may wait for the state store.
 const MOST_UNSTORED: usize = 4;
 
 pub(crate) struct Rows {
@@ -247,15 +247,15 @@ impl Rows {
     }
 
     /// A checkpoint's rows have all come back.
-    pub fn seal(&mut self, checkpoint: Epoch) {
+    pub fn freeze(&mut self, checkpoint: Epoch) {
         assert!(self.are_fetched(checkpoint));
-        self.generations_mut().for_each(|range| range.seal(checkpoint));
+        self.generations_mut().for_each(|range| range.freeze(checkpoint));
     }
 
     /// The changes that ended at this epoch, if it was a checkpoint.
-    pub fn sealed_at(&self, epoch: Epoch, context: &Context) -> Option<Changes> {
-        let sealed = |range: &Generations| Some(range.sealed().find(|it| it.0 == epoch)?.1.clone());
-        let generations = self.generations().map(sealed).collect::<Option<_>>()?;
+    pub fn frozen_at(&self, epoch: Epoch, context: &Context) -> Option<Changes> {
+        let frozen = |range: &Generations| Some(range.frozen().find(|it| it.0 == epoch)?.1.clone());
+        let generations = self.generations().map(frozen).collect::<Option<_>>()?;
         Some(Changes { generations, spill: context.setup.spill.clone() })
     }
 
@@ -284,7 +284,7 @@ impl Rows {
             return true;
         }
         // The state store takes changes in order, and an earlier checkpoint may free enough.
-        self.is_flushing = self.ranges[0].generations.sealed().next().is_none();
+        self.is_flushing = self.ranges[0].generations.frozen().next().is_none();
         if self.is_flushing {
             let generations = self.generations_mut().map(Generations::flush).collect();
             let spill = context.setup.spill.clone();
@@ -306,7 +306,7 @@ impl Rows {
     /// reserve. That is this node's own trouble, so it only falls behind, and holds up nobody else.
     pub fn must_await_store(&self, context: &Context) -> bool {
         let unstored =
-            self.ranges[0].generations.sealed().filter(|(at, _)| *at <= context.complete).count();
+            self.ranges[0].generations.frozen().filter(|(at, _)| *at <= context.complete).count();
         unstored >= MOST_UNSTORED
             || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)
     }

@@ -26,7 +26,7 @@ pub enum Single {
         #[arg(long)]
         empty_disk_is_safe: bool,
         #[command(flatten)]
-        place: Place,
+        place: ServerOptions,
     },
     /// Runs one Kafka controller in the foreground, for trials on separate machines
     Controller {
@@ -34,17 +34,17 @@ pub enum Single {
         #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
         controllers: Vec<String>,
         #[command(flatten)]
-        place: Place,
+        place: ServerOptions,
     },
     /// Runs an S3 server with the bucket `ledgerline` in the foreground, open to anyone
     S3 {
         #[command(flatten)]
-        place: Place,
+        place: ServerOptions,
     },
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Place {
+pub struct ServerOptions {
     /// The folder for its settings and data
     #[arg(long)]
     dir: PathBuf,
@@ -66,7 +66,7 @@ impl Single {
     /// Becomes the server, and so returns only with an error.
     pub fn run(self) -> Result<()> {
         let may_be_empty = matches!(self, Single::Broker { empty_disk_is_safe: true, .. });
-        let (role, Place { dir, host, port, settings, untuned }) = match self {
+        let (role, ServerOptions { dir, host, port, settings, untuned }) = match self {
             Single::Broker { id, brokers, controllers, place, .. } => {
                 (Role::Broker { id, controllers, brokers }, place)
             }

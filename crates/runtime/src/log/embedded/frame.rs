@@ -2,7 +2,7 @@
 //!
 //! A frame is a header and one batch. Each header also says how much of the file had been synced
 //! when it was written. That tells a torn write from damage: a bad frame may be dropped only if no
-//! later header calls it synced. A *seal* is a header without a batch, written after every sync and
+//! later header calls it synced. A *sync marker* is a header without a batch, written after every sync and
 //! overwritten by the next frame, so that the newest batch has such a witness too.
 
 use bytes::{Buf, BufMut, Bytes};
@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// The last byte is the format's version.
 const LABEL_MAGIC: [u8; 8] = *b"LLORDER1";
 const BATCH_MAGIC: [u8; 4] = *b"LLba";
-const SEAL_MAGIC: [u8; 4] = *b"LLse";
+const SYNC_MARKER_MAGIC: [u8; 4] = *b"LLse";
 pub(super) const LABEL_BYTES: usize = 16;
 pub(super) const HEADER_BYTES: usize = 32;
 
@@ -35,7 +35,7 @@ impl Salt {
 }
 
 struct Header {
-    is_seal: bool,
+    is_sync_marker: bool,
     batch_bytes: u32,
     batch_checksum: u64,
     synced_bytes: u64,
@@ -46,7 +46,7 @@ impl Header {
         let mut bytes = [0; HEADER_BYTES];
         let (fields, checksum) = bytes.split_at_mut(HEADER_BYTES - 8);
         let mut rest = &mut fields[..];
-        rest.put_slice(if self.is_seal { &SEAL_MAGIC } else { &BATCH_MAGIC });
+        rest.put_slice(if self.is_sync_marker { &SYNC_MARKER_MAGIC } else { &BATCH_MAGIC });
         rest.put_u32_le(self.batch_bytes);
         rest.put_u64_le(self.batch_checksum);
         rest.put_u64_le(self.synced_bytes);
@@ -58,9 +58,9 @@ impl Header {
         let bytes = segment.get(position..)?.get(..HEADER_BYTES)?;
         let (fields, mut checksum) = bytes.split_at(HEADER_BYTES - 8);
         let (magic, mut rest) = fields.split_at(4);
-        let known = magic == BATCH_MAGIC || magic == SEAL_MAGIC;
+        let known = magic == BATCH_MAGIC || magic == SYNC_MARKER_MAGIC;
         (known && checksum.get_u64_le() == salt.checksum(fields, position as u64)).then(|| Self {
-            is_seal: magic == SEAL_MAGIC,
+            is_sync_marker: magic == SYNC_MARKER_MAGIC,
             batch_bytes: rest.get_u32_le(),
             batch_checksum: rest.get_u64_le(),
             synced_bytes: rest.get_u64_le(),
@@ -76,13 +76,13 @@ pub(super) fn header(
     synced_bytes: u64,
 ) -> [u8; HEADER_BYTES] {
     let batch_bytes = u32::try_from(batch.len()).expect("batches are far smaller than 4 GiB");
-    Header { is_seal: false, batch_bytes, batch_checksum: xxh3_64(batch), synced_bytes }
+    Header { is_sync_marker: false, batch_bytes, batch_checksum: xxh3_64(batch), synced_bytes }
         .encode(salt, position)
 }
 
-/// The seal to write at the end of a file whose `synced_bytes` are all synced.
-pub(super) fn seal(salt: Salt, synced_bytes: u64) -> [u8; HEADER_BYTES] {
-    Header { is_seal: true, batch_bytes: 0, batch_checksum: 0, synced_bytes }
+/// The sync marker to write at the end of a file whose `synced_bytes` are all synced.
+pub(super) fn sync_marker(salt: Salt, synced_bytes: u64) -> [u8; HEADER_BYTES] {
+    Header { is_sync_marker: true, batch_bytes: 0, batch_checksum: 0, synced_bytes }
         .encode(salt, synced_bytes)
 }
 
@@ -103,7 +103,8 @@ pub(super) fn parse(segment: &Bytes, salt: Salt) -> Option<Contents> {
     }
     let mut batches = Vec::new();
     let (mut position, mut synced_bytes) = (LABEL_BYTES, LABEL_BYTES as u64);
-    while let Some(header) = Header::decode(segment, salt, position).filter(|it| !it.is_seal) {
+    while let Some(header) = Header::decode(segment, salt, position).filter(|it| !it.is_sync_marker)
+    {
         let batch = position + HEADER_BYTES..position + HEADER_BYTES + header.batch_bytes as usize;
         if segment.get(batch.clone()).map(xxh3_64) != Some(header.batch_checksum) {
             break;

@@ -133,7 +133,7 @@ impl Segments {
             saved_bytes: 0,
             end_offset,
         };
-        segments.seal();
+        segments.mark_synced();
         Ok(segments)
     }
 
@@ -183,14 +183,14 @@ impl Segments {
             Ok(end_bytes) => {
                 self.synced_bytes = end_bytes;
                 self.end_offset += batches.len() as u64;
-                self.seal();
+                self.mark_synced();
                 Ok(())
             }
             Err(error) => {
                 // After a failed fsync, a second one could succeed without writing anything.
                 // Truncate the file to discard the doubtful pages.
                 self.newest.set_len(self.synced_bytes).map_err(AppendError::Disk)?;
-                self.seal();
+                self.mark_synced();
                 Err(error.into())
             }
         }
@@ -217,10 +217,10 @@ impl Segments {
         Ok(position)
     }
 
-    /// A seal only sharpens the detection of later damage, so failing to write it is no error.
-    fn seal(&self) {
-        let seal = frame::seal(self.salt(), self.synced_bytes);
-        let _ = self.newest.write_all_at(&seal, self.synced_bytes);
+    /// A sync marker only sharpens the detection of later damage, so failing to write it is no error.
+    fn mark_synced(&self) {
+        let sync_marker = frame::sync_marker(self.salt(), self.synced_bytes);
+        let _ = self.newest.write_all_at(&sync_marker, self.synced_bytes);
     }
 
     fn salt(&self) -> Salt {

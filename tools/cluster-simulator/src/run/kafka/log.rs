@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use ledgerline_kafka::{Batches, ErrorCode, ProducerSequence};
-use ledgerline_publisher::Place;
+use ledgerline_publisher::TopicOffset;
 
 const REMEMBERED_BATCHES: usize = 5;
 /// Where a batch has the two fields that its broker fills in, which its checksum leaves out.
@@ -101,7 +101,7 @@ impl Log {
     }
 
     /// How many results lie before a place, unless the log has lost that place.
-    pub fn results_before(&self, Place { offset, leader_epoch }: Place) -> Option<u64> {
+    pub fn results_before(&self, TopicOffset { offset, leader_epoch }: TopicOffset) -> Option<u64> {
         let offset = offset as i64;
         let holds =
             offset <= self.end() && self.divergence(offset, leader_epoch.unwrap_or(-1)).is_none();

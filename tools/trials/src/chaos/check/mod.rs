@@ -17,7 +17,7 @@ use anyhow::Result;
 use self::trace::Traced;
 use super::{Fate, Partition, Read, Record, Reply};
 use crate::Stream;
-use crate::model::{Model, Place};
+use crate::model::{Model, SerialPosition};
 use crate::verify::{Checked, Promise, SerialRun};
 
 /// Whether Kafka may have lost events that it had acknowledged.
@@ -136,7 +136,7 @@ fn replay(record: &Record, order: &[Traced], mut run: SerialRun) -> Result<Check
     reads.sort_by_key(|read| std::cmp::Reverse(read.place));
     let mut snapshots: Vec<_> = record.exports.iter().map(|export| &export.snapshot).collect();
     snapshots.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.epoch()));
-    let mut look_before = |run: &mut SerialRun, place: Place| {
+    let mut look_before = |run: &mut SerialRun, place: SerialPosition| {
         while let Some(read) = reads.pop_if(|read| read.place <= place) {
             check_read(read, run.model())?;
         }
@@ -149,7 +149,7 @@ fn replay(record: &Record, order: &[Traced], mut run: SerialRun) -> Result<Check
         look_before(&mut run, step.answer.place)?;
         run.run(partition.0.name(), step).map_err(|error| error.context(name(*partition)))?;
     }
-    look_before(&mut run, Place { epoch: u64::MAX, position: u64::MAX })?;
+    look_before(&mut run, SerialPosition { epoch: u64::MAX, position: u64::MAX })?;
     Ok(run.checked())
 }
 

@@ -11,12 +11,12 @@ use hashbrown::HashMap;
 
 use super::trace::Traced;
 use crate::chaos::{Export, Fate, Record, Reply};
-use crate::model::{EventId, Place};
+use crate::model::{EventId, SerialPosition};
 use crate::verify::Promise;
 
 /// A point of the serial order. A read sees only what is before its place.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Point(Place, Kind);
+struct Point(SerialPosition, Kind);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -27,7 +27,7 @@ enum Kind {
 
 impl Point {
     fn of(export: &Export) -> Point {
-        Point(Place { epoch: export.snapshot.epoch(), position: u64::MAX }, Kind::Snapshot)
+        Point(SerialPosition { epoch: export.snapshot.epoch(), position: u64::MAX }, Kind::Snapshot)
     }
 }
 

@@ -13,7 +13,7 @@ use super::Shared;
 use crate::Stream;
 use crate::chaos::{Fate, Key, Read, Sent};
 use crate::load::{CURRENCIES, Draft};
-use crate::model::{Event, Place};
+use crate::model::{Event, SerialPosition};
 use crate::verify::Promise;
 
 const REST: Duration = Duration::from_millis(20);
@@ -77,7 +77,11 @@ impl Node {
             }
             *shared.newest_read.lock() = start;
             let rows = keys.into_iter().zip(rows).collect();
-            shared.record.lock().reads.push(Read { span, place: Place { epoch, position }, rows });
+            shared.record.lock().reads.push(Read {
+                span,
+                place: SerialPosition { epoch, position },
+                rows,
+            });
         }
         Ok(())
     }

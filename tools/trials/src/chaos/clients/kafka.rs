@@ -26,7 +26,7 @@ use crate::chaos::{Fate, Ledger, Partition, Seen, Sent};
 use crate::load::Draft;
 use crate::model::{Answer, Event};
 use crate::odd::Oddity;
-use crate::verify::{Promise, SEAL_HEADER, Sieve, posted};
+use crate::verify::{Promise, SIGNATURE_HEADER, Sieve, posted};
 
 const TICK: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -243,7 +243,7 @@ impl ResultsConsumer {
             let (sieve, mut is_disturbed) = (sieves.entry(partition).or_default(), false);
             fetched.for_each(&mut scratch, |record| {
                 let (offset, value) = (record.offset as u64, record.value.unwrap_or_default());
-                match sieve.is_result(offset, record.header(SEAL_HEADER), value) {
+                match sieve.is_result(offset, record.header(SIGNATURE_HEADER), value) {
                     true if partition.1 >= Partition::POSTED => {
                         let result = posted::split(value).map_err(|_| "it is no posted event");
                         results

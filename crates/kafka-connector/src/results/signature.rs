@@ -1,6 +1,6 @@
 //! Tells the ledger's batches from those of other writers.
 //!
-//! The first record of each batch has a header, its *seal*: `FIRST,COUNT,CHECK`. The numbers say
+//! The first record of each batch has a header, its *signature*: `FIRST,COUNT,CHECK`. The numbers say
 //! which results the batch holds, for the nodes and for consumers alike. The check depends on the
 //! ledger's id and the batch's place in the producer's sequence, so a copy fits nowhere else.
 //! It is no signature: only an ACL keeps out a writer who sets out to deceive.
@@ -9,11 +9,11 @@ use std::ops::ControlFlow;
 
 use ledgerline_kafka::{Batch, Batches, Scratch};
 use ledgerline_protocol::{LaneId, LogPosition, Partition};
-use ledgerline_publisher::{Author, Place, Sequence, Stored};
+use ledgerline_publisher::{Author, Sequence, Stored, TopicOffset};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The name of the header.
-pub const SEAL_HEADER: &str = "ledgerline-results";
+pub const SIGNATURE_HEADER: &str = "ledgerline-results";
 /// The header beside it, `LANE,TIMELINE,LEADER,OFFSET,CHECK`: how far the publisher had read the lane.
 pub const POSITION_HEADER: &str = "ledgerline-log";
 
@@ -26,7 +26,7 @@ pub struct Signer {
 
 impl Signer {
     /// The header's value for `count` results from number `first` on.
-    pub fn seal(&self, partition: Partition, sequence: Sequence, first: u64, count: u64) -> String {
+    pub fn sign(&self, partition: Partition, sequence: Sequence, first: u64, count: u64) -> String {
         let (stream, index) = (partition.stream.0, partition.index);
         let Sequence { epoch, number } = sequence;
         let facts = [stream.into(), index.into(), epoch as u64, number as u64, first, count];
@@ -53,7 +53,13 @@ impl Signer {
 
     /// Sorts out the batches that a fetch at `from` brought. Those of other producers are never
     /// decoded, so nothing in them can get in the way.
-    pub fn sort(&self, partition: Partition, bytes: &[u8], from: Place, end: u64) -> Vec<Stored> {
+    pub fn sort(
+        &self,
+        partition: Partition,
+        bytes: &[u8],
+        from: TopicOffset,
+        end: u64,
+    ) -> Vec<Stored> {
         let (mut stored, mut scratch, mut offset) = (Vec::new(), Scratch::default(), from.offset);
         for batch in Batches::new(bytes) {
             let Some(batch) = batch.as_ref().ok().filter(|batch| batch.verify().is_ok()) else {
@@ -73,7 +79,7 @@ impl Signer {
         stored
     }
 
-    /// How many results a partition has had by the end of this batch, if it bears the ledger's seal.
+    /// How many results a partition has had by the end of this batch, if it bears the ledger's signature.
     pub fn count_after(&self, partition: Partition, batch: &Batch) -> Option<u64> {
         let Author::Ledger { first, .. } = self.author(partition, batch, &mut Scratch::default())
         else {
@@ -88,14 +94,14 @@ impl Signer {
         }
         let sequence = Sequence { epoch: batch.producer_epoch(), number: batch.base_sequence() };
         let count = (batch.end_offset() - batch.base_offset()) as u64;
-        let is_sealed = |seal: &[u8]| {
-            let first = str::from_utf8(seal).ok()?.split(',').next()?.parse().ok()?;
-            (self.seal(partition, sequence, first, count).as_bytes() == seal).then_some(first)
+        let is_signed = |signature: &[u8]| {
+            let first = str::from_utf8(signature).ok()?.split(',').next()?.parse().ok()?;
+            (self.sign(partition, sequence, first, count).as_bytes() == signature).then_some(first)
         };
         let mut first = None;
         // An intact batch that cannot be decoded is not the ledger's.
         let _ = batch.read(scratch, 0, |record| {
-            first = record.header(SEAL_HEADER).and_then(is_sealed);
+            first = record.header(SIGNATURE_HEADER).and_then(is_signed);
             ControlFlow::Break(())
         });
         Author::Ledger { sequence, first }

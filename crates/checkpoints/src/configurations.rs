@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use super::layer::LayerName;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
-use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
+use super::{
+    CONFIGURATIONS, CheckpointStore, CheckpointStoreError, IDENTITY, Manifest, Result, document,
+};
 
 const FINAL: &str = "final.json";
 
@@ -87,6 +89,19 @@ impl CheckpointStore {
         self.identity_in(self.newest_manifest().await?.configuration).await
     }
 
+    /// Keeps earlier releases away from the ledger, for good. They read the first identity or the
+    /// running `configuration`'s, and refuse its format.
+    pub async fn raise_format(&self, configuration: u32) -> Result<()> {
+        self.objects.raise_format(IDENTITY).await?;
+        // Reading an identity renews its spare, which must not bring the earlier format back.
+        self.identity_in(0).await?;
+        if configuration > 0 {
+            self.objects.raise_format(&proposal_path(configuration)).await?;
+            self.identity_in(configuration).await?;
+        }
+        Ok(())
+    }
+
     /// The open or approved proposal that follows `configuration`, if there is one.
     pub async fn proposal_after(&self, configuration: u32) -> Result<Option<Proposal>> {
         Ok(self.find_proposal(configuration).await?.1)
@@ -118,7 +133,8 @@ impl CheckpointStore {
         }
         proposal.identity.configuration.number = number;
         let path = proposal_path(number);
-        self.objects.decode(&path, &self.objects.create(&path, document::encode(&proposal)).await?)
+        let stored = self.objects.create(&path, document::encode_identity(&proposal)).await?;
+        self.objects.decode(&path, &stored)
     }
 
     /// What was decided about a proposed configuration, if anything.

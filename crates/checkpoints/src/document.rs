@@ -1,15 +1,23 @@
 //! Everything in the checkpoint store but rows and results is JSON, wrapped with a version and a
 //! checksum.
+//!
+//! The version of the identity is the *ledger's format*. It covers all that the ledger stores, here
+//! and on its machines' disks. Every process reads the identity first, and a node raises its version
+//! before it writes anything that an earlier release would misread.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::objects::Objects;
 use super::{CheckpointStoreError, IDENTITY, Result};
 
+/// Raise it in each release that stores anything which the one before would misread or ignore.
+const LEDGER_FORMAT: u32 = 3;
+/// The version of all other documents, and the oldest ledger's format. Names and digests are made
+/// of their bytes.
 const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -20,33 +28,72 @@ struct Envelope<'a> {
     content: &'a RawValue,
 }
 
+impl Envelope<'_> {
+    fn wrap(version: u32, content: &impl Serialize) -> Bytes {
+        let content = &*serde_json::value::to_raw_value(content).expect("documents are plain data");
+        let envelope = Envelope { version, checksum: checksum(version, content), content };
+        serde_json::to_vec(&envelope).expect("documents are plain data").into()
+    }
+
+    fn is_whole(&self) -> bool {
+        self.checksum == checksum(self.version, self.content)
+    }
+}
+
+/// It covers the version too, so that a damaged digit never passes for another release.
+fn checksum(version: u32, content: &RawValue) -> u64 {
+    xxh3_64_with_seed(content.get().as_bytes(), version.wrapping_sub(VERSION).into())
+}
+
 pub(super) fn encode(content: &impl Serialize) -> Bytes {
-    let content = &*serde_json::value::to_raw_value(content).expect("documents are plain data");
-    let checksum = xxh3_64(content.get().as_bytes());
-    let envelope = Envelope { version: VERSION, checksum, content };
-    serde_json::to_vec(&envelope).expect("documents are plain data").into()
+    Envelope::wrap(VERSION, content)
+}
+
+/// For a document that holds the ledger's identity in some configuration.
+pub(super) fn encode_identity(content: &impl Serialize) -> Bytes {
+    Envelope::wrap(LEDGER_FORMAT, content)
+}
+
+/// Whether a document is as it was written, by whichever release.
+pub(super) fn is_whole(bytes: &[u8]) -> bool {
+    serde_json::from_slice(bytes).is_ok_and(|envelope: Envelope| envelope.is_whole())
 }
 
 impl Objects {
     pub fn decode<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
-        let Envelope { version, checksum, content } =
-            serde_json::from_slice(bytes).map_err(|error| self.corrupt(path, error))?;
-        // No checksum covers the version, and all of a ledger's documents have that of its identity.
-        if version != VERSION && path != IDENTITY {
-            return Err(self.corrupt(path, format!("it claims format {version}, not {VERSION}")));
-        }
-        if version != VERSION {
-            return Err(CheckpointStoreError::Refused(format!(
-                "{} is in format {version}, but this binary reads format {VERSION}; \
-                 run the binary that wrote it, or export the tables with that binary and start a \
-                 new ledger from them",
-                self.locate(path)
-            )));
-        }
-        if checksum != xxh3_64(content.get().as_bytes()) {
-            return Err(self.corrupt(path, "it fails its checksum"));
-        }
+        let content = self.unwrap(path, bytes)?.content;
         serde_json::from_str(content.get()).map_err(|error| self.corrupt(path, error))
+    }
+
+    fn unwrap<'a>(&self, path: &str, bytes: &'a [u8]) -> Result<Envelope<'a>> {
+        let envelope: Envelope =
+            serde_json::from_slice(bytes).map_err(|error| self.corrupt(path, error))?;
+        let (version, is_whole) = (envelope.version, envelope.is_whole());
+        let advice = match version {
+            ..VERSION if path == IDENTITY => {
+                "run the binary that wrote it, or export the tables with that binary and start a \
+                 new ledger from them"
+            }
+            _ if !is_whole => return Err(self.corrupt(path, "it fails its checksum")),
+            VERSION..=LEDGER_FORMAT => return Ok(envelope),
+            _ => "a later release has used this ledger, so run that release or a newer one",
+        };
+        Err(CheckpointStoreError::Refused(format!(
+            "{} is in format {version}, but this binary reads formats {VERSION} to \
+             {LEDGER_FORMAT}; {advice}",
+            self.locate(path)
+        )))
+    }
+
+    /// Gives a document that holds an identity this release's format, and leaves its content as it is.
+    pub async fn raise_format(&self, path: &str) -> Result<()> {
+        let bytes = self.get(path).await?.ok_or_else(|| self.missing(path))?;
+        let Envelope { version, content, .. } = self.unwrap(path, &bytes)?;
+        if version < LEDGER_FORMAT {
+            tracing::info!("raising {} to format {LEDGER_FORMAT}", self.locate(path));
+            self.put(path, encode_identity(&content)).await?;
+        }
+        Ok(())
     }
 
     /// A document that may not be there.

@@ -153,7 +153,7 @@ impl CheckpointStore {
             locations,
             loaded: Some(*digest),
         };
-        let root = document::encode(&root);
+        let root = document::encode_identity(&root);
         if self.objects.create(IDENTITY, root.clone()).await? != root {
             self.objects.delete(vec![genesis_path(*attempt)]).await?;
             return Err(self.already_holds_a_ledger());

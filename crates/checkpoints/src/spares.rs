@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_protocol::Epoch;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 
 use super::patrol::Pass;
-use super::{CheckpointStore, Manifest, Result, Stamp};
+use super::{CheckpointStore, Manifest, Result, Stamp, document};
 
 /// About what the bookkeeping of one file takes.
 const ENTRY_BYTES: usize = 256;
@@ -105,7 +105,7 @@ impl CheckpointStore {
         // Documents go first, since a collector deletes files that have none.
         for path in suspects.iter().rev() {
             let is_whole = |found: Bytes| match path.ends_with(".json") {
-                true => self.objects.decode::<IgnoredAny>(path, &found).is_ok(),
+                true => document::is_whole(&found),
                 false => found == needed[path],
             };
             // It may have been collected since the first look at the manifest.

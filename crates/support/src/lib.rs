@@ -12,6 +12,7 @@ pub mod folders;
 mod inputs;
 mod tasks;
 mod time_split;
+mod versioned;
 
 pub use alert::{Alert, HeldResults, SourceLag};
 pub use bulletins::Bulletins;
@@ -19,3 +20,4 @@ pub use caught_up::CaughtUp;
 pub use inputs::{Inputs, STACK_BYTES};
 pub use tasks::{Tasks, supervise};
 pub use time_split::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};
+pub use versioned::{Versioned, check_version};

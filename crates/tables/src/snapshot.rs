@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Checkpoint, Epoch, Position};
+use ledgerline_support::{Versioned, check_version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -19,6 +20,7 @@ pub(super) const SNAPSHOT_FILE: &str = "snapshot.json";
 pub(super) const NOTICE_FILE: &str = "EXPORT.txt";
 const NOTICE: &str = "This folder holds an export of a Ledgerline ledger. It loads only together \
     with its snapshot.json, against which the tables are checked.\n";
+const VERSION: u32 = 1;
 const CHECKSUM_FIELD: &str = "checksum";
 
 /// The content of `snapshot.json`. A folder has that file only while it holds one whole export.
@@ -76,7 +78,7 @@ impl Snapshot {
 
     /// Writes this into `folder`, and marks the folder as an export.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        let mut json = serde_json::to_value(self)?;
+        let mut json = serde_json::to_value(Versioned { version: VERSION, content: self })?;
         json[CHECKSUM_FIELD] = self.checksum().into();
         fs::write(folder.join(NOTICE_FILE), NOTICE)?;
         Ok(fs::write(folder.join(SNAPSHOT_FILE), format!("{json:#}\n"))?)
@@ -125,6 +127,7 @@ pub(super) fn read(folder: &Path) -> Result<Option<Snapshot>> {
         if json.keys().all(|field| field == "epoch") {
             return Ok(None);
         }
+        check_version(&text, VERSION)?;
         let snapshot = Snapshot::deserialize(&json)?;
         let checksum = snapshot.checksum();
         ensure!(

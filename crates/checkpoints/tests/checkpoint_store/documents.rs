@@ -141,3 +141,58 @@ fn a_new_case_never_inherits_the_finding_of_a_lost_one() {
     assert!(wait(store.open_case(call(1))).is_err());
     assert_eq!(wait(store.cases(&[])).unwrap(), []);
 }
+
+/// Rewrites a document as a release with that format would have written it.
+fn rewrite_in_format(file: &Path, version: u64) {
+    let text = fs::read_to_string(file).unwrap();
+    let content = text.split_once(r#""content":"#).unwrap().1.strip_suffix('}').unwrap();
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(content.as_bytes(), version - 2);
+    let document = format!(r#"{{"version":{version},"checksum":{checksum},"content":{content}}}"#);
+    fs::write(file, document).unwrap();
+}
+
+const IDENTITIES: [&str; 2] = ["ledger.json", "configurations/0000000001.proposal.json"];
+
+#[test]
+fn what_a_later_release_wrote_is_refused_and_never_mended() {
+    let mut ledger = Ledger::in_folder(2, 7);
+    let epoch = reconfigure(&mut ledger, proposal(1, TABLES));
+    let store = &ledger.checkpoint_store;
+    wait(store.raise_format(1)).unwrap();
+    let own = wait(store.newest_manifest()).unwrap().lineage.stamp(epoch);
+    let identities = IDENTITIES.map(|name| ledger.folder().join(name));
+    for file in identities.into_iter().chain([last_in(&ledger, "manifests")]) {
+        let original = fs::read(&file).unwrap();
+        rewrite_in_format(&file, 4);
+        let later = fs::read(&file).unwrap();
+        let error =
+            wait(store.identity()).and_then(|_| wait(store.current_identity())).unwrap_err();
+        assert!(!error.is_damage() && error.to_string().contains("a later release"), "{error}");
+        let _ = wait(store.raise_format(1));
+        let _ = wait(store.patrol(0..SLOTS).step(own, |all_bytes| all_bytes));
+        assert_eq!(fs::read(&file).unwrap(), later);
+        fs::write(&file, original).unwrap();
+    }
+}
+
+#[test]
+fn an_earlier_format_is_raised_for_good_and_nothing_else_changes() {
+    let mut ledger = Ledger::in_folder(2, 8);
+    let epoch = reconfigure(&mut ledger, proposal(1, TABLES));
+    let store = &ledger.checkpoint_store;
+    let files = IDENTITIES.map(|name| ledger.folder().join(name));
+    let read = || files.clone().map(|file| fs::read_to_string(file).unwrap());
+    let raised = read();
+    assert!(raised.iter().all(|text| !text.starts_with(r#"{"version":2,"#)));
+    files.iter().for_each(|file| rewrite_in_format(file, 2));
+    wait(store.all_identities()).unwrap();
+
+    wait(store.raise_format(1)).unwrap();
+    assert_eq!(read(), raised);
+    let own = wait(store.newest_manifest()).unwrap().lineage.stamp(epoch);
+    for file in &files {
+        damage(file, DAMAGES[0]);
+        wait(store.patrol(0..SLOTS).step(own, |all_bytes| all_bytes)).unwrap();
+    }
+    assert_eq!(read(), raised);
+}

@@ -9,7 +9,7 @@ use ledgerline_protocol::ShardId;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use serde_json::{Value, json};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ledger::*;
 
@@ -55,7 +55,8 @@ fn forge_and_use(which: Index, wanted: fn(&Value) -> bool, change: impl FnOnce(&
     }
     let (file, mut document, at) = which.get(&places).clone();
     change(document.pointer_mut(&at).unwrap(), ledger.folder());
-    document["checksum"] = json!(xxh3_64(document["content"].to_string().as_bytes()));
+    let (content, version) = (document["content"].to_string(), document["version"].as_u64());
+    document["checksum"] = json!(xxh3_64_with_seed(content.as_bytes(), version.unwrap() - 2));
     fs::write(file, document.to_string()).unwrap();
 
     for outcome in [read_rows(&ledger), read_results(&ledger), compact_and_collect(&ledger)] {

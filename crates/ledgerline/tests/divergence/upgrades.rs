@@ -119,6 +119,7 @@ fn older_ledger() -> Embedded {
         serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     let configuration = document["content"]["identity"]["configuration"].as_object_mut().unwrap();
     configuration.remove("stored_forms").unwrap();
+    document["version"] = 2.into();
     document["checksum"] = xxh3_64(document["content"].to_string().as_bytes()).into();
     fs::write(path, document.to_string()).unwrap();
     site

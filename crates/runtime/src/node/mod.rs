@@ -324,6 +324,7 @@ impl Node {
             patiently(|| store.check_forms(identity, application)).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
+            patiently(|| store.raise_format(identity.configuration.number)).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }

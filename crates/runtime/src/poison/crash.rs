@@ -15,6 +15,7 @@ use std::sync::Once;
 use std::{fs, ptr};
 
 use anyhow::Result;
+use ledgerline_support::{Versioned, check_version};
 use rustix::fs::{Mode, OFlags};
 
 use super::sentry::Post;
@@ -22,6 +23,7 @@ use super::suspect::Suspect;
 
 /// In a node's folder, with a line of JSON for each crash. Losing it costs one more crash.
 const NOTES_FILE: &str = "crashes.jsonl";
+const VERSION: u32 = 1;
 /// The size of the alternate signal stack. On a stack overflow our handler runs nested inside
 /// Rust's, and Rust's own signal stack has no room for both.
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
@@ -34,7 +36,8 @@ thread_local! {
 /// The crashes that are noted in a node's folder.
 pub(super) fn read_notes(dir: &Path) -> Vec<Suspect<'static>> {
     let text = fs::read_to_string(dir.join(NOTES_FILE)).unwrap_or_default();
-    text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    let known = text.lines().filter(|line| check_version(line.as_bytes(), VERSION).is_ok());
+    known.filter_map(|line| serde_json::from_str(line).ok()).collect()
 }
 
 /// Returns the notes that still matter, and deletes the file once none does.
@@ -83,7 +86,8 @@ fn on_abort() {
     {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND;
         if let Ok(file) = rustix::fs::open(&*post.sentry.notes.0, flags, Mode::RUSR | Mode::WUSR) {
-            write_line(file, |line| drop(serde_json::to_writer(line, &suspect)));
+            let note = Versioned { version: VERSION, content: &suspect };
+            write_line(file, |line| drop(serde_json::to_writer(line, &note)));
         }
         write_line(rustix::stdio::stderr(), |line| drop(write!(line, "error: {suspect}")));
     }

@@ -20,11 +20,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_engine::CallId;
 use ledgerline_protocol::Epoch;
+use ledgerline_support::{Versioned, check_version};
 use serde::{Deserialize, Serialize};
 
 use super::suspect::{Glimpse, Scope, Suspect, WORDS};
 
 const FOLDER: &str = "calls";
+const VERSION: u32 = 1;
 const RECORD_FILE: &str = "deaths.json";
 /// For how many of the watchdog's ticks a call is held after so many deaths in it, or more.
 const HOLD_TICKS: [u32; 6] = [0, 0, 10, 20, 40, 80];
@@ -49,7 +51,9 @@ struct Deaths {
 
 impl Record {
     fn read(folder: &Path) -> Option<Record> {
-        serde_json::from_slice(&fs::read(folder.join(RECORD_FILE)).ok()?).ok()
+        let json = fs::read(folder.join(RECORD_FILE)).ok()?;
+        check_version(&json, VERSION).ok()?;
+        serde_json::from_slice(&json).ok()
     }
 
     fn suspects(&self) -> impl Iterator<Item = &Suspect<'static>> {
@@ -103,7 +107,8 @@ impl Inquest {
 
     fn save(&self) {
         let (path, new) = (self.folder.join(RECORD_FILE), self.folder.join("deaths.new"));
-        let bytes = serde_json::to_vec(&self.record).expect("it has only plain values");
+        let record = Versioned { version: VERSION, content: &self.record };
+        let bytes = serde_json::to_vec(&record).expect("it has only plain values");
         let _ = fs::create_dir(&self.folder);
         let _ = fs::write(&new, bytes).and_then(|()| fs::rename(new, path));
     }

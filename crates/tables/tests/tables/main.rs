@@ -347,6 +347,16 @@ fn a_file_of_another_export_with_as_many_rows_is_refused_until_its_checksum_is_d
 }
 
 #[test]
+fn a_later_releases_export_is_refused() {
+    let out = exported_notes(2, Format::Csv);
+    let path = out.path().join("snapshot.json");
+    let later = fs::read_to_string(&path).unwrap().replace(r#""version": 1"#, r#""version": 2"#);
+    fs::write(path, later).unwrap();
+    let error = tables::Snapshot::of_folder(out.path()).unwrap_err();
+    assert!(format!("{error:#}").contains("it is in format 2"), "{error:#}");
+}
+
+#[test]
 fn no_changed_bit_of_snapshot_json_changes_what_it_says() {
     let out = exported_notes(2, Format::Csv);
     let path = out.path().join("snapshot.json");

@@ -39,7 +39,7 @@ suite() {
     lib | bins | doc) "${test[@]}" "--$1" ;;
     few_seeds) "$built/simulate" 0..300 ;;
     franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
-    operations | independent) "checks/$1/run.sh" "$built/ledgerline" ;;
+    operations | independent | old-ledgers) "checks/$1/run.sh" "$built/ledgerline" ;;
     power_cuts) checks/independent/run.sh --power-cuts "$built/ledgerline" ;;
     random_programs) tools/fuzz/run.sh "$built/ledgerline-fuzz" ;;
     # These would take every core, and no clock matters to them.
@@ -91,7 +91,7 @@ fi
 alone=sidelining status=0
 (RUST_TEST_THREADS=$((($(nproc) + 5) / 6)) run_suites $alone) || status=1
 mapfile -t all < <(printf '%s\n' "${all[@]}" | grep -vx $alone)
-run_suites operations independent "${longest[@]}" power_cuts random_programs doc "${all[@]}" lib bins
+run_suites operations independent "${longest[@]}" power_cuts old-ledgers random_programs doc "${all[@]}" lib bins
 echo "These bugs are still open. The README's known issues describe them."
 checks/known-bugs/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
 ((status == 0)) || { echo "FAILED $alone" && exit 1; }

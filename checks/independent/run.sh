@@ -8,22 +8,11 @@ form=faults
 ledgerline=$(realpath "$1")
 seed=${2:-$RANDOM}
 cd "$(dirname "$0")"
-python=${PYTHON:-/usr/bin/python3}
 export PYTHONDONTWRITEBYTECODE=1
-
-if ! "$python" -c 'import ensurepip' 2>/dev/null && command -v apt-get >/dev/null; then
-  as_root=()
-  [ "$(id -u)" = 0 ] || as_root=(sudo)
-  # Another check may be installing its own tools just now.
-  apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600)
-  "${apt[@]}" update || true
-  "${apt[@]}" install -y --no-install-recommends python3-venv >&2
-fi
 
 scratch=$(mktemp -d)
 trap 'echo "The check failed with seed $seed. Its record and logs are in $scratch." >&2' ERR
-"$python" -m venv "$scratch/venv"
-"$scratch/venv/bin/pip" install --quiet --disable-pip-version-check --requirement requirements.txt
+../../scripts/python-environment.sh "$scratch/venv" requirements.txt
 python=$scratch/venv/bin/python
 
 if [[ $form == power-cuts ]]; then

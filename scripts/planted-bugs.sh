@@ -1,92 +1,99 @@
 #!/usr/bin/env bash
-# Shows that the tests can fail. Each patch in a folder named `planted` puts one bug into the code, and
-# names what must pass without the bug and fail with it, in one of these forms:
+# Shows that the tests can fail. Switches on each bug of crates/planted/bugs.txt in turn, and runs
+# what must catch it. The seed or test that fails with the bug must then pass without it.
 #
-#   Caught by: simulate ARGUMENTS            seeds of the engine's simulation
-#   Caught by: simulate-cluster ARGUMENTS    seeds of the simulation of real nodes
-#   Caught by: test BINARY NAME              a test, as in `cargo test --test BINARY NAME`
+#   scripts/planted-bugs.sh [NAME...]          all bugs, or those named
+#   scripts/planted-bugs.sh --sample N [SEED]  N of the bugs that a simulator catches within seconds
+#   scripts/planted-bugs.sh --check            builds nothing: do the list, the switches and the tests agree?
 #
-# usage: scripts/planted-bugs.sh [--check | --in-place] [PATCH...]
-#
-#   --check     Builds nothing. Checks only that each patch still applies, and that its test exists.
-#   --in-place  Plants the bugs in this tree, which reuses its build, and not in a scratch copy.
+# One build serves all bugs. It shares its dependencies with the usual build, and its binaries go to
+# the folder `planted` in the target folder, so that they never replace a release's.
 set -euo pipefail
-root=$(cd "$(dirname "$0")/.." && pwd)
-mode=scratch
-case ${1:-} in --check | --in-place) mode=$1 && shift ;; esac
-patches=()
-for patch in "$@"; do patches+=("$(realpath "$patch")"); done
-(($#)) || patches=("$root"/{crates,tools}/*/planted/*.patch)
-cd "$root"
-catcher_of() { sed -n 's/^Caught by: //p' "$1"; }
+cd "$(dirname "$0")/.."
+list=crates/planted/bugs.txt
+fail() { echo "$*" >&2 && exit 1; }
 
-stale=0
-for patch in "${patches[@]}"; do
-  read -r kind _ name <<<"$(catcher_of "$patch")"
-  if ! git apply --check "$patch" 2>/dev/null; then
-    problem="no longer applies. Bring it up to date with the code"
-  elif [[ ! $kind =~ ^(simulate|simulate-cluster|test)$ ]]; then
-    problem="has no valid line 'Caught by:'. The top of scripts/planted-bugs.sh lists the forms"
-  elif [[ $kind == test ]] && ! grep -rqF --include='*.rs' "fn $name(" crates tools examples; then
-    problem="names the test $name, which does not exist. Name the test that catches it now"
-  else
-    continue
-  fi
-  echo "The planted bug ${patch#"$root"/} $problem." >&2
-  stale=1
+declare -A catcher_of
+while read -r name catcher; do
+  catcher_of[$name]=$catcher
+done < <(awk '/^[a-z]/ { name = $1 } sub(/^  Caught by: /, "") { print name, $0 }' $list)
+mapfile -t all < <(grep '^[a-z]' $list | sort)
+
+check() {
+  local switches tests name kind test
+  switches=$(grep -rhzoP --include='*.rs' 'planted!\(\s*"\K[^"]+' --exclude-dir=planted crates | tr '\0' '\n' | sort -u)
+  tests=$(grep -rhoP --include='*.rs' '\bfn \K\w+(?=\()' crates tools examples)
+  for name in $switches; do
+    [[ -v catcher_of[$name] ]] || fail "Add the planted bug $name to $list, with a line 'Caught by:'."
+  done
+  for name in "${all[@]}"; do
+    grep -qxF "$name" <<<"$switches" ||
+      fail "No code has planted!(\"$name\"). Plant it where that code is now, or remove it from $list if the bug cannot be made any more."
+    read -r kind _ test <<<"${catcher_of[$name]:-}"
+    [[ $kind =~ ^(simulate|simulate-cluster|test)$ ]] || fail "$name has no valid line 'Caught by:'. The top of $list has the forms."
+    [[ $kind != test ]] || grep -qxF "$test" <<<"$tests" ||
+      fail "$name names the test $test, which does not exist. Name the test that catches it now in $list."
+  done
+}
+
+# Ranks the bugs by a hash, so that a new bug displaces at most one of the sample.
+sample() {
+  local name
+  awk '/^[a-z]/ { name = $1 } /^  Caught by: simulate/ { fast[name] } /^  Rare/ { delete fast[name] }
+    END { for (name in fast) print name }' $list |
+    while read -r name; do echo "$(sha256sum <<<"$2 $name") $name"; done | sort | awk -v count="$1" 'NR <= count { print $NF }'
+}
+
+check
+case ${1:-} in
+  --check) echo "All ${#all[@]} planted bugs have a switch and a catcher." && exit ;;
+  --sample) mapfile -t names < <(sample "${2:?Say how many bugs to run.}" "${3:-0}") ;;
+  '') names=("${all[@]}") ;;
+  *) names=("$@") ;;
+esac
+[[ -n ${LEDGERLINE_PLANTED_PREPARED:-} ]] || LEDGERLINE_PLANTED_PREPARED=1 exec scripts/prebuilt-rocksdb.sh scripts/planted-bugs.sh "$@"
+
+export CARGO_BUILD_BUILD_DIR=${CARGO_TARGET_DIR:-$PWD/target} RUST_BACKTRACE=0
+export CARGO_TARGET_DIR=$CARGO_BUILD_BUILD_DIR/planted
+options=(--quiet --release --locked --workspace --features ledgerline-planted/bugs)
+# With a test among the targets, the dependencies have the features that scripts/check.sh builds them with.
+targets=(--test dealing)
+for name in "${names[@]}"; do
+  [[ -v catcher_of[$name] ]] || fail "$list has no bug named $name."
+  read -r kind binary _ <<<"${catcher_of[$name]}"
+  if [[ $kind == test ]]; then targets+=(--test "$binary"); else targets+=(--bin "$kind"); fi
 done
-((stale == 0)) || exit 1
-[[ $mode != --check ]] || { echo "All ${#patches[@]} planted bugs still apply." && exit; }
+cargo build "${options[@]}" "${targets[@]}"
+log=$(mktemp)
+trap 'rm -f "$log"' EXIT
 
-scratch=$(mktemp -d) planted=
-trap '[[ -z $planted ]] || git apply --reverse "$planted"; rm -rf "$scratch"' EXIT
-log=$scratch/log
-if [[ $mode == scratch ]]; then
-  mkdir "$scratch/tree"
-  git ls-files -z --cached --others --exclude-standard |
-    tar --null --ignore-failed-read -T - -cf - | tar -C "$scratch/tree" -xf -
-  cd "$scratch/tree"
-fi
-export RUST_BACKTRACE=0
-
-# Runs what a patch names, and prints how it failed, if it did. Code that does not compile, a
-# simulator that dies and a test that does not run are errors, because they have caught nothing.
+# Runs a catcher, and prints how it failed, if it did. A simulator that dies and a test that does not
+# run are errors, because they have caught nothing.
 failure_of() {
-  local options=(--quiet --release --locked --workspace)
-  die() { cat "$log" >&2 && echo "$1" >&2 && exit 1; }
-  cargo() { scripts/prebuilt-rocksdb.sh cargo "$@" >"$log" 2>&1; }
   if [[ $1 == test ]]; then
-    cargo test "${options[@]}" --test "$2" --no-run || die "The test does not compile."
-    cargo test "${options[@]}" --test "$2" "$3" || true
-    grep -qE '^test result: (FAILED|ok\. [1-9])' "$log" || die "The test $3 did not run."
+    cargo test "${options[@]}" --test "$2" "$3" >"$log" 2>&1 || true
+    grep -qE '^test result: (FAILED|ok\. [1-9])' "$log" || fail "$(cat "$log")"$'\n'"The test $3 did not run."
     ! grep -q '^test result: FAILED' "$log" || echo "failed: $(sed -n '/panicked at/{n;p;q}' "$log" | cut -c1-90)"
   else
-    cargo build "${options[@]}" --bin "$1" || die "The simulator does not compile."
-    # shellcheck disable=SC2016
-    scripts/prebuilt-rocksdb.sh bash -c '"${CARGO_TARGET_DIR:-target}/release/$0" "$@"' "$@" --most-failures 1 >"$log" 2>&1 || true
-    grep -q ' passed and ' "$log" || die "The simulator itself died."
+    "$CARGO_TARGET_DIR/release/$1" "${@:2}" --most-failures 1 >"$log" 2>&1 || true
+    grep -q ' passed and ' "$log" || fail "$(cat "$log")"$'\n'"The simulator itself died."
     sed -n 's/^\(seed [0-9]* broke [A-Za-z]*\).*/\1/p' "$log" | sort -n -k2 | sed -n 1p
   fi
 }
 
-mapfile -t catchers < <(for patch in "${patches[@]}"; do catcher_of "$patch"; done | sort -u)
-for catcher in "${catchers[@]}"; do
-  # shellcheck disable=SC2086
-  failure=$(failure_of $catcher)
-  [[ -z $failure ]] || { echo "With no bug planted, $catcher: $failure. Fix that first." >&2 && exit 1; }
-done
-
 missed=0
-for patch in "${patches[@]}"; do
-  catcher=$(catcher_of "$patch")
-  git apply "$patch"
-  planted=$patch
-  # shellcheck disable=SC2086
-  failure=$(failure_of $catcher)
-  git apply --reverse "$patch"
-  planted=
-  [[ -n $failure ]] || missed=$((missed + 1))
-  printf '%-46s %s: %s\n' "$(basename "$patch" .patch)" "$catcher" "${failure:-MISSED}"
+for name in "${names[@]}"; do
+  read -ra catcher <<<"${catcher_of[$name]}"
+  started=$SECONDS
+  failure=$(LEDGERLINE_PLANTED_BUG=$name failure_of "${catcher[@]}")
+  if [[ -n $failure ]]; then
+    [[ ${catcher[0]} == test ]] || catcher[1]=$(cut -d' ' -f2 <<<"$failure")
+    unplanted=$(failure_of "${catcher[@]}")
+    [[ -z $unplanted ]] || fail "$(cat "$log")"$'\n'"With no bug planted, ${catcher[*]}: $unplanted. Fix that first."
+  else
+    missed=$((missed + 1))
+  fi
+  printf '%-46s %4d s  %s: %s\n' "$name" $((SECONDS - started)) "${catcher_of[$name]}" "${failure:-MISSED}"
 done
-echo "$((${#patches[@]} - missed)) of ${#patches[@]} caught"
+echo "$((${#names[@]} - missed)) of ${#names[@]} caught"
 ((missed == 0))

@@ -204,7 +204,8 @@ impl Survey {
     /// Whether a kept checkpoint may remember keys of this part, and so need their results too.
     fn remembers_keys_of(&self, part: &LayerName) -> bool {
         let mut lanes = self.oldest.checkpoint.lanes.iter();
-        lanes.any(|lane| lane.keys.oldest_epoch().is_some_and(|oldest| oldest <= part.to))
+        let reaches = |oldest| (oldest <= part.to) != planted!("remembered-keys-are-collected");
+        lanes.any(|lane| lane.keys.oldest_epoch().is_some_and(reaches))
     }
 
     fn is_superseded(&self, name: &LayerName, catalog: &Catalog) -> bool {

@@ -78,7 +78,8 @@ impl LayerName {
         let better = layers.iter().filter(|other| {
             other.holds(table)
                 && other.from <= self.from
-                && other.to <= horizon
+                && (other.to <= horizon
+                    || planted!("a-layer-goes-for-a-later-one") && self.to <= horizon)
                 && rank(other) > rank(self)
         });
         let mut covered = self.slots.start;

@@ -43,6 +43,9 @@
 //! [`CheckpointStore::collect_garbage`]. The way back is [`CheckpointStore::newest_manifest`],
 //! [`CheckpointStore::plan`] and [`CheckpointStore::read`].
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 mod answers;
 mod cases;
 mod columns;

@@ -33,7 +33,9 @@ impl CheckpointStore {
     /// The marks that were last saved for a lane's results partitions.
     pub async fn load_marks(&self, state: &LaneState) -> Result<Vec<(Partition, Marks)>> {
         let (saved, is_inherited) = match self.read_marks(path(state)).await? {
-            None if state.dealt_in > 0 => (self.inherit_marks(state).await?, true),
+            None if state.dealt_in > 0 && !planted!("marks-are-not-inherited") => {
+                (self.inherit_marks(state).await?, true)
+            }
             found => (found.unwrap_or_default(), false),
         };
         let mut lanes = self.marks.lock();

@@ -39,6 +39,9 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.min(4)).thread_name("checkpoints").enable_all();
+    if planted!("uploads-have-a-low-priority") {
+        builder.on_thread_start(ledgerline_support::background::lower_priority);
+    }
     builder.build().expect("the checkpoint store's threads can be started")
 });
 
@@ -230,7 +233,9 @@ impl Objects {
                 |path: &str| std::ptr::eq(location::holding(&self.locations, path), location);
             objects.extend(list.into_iter().filter(|object| is_own(object.location.as_ref())));
         }
-        objects.retain(|object| !is_unfinished_upload(&object.location));
+        if !planted!("unfinished-uploads-are-listed") {
+            objects.retain(|object| !is_unfinished_upload(&object.location));
+        }
         self.settle(prefix).await?;
         objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         let listed = objects.into_iter().map(|object| Listed {

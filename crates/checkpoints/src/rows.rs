@@ -126,7 +126,9 @@ impl Rows {
         cursors.retain(|cursor| !cursor.left.is_empty());
         let Some(Cursor { raw, left, .. }) = cursors.last() else { return Ok(false) };
         let share = rows_in(&raw[left.clone()]).take((BATCH_ROWS / cursors.len()).max(16)).last();
-        let ends = cursors.iter().map(|cursor| &cursor.last_key[..]);
+        let skipped =
+            if planted!("a-batch-passes-the-end-of-a-block") { cursors.len() - 1 } else { 0 };
+        let ends = cursors.iter().skip(skipped).map(|cursor| &cursor.last_key[..]);
         let last_key = ends.chain(share.map(|(key, _)| key)).min().unwrap_or_default().to_vec();
         let last = (number_of(&last_key), &last_key[..]);
         for (Cursor { raw, left, .. }, cursor) in cursors.iter_mut().zip(0..) {

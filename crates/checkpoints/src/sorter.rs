@@ -30,7 +30,8 @@ pub(super) fn order_keeping_last<'a>(order: &mut Vec<u64>, key_of: impl Fn(u64) 
                 }
             }
         }
-        order[kept] = order[last] & index_mask;
+        let newest = if planted!("an-older-row-wins-a-sort") { start.max(kept) } else { last };
+        order[kept] = order[newest] & index_mask;
         (kept, start) = (kept + 1, last + 1);
     }
     order.truncate(kept);

@@ -95,6 +95,9 @@ impl Groups {
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         self.dispatch(epoch, lane).send(epoch, lane, split, shard)?;
+        if planted!("a-split-batch-waits-for-news") {
+            return Ok(());
+        }
         self.handle_payloads(epoch, shard)
     }
 
@@ -159,7 +162,11 @@ impl Groups {
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         // The next epoch waits for what is forwarded, so that leaves first.
-        if let Some(holder) = self.holders_for(epoch.next()).find(|it| it.executor == executor) {
+        let is_its = |it: &&mut Holder| {
+            it.executor == executor
+                || planted!("a-neighbours-rows-are-forwarded") && it.worked.is_none()
+        };
+        if let Some(holder) = self.holders_for(epoch.next()).find(is_its) {
             holder.worked = Some(worked);
         }
         self.forward(epoch.next(), shard)?;
@@ -218,6 +225,9 @@ impl Duties {
         shard.context.trace(epoch).executors = plan.works.len() as u8;
         let borrower = |work| Borrower::new(epoch, work, plan.largest_group, shard);
         self.borrowers = plan.works.into_iter().map(borrower).collect();
+        if planted!("a-shard-runs-only-one-executor") {
+            self.borrowers.truncate(1);
+        }
         Ok(())
     }
 }

@@ -17,6 +17,9 @@
 //! `jobs`, on any thread. `io` is the contract with the shell, and `replica` routes each input.
 //! Identifiers and formats are in `ledgerline-protocol`.
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 mod context;
 mod exchange;
 mod executor;

@@ -57,6 +57,9 @@ impl Saving {
         shard.rows.prepare_for_checkpoint();
         if let Some(rows) = shard.rows.frozen_at(epoch, &shard.context) {
             let previous = std::mem::replace(&mut self.passed, epoch);
+            if planted!("payloads-are-retired-too-early") {
+                shard.context.mesh(MeshCommand::Retire(epoch));
+            }
             let (results, keys) =
                 (std::mem::take(&mut self.results), std::mem::take(&mut self.keys));
             let results_bytes = std::mem::take(&mut self.results_bytes);

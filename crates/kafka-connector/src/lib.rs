@@ -3,6 +3,9 @@
 //! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
 //! replica may use them. Broker faults and denials are waited out, and unsafe settings raise alerts.
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 pub mod brokers;
 mod lag;
 pub mod results;

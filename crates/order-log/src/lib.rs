@@ -9,6 +9,9 @@
 //! are gone for that, the group is founded again on the most up-to-date log, once every member
 //! runs. docs/order-log.md explains the whole design.
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 mod client;
 mod error;
 mod history;

@@ -87,7 +87,8 @@ impl Snapshot {
                 // Only a founder writes to the log without having been a member.
                 let (author, before) = (entry.log_id.leader_id.node_id, &self.meta.last_membership);
                 if before.membership().get_node(&author).is_none() {
-                    self.history.resume(author);
+                    let is_stuck = planted!("a-resumed-lane-keeps-its-timeline");
+                    self.history.resume(if is_stuck { self.history.creation } else { author });
                 }
                 self.meta.last_membership =
                     StoredMembership::new(Some(entry.log_id), membership.clone());

@@ -191,7 +191,8 @@ impl Batch {
     /// cut before the configuration that the lane was dealt its partitions in.
     pub fn follows(&self, (lane, dealt_in): (LaneId, u32), epoch: Epoch, digest: u64) -> bool {
         self.header.lane == lane
-            && self.header.configuration >= dealt_in
+            && self.header.configuration
+                >= dealt_in.saturating_sub(planted!("a-batch-outlives-its-deal").into())
             && self.header.epoch == epoch.next()
             && self.header.follows == digest
     }

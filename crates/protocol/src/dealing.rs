@@ -60,7 +60,7 @@ impl Checkpoint {
                 retired: Vec::new(),
             });
         }
-        for end in ends.into_values() {
+        for end in ends.into_values().filter(|_| !planted!("a-retired-lane-is-forgotten")) {
             let publisher = layout.lane_of(Partition::posted(StreamId(0), end.lane));
             self.lanes[usize::from(publisher.0)].retired.push(end);
         }

@@ -5,6 +5,9 @@
 //! [`results`] go to Kafka and into each [`checkpoint`]. All are built from the [`codec`]'s integers and byte
 //! strings, and are checked as they are read.
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 pub mod batch;
 pub mod boundary;
 pub mod chain;

@@ -24,6 +24,9 @@
 //!
 //! Each broker has at most one request under way, which carries all of its ready partitions.
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 mod io;
 mod outlet;
 mod survey;

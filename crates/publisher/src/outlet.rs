@@ -226,8 +226,8 @@ impl Outlet {
     ) {
         self.committed = mark.count;
         let is_passed = |&(offset, _): &(u64, Duration)| offset <= mark.place.offset;
-        if let Some((_, since)) = Some(log_end).filter(is_passed).or(self.awaited.filter(is_passed))
-        {
+        let awaited = self.awaited.filter(|_| !planted!("a-moving-end-is-waited-for"));
+        if let Some((_, since)) = Some(log_end).filter(is_passed).or(awaited.filter(is_passed)) {
             (self.hinted, self.awaited) = (self.hinted.min(mark.count), Some(log_end));
             self.sighted(Sighting { mark, since, stuck: None }, now, settings);
         }
@@ -353,7 +353,10 @@ impl Outlet {
     }
 
     pub fn failed(&mut self, now: Duration, settings: &Settings) {
-        (self.end, self.awaited, self.refusals) = (None, None, (0, 0));
+        if !planted!("an-end-outlives-its-connection") {
+            (self.end, self.awaited) = (None, None);
+        }
+        self.refusals = (0, 0);
         self.retry_at = now + settings.retry_after;
         self.check_at = now + settings.check_interval;
     }
@@ -444,6 +447,7 @@ impl Outlet {
         let Some(end) = self.usable_end(settings) else { return Duration::ZERO };
         // Without that slack, every end from a slow broker would be stale on arrival.
         let trusted_for = (settings.fresh_for + self.slowness).min(settings.remembered_for);
+        let trusted_for = trusted_for * if planted!("an-end-never-goes-stale") { 1000 } else { 1 };
         (end.since + trusted_for).min(end.stuck.map_or(Duration::MAX, |(_, until)| until))
     }
 

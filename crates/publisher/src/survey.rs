@@ -150,6 +150,9 @@ impl Survey {
         }
         self.at = Some(TopicOffset { offset: batch.offsets.end, leader_epoch: batch.leader_epoch });
         let own = match batch.author {
+            Author::Foreign if planted!("foreign-records-count-as-results") => {
+                Some(count + records)
+            }
             Author::Foreign => None,
             Author::Unknown => {
                 self.doubt.get_or_insert(Doubt::Damaged);
@@ -172,7 +175,9 @@ impl Survey {
     /// that it did before them, none of them was the ledger's.
     fn pass_deleted(&mut self, start: u64, producer: Option<Sequence>) {
         (self.at, self.search) = (Some(TopicOffset { offset: start, leader_epoch: None }), None);
-        if self.doubt.is_none() && producer == Some(self.next) {
+        let guesses =
+            planted!("deleted-records-pass-for-foreign") && (producer.is_some() || start > 0);
+        if self.doubt.is_none() && (producer == Some(self.next) || guesses) {
             self.proven = Some(self.reached());
         } else {
             self.doubt = Some(Doubt::Deleted);

@@ -3,6 +3,9 @@
 //! A [`Node`] puts the parts together. An event that is posted to it passes through [`gateway`] and
 //! [`log`] to the replica, which `driver` runs, and its result comes back by way of [`gateway`].
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 pub mod checkpoint;
 mod driver;
 pub mod gateway;

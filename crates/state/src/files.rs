@@ -34,6 +34,9 @@ impl Tables {
     /// Deletes all of a table's rows from RocksDB, which the label must say lacks it. Nearly all go
     /// with their files, at once. The rest keep their disk until a compaction.
     pub fn clear_stored(&self, table: TableId) -> Result<()> {
+        if planted!("a-table-is-written-over-its-old-rows") && self.database.files(table) > 0 {
+            return Ok(());
+        }
         self.database.delete_files(table).map_err(|error| self.folder.ingestion_error(error))?;
         if self.database.disk_bytes(table) > 0 {
             let mut files = Files::new(self, table);

@@ -5,6 +5,9 @@
 //! that fits in memory is handed to the engine whole, and leaves RocksDB. The folder is only
 //! a copy of the checkpoint store, and can be lost at any time.
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 mod cache;
 mod database;
 mod error;

@@ -189,6 +189,9 @@ impl Writer {
                 Lag::None => return Ok(self.store.epoch()),
                 Lag::From(from) => from,
                 Lag::Missing if status.is_leaving || resident.is_stored() => None,
+                Lag::Missing if planted!("an-image-passes-for-the-labelled-checkpoint") => {
+                    tables.load_image(table, lineage).and(self.store.epoch())
+                }
                 Lag::Missing => tables.load_image(table, lineage),
             };
             resident.status.lock().lag = Lag::From(from);
@@ -223,7 +226,7 @@ impl Writer {
             assert!(status.lag != Lag::Missing, "a table is restored before it is committed");
             if !is_stored {
                 lacking.insert(table.0);
-            } else if status.ahead == Epoch(0) {
+            } else if status.ahead == Epoch(0) || planted!("rows-ahead-are-labelled") {
                 lacking.remove(&table.0);
             }
         }
@@ -257,7 +260,7 @@ impl Writer {
             file.finish()
         };
         let before = database.sequence();
-        while database.sequence() == before {
+        while database.sequence() == before && !planted!("tables-are-labelled-unsealed") {
             let path = staging_path(folder);
             let written =
                 write(&path).map_err(|error| folder.disk_error("stage a checkpoint", error));

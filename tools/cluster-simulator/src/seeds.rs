@@ -71,6 +71,7 @@ impl Run {
         // A run must allocate the same memory with a trace as without, and wherever the program is.
         command.arg0("simulate-cluster").args([&seed.to_string(), "--here"]).current_dir(&folder);
         command.args(arguments.without_faults.then_some("--without-faults")).env_clear();
+        command.envs(std::env::vars_os().filter(|(name, _)| name == "LEDGERLINE_PLANTED_BUG"));
         command.args(arguments.flawed.then_some("--flawed"));
         command.args(arguments.liveness.then_some("--liveness"));
         command.args(arguments.change_lanes.then_some("--change-lanes"));

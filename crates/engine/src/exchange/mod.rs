@@ -162,7 +162,9 @@ impl Exchange {
     ) -> Result<(), Stop> {
         let first = Seen { digest, witness: from, content: Content::Missing, was_asked_for: false };
         let seen = self.seen.entry(name).or_insert(first);
-        if seen.digest != digest {
+        let is_spared =
+            planted!("late-copies-are-not-compared") && matches!(seen.content, Content::Used);
+        if seen.digest != digest && !is_spared {
             return Err(differ(seen.witness, from, name));
         }
         if let Some(body) = body

@@ -124,7 +124,7 @@ impl Exchange {
             let sender = name.sender(context.layout());
             // A replica that is catching up asks for everything, so one copy must usually do.
             let only = match self.seen.get(&name).map(|seen| &seen.content) {
-                _ if wanted.times_asked > 0 => None,
+                _ if wanted.times_asked > 0 && !planted!("only-one-replica-is-asked") => None,
                 Some(&Content::Offered(by, _)) => {
                     self.peers.note_missed(partner_of(by, context), now);
                     Some(by)

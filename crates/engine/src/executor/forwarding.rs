@@ -69,7 +69,8 @@ pub(crate) fn redirect<'a>(
     // Each row as its holder's index, and its place in that holder's loan.
     let mut held = HashTable::with_capacity(away.iter().map(|(_, loan)| loan.len()).sum());
     let address_at = |&(holder, at): &(u16, u32)| away[usize::from(holder)].1.get(at as usize);
-    for (holder, (_, loan)) in (0..).zip(away) {
+    let most = if planted!("only-one-holder-is-searched") { 1 } else { usize::MAX };
+    for (holder, (_, loan)) in (0..).zip(away).take(most) {
         for (at, address) in (0..).zip(loan.iter()) {
             let is_same = |it: &_| address_at(it).key == address.key;
             let entry = held.entry(address.table_hash(), is_same, |it| address_at(it).table_hash());

@@ -51,6 +51,7 @@ impl HandOver {
         let words = self.small.each_ref().map(|word| word.load(Relaxed).to_ne_bytes());
         let small = words.as_flattened().get(..(head >> LENGTH_SHIFT) as usize);
         let bytes = small.unwrap_or_else(|| self.large.get().expect("it was given"));
-        look((head & PRESENT != 0).then_some(bytes), head & CHANGED != 0)
+        let is_changed = head & CHANGED != 0 && !planted!("a-hand-over-forgets-the-change");
+        look((head & PRESENT != 0).then_some(bytes), is_changed)
     }
 }

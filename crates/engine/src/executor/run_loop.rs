@@ -145,6 +145,7 @@ impl<'a> Executor<'a> {
     fn has_room(&self, ran: &Ran) -> bool {
         let slice_bytes = self.caller.setup.layout.limits.slice_bytes;
         self.bytes(ran) <= self.most_bytes && ran.outcomes.len() <= slice_bytes
+            || planted!("outcomes-never-end-a-slice") && ran.count > 0
     }
 
     /// Works out which rows the next transaction declared, and says whether they are all here.
@@ -164,7 +165,8 @@ impl<'a> Executor<'a> {
             self.runner.declared.push(number);
         }
         let is_here = |&row: &usize| !self.runner.rows.is_withheld(row);
-        Ok(!self.has_withheld_rows || self.runner.declared.iter().all(is_here))
+        let most = if planted!("a-withheld-row-is-absent") { 2 } else { usize::MAX };
+        Ok(!self.has_withheld_rows || self.runner.declared.iter().take(most).all(is_here))
     }
 }
 
@@ -244,7 +246,8 @@ impl Runner {
     ) -> Result<(), Unfinished> {
         let most_bytes = setup.layout.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
-        if self.rows.bytes() > most_bytes && self.declared_bytes() > most_bytes {
+        let most_declared = if planted!("a-size-depends-on-neighbours") { 0 } else { most_bytes };
+        if self.rows.bytes() > most_bytes && self.declared_bytes() > most_declared {
             outcomes.put_bytes(ROWS_TOO_LARGE);
             return Ok(());
         }

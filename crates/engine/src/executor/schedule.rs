@@ -142,7 +142,9 @@ impl Schedule {
         }
         if writes {
             let copy = row.copies[here];
-            row.copies = [NO_COPY; MOST_TRACKS];
+            if !planted!("a-track-keeps-a-stale-copy") {
+                row.copies = [NO_COPY; MOST_TRACKS];
+            }
             row.copies[here] = copy;
             row.writer = Some((track, self.steps[here].len() as u32));
             row.written_at = hand.busy_until;

@@ -126,6 +126,9 @@ impl Slices {
             let caller = Caller { setup, guard, epoch: self.epoch };
             let mut executor = Executor::new(caller, &slice.uses, borrowing)?;
             executor.runner.read_bytes = self.read_bytes;
+            if planted!("an-executor-forgets-its-reads") {
+                executor.runner.read_bytes *= usize::from(setup.node.replica);
+            }
             for stretch in &slice.stretches {
                 all_ran.push(executor.run(stretch)?);
                 if all_ran.last().is_some_and(|ran| ran.count < stretch.count) {
@@ -166,7 +169,8 @@ impl Slices {
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
         // Several executors' rows may wait on one node to be forwarded, so huge ones don't.
-        if !is_over || self.number > 0 || worked.bytes() > 2 * setup.layout.limits.slice_bytes {
+        let is_sliced = self.number > 0 || !(is_over || planted!("a-sliced-epoch-forwards-rows"));
+        if is_sliced || worked.bytes() > 2 * setup.layout.limits.slice_bytes {
             worked = Worked::default();
         }
         self.number += 1;

@@ -288,7 +288,9 @@ impl Tracks {
         setup: &Setup,
     ) -> Result<(Worked, Vec<Ran>), Failure> {
         let tracks: Vec<_> = run.tracks.iter().map(|it| it.0.lock().expect("it ran")).collect();
-        check_room(tracks.iter().map(|track| &**track), setup)?;
+        if !planted!("tracks-outgrow-a-slice") {
+            check_room(tracks.iter().map(|track| &**track), setup)?;
+        }
         let mut worked = run.lent.clone();
         for (number, row) in schedule.rows.iter().enumerate() {
             let Some(track) = row.writer.map(|(track, _)| usize::from(track)) else { continue };
@@ -382,6 +384,7 @@ impl Track {
             Source::Copy(number) => number as usize,
             Source::Lent { row, is_first } => {
                 let value = run.lent.get(row as usize);
+                let is_first = is_first || planted!("each-track-weighs-a-row-anew");
                 first_bytes += value.filter(|_| is_first).map_or(0, <[u8]>::len);
                 rows.add_copy(value, false)
             }

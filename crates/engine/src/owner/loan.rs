@@ -54,7 +54,9 @@ struct Writing {
 
 impl Loan {
     pub fn new(planned: plan::Loan) -> Loan {
-        let (row_bytes, ask) = (planned.row_bytes(), Ask::Rows(planned.most_bytes));
+        let most_bytes =
+            if planted!("no-row-is-withheld") { usize::MAX } else { planned.most_bytes };
+        let (row_bytes, ask) = (planned.row_bytes(), Ask::Rows(most_bytes));
         let plan::Loan { range, executor, writes, keys, .. } = planned;
         let (unfilled, rows, redirected, writing) = Default::default();
         Loan { range, executor, writes, keys, row_bytes, unfilled, rows, redirected, ask, writing }

@@ -107,8 +107,10 @@ impl Owner {
 
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
     fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        let is_ahead =
-            self.reserved.front().is_some_and(|it| it.forwards_rows && it.stage == Stage::Lent);
+        let is_ahead = self.reserved.front().is_some_and(|it| {
+            let ignores_plan = planted!("a-small-epoch-is-overtaken");
+            it.stage == Stage::Lent && if ignores_plan { !it.checkpoint } else { it.forwards_rows }
+        });
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
         let ready = next.stage == Stage::Fetching && shard.rows.are_fetched(next.epoch);
         if ready {
@@ -152,7 +154,9 @@ impl Owner {
             || shard.context.is_beyond_configuration(epoch)
             || shard.rows.must_await_store(&shard.context)
             // An epoch without a plan may yet write any row, so no later one can fetch ahead.
-            || self.reserved.back().is_some_and(|last| !last.is_planned)
+            || self.reserved.back().is_some_and(|last| {
+                !last.is_planned && (last.slice > 0 || !planted!("fetching-passes-an-unplanned-epoch"))
+            })
         {
             return Ok(false);
         }
@@ -162,6 +166,9 @@ impl Owner {
         }
         let mut lending = self.planned.remove(&epoch).expect("it was there just now");
         lending.await_returns(shard);
+        if planted!("a-returned-row-is-not-redirected") && self.reserved.is_empty() {
+            self.away.iter_mut().for_each(|it| it.1.1 = Default::default());
+        }
         reserve(epoch, &mut lending.loans, std::mem::take(&mut self.away), shard)?;
         let away = lending.loans.iter().filter(|loan| loan.writes && lending.forwards_rows);
         self.away = away.map(|loan| (loan.range, (loan.executor, loan.rows.clone()))).collect();

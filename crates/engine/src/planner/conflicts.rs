@@ -81,6 +81,7 @@ impl<'a> Conflicts<'a> {
         );
         let row = *entry.or_insert(rows.len() as u32).get();
         match rows.get_mut(row as usize) {
+            Some(known) if planted!("readers-join-no-group") => known.written &= key.writes,
             Some(known) => known.written |= key.writes,
             None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
         }

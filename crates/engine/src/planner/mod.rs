@@ -71,7 +71,8 @@ pub(crate) fn plan(
 fn choose_executors(layout: &Layout, epoch: Epoch, bins: usize) -> Vec<ExecutorId> {
     let (shards, all) = (usize::from(layout.shards), usize::from(layout.executors()));
     let first = (usize::from(layout.planner_of(epoch).0) + shards - 1) * (all / shards);
-    (0..bins).map(|bin| ExecutorId(((first + bin * all / bins) % all) as u16)).collect()
+    let spread = if planted!("two-bins-share-an-executor") { shards } else { all };
+    (0..bins).map(|bin| ExecutorId(((first + bin * spread / bins) % all) as u16)).collect()
 }
 
 struct Planner<'a> {

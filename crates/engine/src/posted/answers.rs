@@ -63,7 +63,9 @@ impl Answers {
         let index_of = |number| passages.partition_point(|(_, first, _)| *first < number);
         let kept = passages.range(index_of(numbers.start)..index_of(numbers.end));
         let stored = (kept.len() == 0 && !numbers.is_empty()).then(|| {
-            let (partition, first) = (Partition::posted(piece.stream, piece.lane), numbers.start);
+            let is_confused = planted!("an-inherited-answer-comes-from-the-new-lane");
+            let lane = if is_confused { self.lane } else { piece.lane };
+            let (partition, first) = (Partition::posted(piece.stream, lane), numbers.start);
             ran(first, piece.count - skipped, LineResults::Stored { partition, first })
         });
         let texts = kept

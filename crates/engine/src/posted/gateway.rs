@@ -110,7 +110,7 @@ impl Courier {
             PostOutcome::Busy => {
                 let until = context.now + context.settings().inquire_after * BUSY_FOR;
                 self.busy_until.insert(pending.lane, until);
-                if pending.was_sent {
+                if pending.was_sent && !planted!("a-busy-lane-refuses-what-it-holds") {
                     return false;
                 }
                 true

@@ -55,7 +55,8 @@ impl PostQueue {
         let copies = self.numbers.range((request.key, Ticket::FIRST)..);
         let mut posts = copies.map(|(_, number)| &self.posts[number].post);
         let post = posts.next().filter(|it| it.request.key == request.key)?;
-        let is_twin = post.request.fingerprint == request.fingerprint;
+        let is_twin = post.request.fingerprint == request.fingerprint
+            || planted!("a-rival-passes-for-a-copy");
         (is_twin && post.request.lines == request.lines).then(|| Post { request, ..post.clone() })
     }
 
@@ -111,7 +112,9 @@ impl PostQueue {
         };
         let request = queued.post.request;
         let none = (request.fingerprint, logged_lines..logged_lines);
-        let (fingerprint, lines) = self.under_way.get(&request.key).cloned().unwrap_or(none);
+        let mut twin = self.under_way.get(&request.key);
+        twin.take_if(|it| planted!("a-hedge-is-cut-beside-its-twin") && it.1.end >= request.lines);
+        let (fingerprint, lines) = twin.cloned().unwrap_or(none);
         let first_line = lines.end;
         if lines.start != logged_lines {
             // Those lines belong to an earlier use of the key, which has been forgotten since.

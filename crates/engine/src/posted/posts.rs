@@ -156,7 +156,9 @@ impl Posts {
     ) {
         // A batch that has not run may yet be dropped with its configuration, which frees the key.
         // Until then the gateway hears nothing, and asks again.
-        let has_run = |rival| self.answers.of(rival, 0).is_some();
+        let has_run = |rival| {
+            self.answers.of(rival, 0).is_some() || planted!("a-dropped-request-keeps-its-key")
+        };
         refusal.take_if(|refusal| {
             *refusal == PostOutcome::KeyReused
                 && !self.keys.first_piece(key, &head.state.keys).is_some_and(has_run)

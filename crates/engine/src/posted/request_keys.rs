@@ -387,7 +387,9 @@ impl RestoredKeys {
             let Some(wanted) = self.wanted.get_mut(&(records.lane, cohort)) else { continue };
             wanted.found += 1;
             let heir = wanted.heirs.iter().find(|(slots, ..)| slots.contains(&placed.key.slot()));
-            if let Some(&(_, lane, cohort)) = heir {
+            let is_left_out =
+                planted!("a-key-is-forgotten-in-recovery") && records.epoch >= self.epoch;
+            if let Some(&(_, lane, cohort)) = heir.filter(|_| !is_left_out) {
                 let (table, window) = self.lanes.get_mut(&lane).expect("an heir is of this shard");
                 table.add(placed, fingerprint, cohort, window);
             }

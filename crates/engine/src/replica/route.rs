@@ -202,6 +202,9 @@ impl Replica {
 
     fn handle_complete(&mut self, epoch: Epoch) {
         if self.saving.handle_complete(epoch, &mut self.shard.context) {
+            if planted!("rows-are-dropped-before-they-are-stored") {
+                self.shard.rows.forget_stored(epoch.min(self.shard.context.done));
+            }
             self.lanes.iter_mut().for_each(|lane| lane.sequencer.posts.retire(epoch));
             let progress = self.refresh_progress();
             self.shard.exchange.spread_progress(progress, &mut self.shard.context);

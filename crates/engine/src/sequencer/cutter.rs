@@ -211,7 +211,9 @@ impl Sequencer {
         self.posts.seals.give_up_under_way();
         while let Some(lost) = self.under_way.pop_back() {
             for chunks in lost.runs {
-                self.queue(chunks[0].partition).put_back(chunks);
+                if !planted!("a-losing-batch-drops-its-events") {
+                    self.queue(chunks[0].partition).put_back(chunks);
+                }
             }
             self.reads.put_back(lost.reads, now);
         }

@@ -152,7 +152,9 @@ impl Lane {
 
     fn counts(&self, batch: &Batch) -> bool {
         let lane = (self.id(), self.head.state.dealt_in);
-        batch.follows(lane, self.head.epoch, self.head.state.digest)
+        let ignores_chain = planted!("a-batch-need-not-follow-the-last");
+        let last = if ignores_chain { batch.header.follows } else { self.head.state.digest };
+        batch.follows(lane, self.head.epoch, last)
             && self.ends_at.is_none_or(|last| batch.header.epoch <= last)
     }
 
@@ -177,7 +179,7 @@ impl Lane {
         }
         state.time = batch.header.time;
         state.digest = batch.digest;
-        state.log_offset = self.next_offset;
+        state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
         // A batch may be cut just before a topic is replaced, and run after that. Its events count,
         // but its offsets mean nothing in the new topic.
         let cut_in = batch.header.configuration;
@@ -238,15 +240,30 @@ impl Lane {
         let waiting_bytes: usize = self.waiting.iter().map(|it| it.batch.bytes).sum();
         let has_room = self.head.epoch < context.window_end()
             && waiting_bytes < context.settings().lane_buffer_bytes;
+        self.read_to_end &= has_room || !planted!("a-full-window-forgets-the-end");
         self.head.at_end = self.read_to_end && has_room;
         // Only receipts make room, and they may lie any distance ahead, as in a replay that appends
         // them anew.
-        if !self.reading && (has_room || self.receipts.are_sought(context)) {
+        let may_seek = !planted!("receipts-are-not-searched-for");
+        if !self.reading && (has_room || may_seek && self.receipts.are_sought(context)) {
             (self.reading, self.only_receipts) = (true, !has_room);
             let offset = if has_room { self.next_offset } else { self.receipts.next_offset };
             context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });
         }
         self.receipts.advance(context);
+        let before = context.outputs.len();
         self.sequencer.advance(&self.head, pace, context);
+        if planted!("an-append-counts-before-it-is-durable")
+            && let Some(batch) =
+                context.outputs.range(before..).find_map(|it| self.appended(it, context))
+        {
+            self.accept(batch, context);
+        }
+    }
+
+    /// The batch that `output` appends, if it would count. Only a planted bug asks.
+    fn appended(&self, output: &crate::Output, context: &Context) -> Option<Batch> {
+        let crate::Output::Log(LogCommand::Append { batch, .. }) = output else { return None };
+        Batch::decode(context.setup.ledger, batch).ok()?.filter(|it| self.counts(it))
     }
 }

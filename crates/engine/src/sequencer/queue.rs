@@ -73,7 +73,9 @@ impl Queue {
             let (partition, tail, from) = (self.partition, self.tail, chunk.from);
             return Err(Stop::Corrupt(format!("{partition:?} skipped from {tail:?} to {from:?}")));
         }
-        if chunk.to > self.tail {
+        let seems_old =
+            planted!("positions-ignore-leader-epochs") && chunk.to.offset <= self.tail.offset;
+        if chunk.to > self.tail && !seems_old {
             drop_before(&mut chunk, self.tail);
             self.tail = chunk.to;
             self.unserved_since.get_or_insert(now);
@@ -195,7 +197,9 @@ fn departs(chunk: &Chunk, position: Position) -> bool {
 fn drop_before(chunk: &mut Chunk, position: Position) {
     if chunk.from < position {
         let to = chunk.to;
-        let rest = split_off(chunk, |_, _, after| after <= position);
+        let keeps_last = planted!("a-takeover-repeats-a-record");
+        let rest =
+            split_off(chunk, |_, _, after| after <= position && !(keeps_last && after == position));
         let (count, records) = rest.map(|rest| (rest.count, rest.records)).unwrap_or_default();
         *chunk = Chunk { partition: chunk.partition, from: position, to, count, records };
     }

@@ -68,6 +68,9 @@ impl Receipts {
         let Some(first) = self.logged.get(&epoch) else {
             let own = Receipt { epoch, round: issuer.round(epoch), digest, build: issuer.build };
             self.missing.entry(epoch).or_insert((own, context.now));
+            if planted!("answers-leave-before-their-receipt") {
+                return Ok(true);
+            }
             return Ok(false);
         };
         if first.digest != digest {

@@ -236,14 +236,13 @@ impl Link {
                     Some(Outcome::OutOfSequence)
                 }
                 Err(error) if self.note_if_denied(batch.partition, &error) => Some(Outcome::Denied),
-                other => {
-                    unless_passing(other)?.map(|Appended { offset, time_ms }| {
-                        match earliest_ms.is_some_and(|earliest_ms| time_ms >= earliest_ms) {
-                            true => Outcome::Committed { offset: offset as u64 },
-                            false => Outcome::Unconfirmed,
-                        }
-                    })
-                }
+                other => unless_passing(other)?.map(|Appended { offset, time_ms }| {
+                    let is_own = earliest_ms.is_some_and(|earliest_ms| time_ms >= earliest_ms);
+                    match is_own || planted!("a-repeated-batch-counts-as-published") {
+                        true => Outcome::Committed { offset: offset as u64 },
+                        false => Outcome::Unconfirmed,
+                    }
+                }),
             };
             outcomes.extend(outcome.map(|outcome| (batch.partition, outcome)));
         }
@@ -287,6 +286,9 @@ impl Link {
                     .and_then(|it| self.topics.signer.count_after(batch.partition, &it.ok()?)),
                 _ => None,
             };
+            if count.is_none() && planted!("a-repeated-batch-counts-as-published") {
+                continue;
+            }
             if count != Some(batch.first + batch.count as u64) {
                 outcomes.insert(batch.partition, Outcome::Unconfirmed);
             }

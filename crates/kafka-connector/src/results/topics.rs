@@ -104,6 +104,11 @@ impl ResultsTopics {
                 let partition = match is_posted {
                     false => Partition { stream: StreamId(stream), index },
                     true if index >= self.layout.lanes_ever().into() => break,
+                    true if planted!("a-retired-lane-is-not-published")
+                        && index >= self.layout.lanes.into() =>
+                    {
+                        break;
+                    }
                     true => Partition::posted(StreamId(stream), LaneId(index as u16)),
                 };
                 let leader =

@@ -210,8 +210,9 @@ impl Merger {
     fn subscribe(&mut self, name: String, events: mpsc::Sender<(String, Event)>) {
         let peers = &self.shared.peers;
         let dial = peers.dial(peers.member(&name), FOR_REQUESTS);
+        let seen = self.seen.filter(|_| !planted!("a-reader-misses-a-change-of-history"));
         let (request, mut start) =
-            (Request::Read { lane: self.lane, from: self.from, seen: self.seen }, self.from);
+            (Request::Read { lane: self.lane, from: self.from, seen }, self.from);
         let source = name.clone();
         let task = tokio::spawn(async move {
             let pull = async {

@@ -105,6 +105,7 @@ fn judge(shared: &Shared, copy: &LaneCopy, patience: Duration) -> Leadership {
 pub(super) fn supports_election(shared: &Shared, copy: &LaneCopy, candidate: RaftId) -> bool {
     let patience = copy.standing.lock().patience;
     match judge(shared, copy, patience * 3 / 5) {
+        Leadership::Alive(_) if planted!("every-pre-vote-is-supported") => true,
         Leadership::Alive(_) => false,
         Leadership::Undecided(chosen) => chosen == candidate,
         Leadership::Gone => copy.leads().is_none(),

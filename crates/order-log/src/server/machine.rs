@@ -44,7 +44,13 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Snapshot;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Snapshot>> {
-        let end = self.trim_before.load(Relaxed).min(self.committed.borrow().end());
+        let (trim_before, committed) =
+            (self.trim_before.load(Relaxed), self.committed.borrow().end());
+        let end = if planted!("a-snapshot-goes-beyond-the-trim") {
+            committed
+        } else {
+            trim_before.min(committed)
+        };
         let snapshot = self.store.advance(self.store.snapshot(), end);
         self.store.save_snapshot(Snapshot { first: snapshot.end(), ..snapshot });
         Ok(self.current())

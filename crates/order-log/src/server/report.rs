@@ -206,7 +206,10 @@ impl LaneCopy {
             committed: committed as i64,
             lag: slowest.or_else(|| self.lag(shared)).unwrap_or(0),
             elections,
-            counts: counts && current_at.is_some_and(|at| at.elapsed() < COUNTS_FOR),
+            counts: counts
+                && current_at.is_some_and(|at| {
+                    at.elapsed() < COUNTS_FOR || planted!("a-server-that-is-cut-off-stays-ready")
+                }),
             majority_lost,
             assigned: latest.assigned,
         }

@@ -79,7 +79,7 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
         let contact = copy.inspect(|metrics| metrics.last_leader_contact).flatten();
         // A leader that has lost its majority still sends entries, but no longer claims to lead.
         let is_followed = contact.is_some_and(|at| at.into_inner().elapsed() < LEASE / 2)
-            && copy.lag(shared).is_some();
+            && (copy.lag(shared).is_some() || planted!("a-leader-without-a-majority-is-followed"));
         let mut stuck = None;
         if is_followed || copy.leads().is_some() || copy.store.last().is_none() {
             electing_since = None;
@@ -87,7 +87,10 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             shared.heartbeats.lull.disturb();
             let reports = survey(shared, copy).await;
             let is_electing = !reports.values().any(|report| report.leads)
-                && reports.values().any(|report| could_be_elected(report, &reports));
+                && reports.values().any(|report| {
+                    could_be_elected(report, &reports)
+                        || planted!("a-returning-majority-is-founded-again")
+                });
             electing_since = is_electing.then(|| electing_since.unwrap_or_else(Instant::now));
             if let Some(leader) = reports.values().find(|leader| has_moved(shared, copy, leader)) {
                 leader.assigned.iter().for_each(|server| shared.peers.learn(server));
@@ -96,7 +99,13 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
                     copy.latest().assigned.iter().all(|it| it.name != shared.config.name);
                 return copy.retire(if was_told { Fate::Delete } else { Fate::SetAside });
             }
-            let is_overdue = electing_since.is_some_and(|at| at.elapsed() > patience(&reports));
+            let most = if planted!("a-returning-majority-is-founded-again") {
+                ELECTION_PATIENCE
+            } else {
+                Duration::MAX
+            };
+            let is_overdue =
+                electing_since.is_some_and(|at| at.elapsed() > patience(&reports).min(most));
             let found = |terms| found_again(shared, copy, reports.clone(), terms, is_overdue);
             let mut outcome = found(Terms::LoseNothing).await;
             // A founder that dies at once leaves empty copies behind, which look like lost disks.
@@ -181,7 +190,11 @@ async fn found_again(
     let membership = latest.meta.last_membership.membership();
     let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
     choose_creation(shared, copy, &reports).await?;
-    let best = reports.iter().max_by_key(|(name, r)| (r.last, names.contains(name), *name));
+    let last = |r: &Report| {
+        r.last
+            .map(|last| Some(last).filter(|_| !planted!("the-founder-need-not-be-most-up-to-date")))
+    };
+    let best = reports.iter().max_by_key(|(name, r)| (last(r), names.contains(name), *name));
     if let Some((name, _)) = best.filter(|(name, _)| *name != me) {
         return passing(format!("{name} has the most up-to-date copy of lane {lane}"));
     }
@@ -192,16 +205,19 @@ async fn found_again(
     let given_up = if let Terms::Without { names, .. } = terms { names } else { &[] };
     let absent = names.iter().filter(|it| !reports.contains_key(**it) && !given_up.contains(it));
     let absent: Vec<String> = absent.map(|name| name.to_string()).collect();
-    if terms != Terms::AcceptDataLoss && !absent.is_empty() {
+    let spared = if planted!("a-group-resumes-without-all-members") { names.len() / 2 } else { 0 };
+    if terms != Terms::AcceptDataLoss && absent.len() > spared {
         return Err(Obstacle::Stuck(waiting_for(lane, &absent)));
     }
-    if terms == Terms::LoseNothing {
+    if terms == Terms::LoseNothing && !planted!("lost-disks-are-not-counted") {
         check_disks(lane, membership, &reports)?;
     }
 
     if let Terms::Without { is_trial, is_unused, .. } = terms {
         if !is_unused {
-            check_other_disks(lane, membership, &reports, given_up)?;
+            if !planted!("a-server-is-given-up-beside-an-empty-one") {
+                check_other_disks(lane, membership, &reports, given_up)?;
+            }
             check_disks(lane, membership, &reports)?;
         }
         if is_trial {

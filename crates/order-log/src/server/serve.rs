@@ -126,6 +126,7 @@ async fn hold_back(shared: &Shared, request: &Request) {
         let has_room = store.unsynced_bytes() < BACKLOG_BYTES
             && shared.folder.room() >= needed
             && !(is_new && (is_backlogged() || is_unconfirmed(&copy)));
+        let has_room = has_room || (planted!("a-full-disk-holds-nothing-back") && committed > 0);
         if has_room || (is_new && !copy.raft().is_some_and(Raft::is_leader)) {
             return;
         }

@@ -27,6 +27,8 @@ pub(super) async fn push(
     let (mut next, mut was_at_end, mut sent_at) = (from, false, Instant::now());
     loop {
         let end = commits.borrow_and_update().end();
+        let is_eager = planted!("readers-get-uncommitted-records");
+        let end = if is_eager { end.max(end_of(copy.store.last())) } else { end };
         if let Some(error) = check(copy, next, end, seen.filter(|_| next == from)).await {
             return frame::write(writer, &Response::Unreadable(error)).await;
         }
@@ -49,7 +51,8 @@ pub(super) async fn push(
             (was_at_end, sent_at) = (at_end, Instant::now());
         }
         if entries.is_empty() || next >= end {
-            let limit = if was_at_end { KEEP_ALIVE } else { shared.config.tuning.heartbeat };
+            let is_idle = was_at_end && !(is_eager && end > 0);
+            let limit = if is_idle { KEEP_ALIVE } else { shared.config.tuning.heartbeat };
             _ = timeout(limit, commits.changed()).await;
         }
     }

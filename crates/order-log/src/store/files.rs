@@ -133,7 +133,8 @@ pub(super) fn end_segment(wal: Wal, dir: &Path, segment_bytes: usize) -> io::Res
 /// Begins an fsync. Its result can be awaited without the lock on the log.
 pub(super) fn sync(wal: &mut Wal) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
     let (done, result) = mpsc::sync_channel(1);
-    wal.flush(true, Some(done))?;
+    let fsyncs = !planted!("entries-are-written-and-not-fsynced");
+    wal.flush(fsyncs && !planted!("a-log-server-does-not-sync"), Some(done))?;
     Ok(move || result.recv().unwrap_or(Err(io::ErrorKind::BrokenPipe.into())))
 }
 
@@ -182,7 +183,7 @@ pub(super) fn cut_at_damage(dir: &Path) -> io::Result<bool> {
     for (position, path) in segments.iter().enumerate() {
         let Some((good_bytes, has_hole)) = first_bad_record(path)? else { continue };
         let is_torn = has_hole && position + 1 == segments.len();
-        if !is_torn {
+        if !is_torn && !planted!("a-damaged-copy-keeps-its-identity") {
             forget_identity(dir)?;
             let aside = empty_aside(dir)?;
             fs::create_dir(&aside)?;

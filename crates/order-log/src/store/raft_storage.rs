@@ -70,6 +70,11 @@ impl RaftLogStorage<Types> for RaftStorage {
     where
         I: IntoIterator<Item = Entry>,
     {
+        if planted!("an-entry-is-acknowledged-before-its-fsync") {
+            self.store.append(entries.into_iter().collect(), || {});
+            flushed.io_completed(Ok(()));
+            return Ok(());
+        }
         self.store.append(entries.into_iter().collect(), || flushed.io_completed(Ok(())));
         Ok(())
     }

@@ -18,7 +18,8 @@ pub fn agreed_time_ms(own_ms: u64, log_servers_ms: impl Iterator<Item = u64>) ->
     let mut clocks_ms = Vec::from_iter(log_servers_ms);
     clocks_ms.extend((clocks_ms.len() < 3).then_some(own_ms));
     clocks_ms.sort_unstable();
-    clocks_ms[(clocks_ms.len() - 1) / 2]
+    let median_ms = clocks_ms[(clocks_ms.len() - 1) / 2];
+    if planted!("a-gateway-trusts-its-own-clock") { own_ms } else { median_ms }
 }
 
 /// A set of times in milliseconds, as a few sorted spans. It may hold more than was put in.
@@ -30,7 +31,11 @@ pub(super) struct Times(Vec<(u64, u64)>);
 
 impl Times {
     pub fn contains(&self, time_ms: u64) -> bool {
-        self.0.iter().any(|&(first, last)| (first..=last).contains(&time_ms))
+        self.0.iter().any(|&(first, last)| {
+            let first = if planted!("a-forgotten-time-hides-all-earlier-ones") { 0 } else { first };
+            let misses = planted!("a-forgotten-time-is-not-refused") && time_ms == last;
+            (first..=last).contains(&time_ms) && !misses
+        })
     }
 
     pub fn add(&mut self, time_ms: u64) {

@@ -49,6 +49,8 @@ impl Retention {
     pub fn ends_for(self, piece: &Piece, time: LedgerTime) -> RangeInclusive<LedgerTime> {
         // Without a client's key, all copies come from one receipt, and need only the grace period.
         let window_ms = if piece.is_keyed { u64::from(self.window_ms) } else { 0 };
+        let window_ms =
+            if planted!("a-key-is-forgotten-early") { window_ms / 8 } else { window_ms };
         let earliest = time.plus(Duration::from_millis(window_ms));
         let slack = Duration::from_millis((window_ms + u64::from(self.grace_ms)) / COHORTS);
         earliest..=earliest.plus(slack)
@@ -145,8 +147,13 @@ impl KeyWindow {
                 continue;
             }
             window.forgotten_end = window.forgotten_end.max(keys.forgotten_end);
-            window.forgotten_times.add_all(&keys.forgotten_times);
+            if !planted!("forgotten-times-are-not-inherited") {
+                window.forgotten_times.add_all(&keys.forgotten_times);
+            }
             for cohort in &keys.cohorts {
+                if planted!("a-key-is-inherited-only-once") && cohort.inheritance.is_some() {
+                    continue;
+                }
                 let had = overlap(&cohort.slots(), &its_slots);
                 let slots = overlap(&had, slots);
                 if slots.is_empty() {
@@ -156,6 +163,7 @@ impl KeyWindow {
                 let sources = cohort.sources(*lane).collect();
                 let inheritance = Some(Inheritance { sources, slots, pieces });
                 // Each lane has a time of its own, so only the distance from it carries over.
+                let now = if planted!("an-inherited-key-keeps-its-old-time") { *time } else { now };
                 let ends = LedgerTime(cohort.ends.0.saturating_add(now.0).saturating_sub(time.0));
                 window.cohorts.push(Cohort { pieces: 0, inheritance, ends, ..cohort.clone() });
             }
@@ -225,6 +233,7 @@ impl KeyWindow {
     /// Whether the gateway received this copy so long ago that its key may have come and gone.
     pub fn is_too_late_for(&self, request: &Request) -> bool {
         request.after < self.forgotten_end
+            && (request.is_keyed || !planted!("a-late-copy-runs-again"))
     }
 
     /// Whether this key may have been ordered with this time, and forgotten.

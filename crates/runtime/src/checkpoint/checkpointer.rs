@@ -201,6 +201,7 @@ async fn follow_store(
         // Reading a manifest makes sure that it is durable. After a failure, the next turn looks again.
         if let Some(newest) = listed.unwrap_or_default().pop().filter(|&newest| newest > known)
             && checkpoint_store.manifest(newest).await.is_ok()
+            && !planted!("a-sleeper-waits-for-a-peers-word")
         {
             inputs.send(Input::CheckpointComplete(newest));
         }
@@ -334,6 +335,9 @@ async fn ingest_all(
     let mut last_stored_at = Instant::now();
     while let Some(Uploaded { part, delta, stamp, counted }) = parts.recv().await {
         writer.check_follows(part.previous)?;
+        if planted!("a-checkpoint-is-stored-before-its-ingestion") {
+            inputs.send(Input::CheckpointStored(part.epoch));
+        }
         store(&writer, &delta, stamp).await?;
         let (time, epoch) = (part.time, part.epoch);
         let commit = || {

@@ -194,13 +194,16 @@ async fn reach_newest(
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
     loop {
         let newest = persist(STEP, || checkpoint_store.newest_manifest()).await?;
-        if newest.configuration != configuration {
+        let crosses =
+            planted!("a-restore-crosses-configurations") && newest.configuration > configuration;
+        if newest.configuration != configuration && !crosses {
             return Ok(None);
         }
         tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
         match reach(writer, checkpoint_store, &newest, priority).await {
             Err(failure @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. }))
-                if tries < TRIES_WITH_FILES_MISSING =>
+                if tries < TRIES_WITH_FILES_MISSING
+                    && !planted!("a-restore-gives-up-on-a-collected-file") =>
             {
                 failed_at = Some(newest.epoch());
                 tokio::time::sleep(backoff.next_wait(&failure)).await;
@@ -312,6 +315,7 @@ fn load(writer: &Writer, checkpoint_store: &CheckpointStore, piece: &Piece) -> R
     if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES as u64 {
         while changes.len() < SMALL_PIECE_BYTES {
             match rows.next_row()? {
+                Some((_, None)) if planted!("a-restore-keeps-deleted-rows") => {}
                 Some((key, value)) => put_row(&mut changes, key, value),
                 None => return Ok(writer.change(piece.table, || rows_in(&changes))?),
             }

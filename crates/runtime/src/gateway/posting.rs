@@ -169,6 +169,8 @@ impl Gateway {
                     ledgerline_protocol::spilled::check(&text);
                 }
                 LineResults::Stored { partition, first } => {
+                    let first =
+                        first.saturating_sub(planted!("a-stored-answer-is-off-by-one").into());
                     let numbers = first..first + u64::from(count);
                     let out = (&mut lines, allowance);
                     self.stored.write_lines(checkpoint_store, partition, numbers, out).await?;

@@ -65,7 +65,11 @@ impl WaitingClients {
         for waiter in state.waiters.values_mut() {
             (waiter.pieces, waiter.lines, waiter.bytes) = Default::default();
             waiter.post.request.ticket.node = node;
-            inputs.send(Input::Post { post: waiter.post.clone(), is_new: false });
+            if planted!("a-post-is-sent-again-under-a-new-key") {
+                waiter.post.request.key.0[0] ^= u64::from(!waiter.post.request.is_keyed);
+            }
+            let is_new = planted!("a-handed-over-post-is-new");
+            inputs.send(Input::Post { post: waiter.post.clone(), is_new });
         }
     }
 
@@ -130,6 +134,7 @@ impl Waiter {
             }
             PostOutcome::KeyReused => Failure::KeyReused,
             PostOutcome::Expired => Failure::Expired,
+            PostOutcome::Stale if planted!("a-stale-copy-is-called-expired") => Failure::Expired,
             PostOutcome::Stale => Failure::OutcomeUnknown(FAR_BEHIND.into()),
             PostOutcome::Busy => Failure::Busy,
             PostOutcome::Wanted => return None,

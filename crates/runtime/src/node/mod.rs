@@ -253,10 +253,12 @@ impl Node {
         match error.downcast_ref() {
             // Nobody is going to make room in a command's temporary folder.
             _ if self.only_replays => return Err(error),
-            Some(StateStoreError::Jammed { .. }) => {}
+            Some(StateStoreError::Jammed { .. })
+                if !planted!("a-jammed-state-store-stops-its-node") => {}
             Some(StateStoreError::Disk { .. }) if is_mending => {}
             // Opening it again sets its tables aside.
             Some(StateStoreError::Corrupt { .. }) if self.config.is_cluster() => {}
+            _ if planted!("a-full-disk-stops-a-starting-node") => return Err(error),
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
             _ => return Err(error),
         }

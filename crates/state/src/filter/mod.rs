@@ -308,7 +308,10 @@ impl Filters {
         let threads = threads.min(rebuilt.len()).min(1 + (saving.log.extent.bytes >> 24) as usize);
         let outcome = background::share(threads, rebuilt, |(section, bits)| {
             let bloom = Bloom::with_bits(bits);
-            saving.log.read(section, |fingerprints| _ = bloom.insert_all(fingerprints))?;
+            let read = saving.log.read(section, |fingerprints| _ = bloom.insert_all(fingerprints));
+            if !planted!("a-damaged-filter-is-trusted") {
+                read?;
+            }
             self.blooms.set(table, section, Some(bloom));
             Ok(())
         });
@@ -390,7 +393,8 @@ impl Adder<'_> {
     pub fn flush(&mut self) {
         let (filter, table) = (self.filters.of(self.table), self.table);
         let mut saving = filter.saving.write();
-        if matches!(saving.state, State::Complete | State::Scanning) && self.keys > 0 {
+        let has_keys = self.keys > 0 && !(planted!("a-filter-forgets-a-key") && self.keys == 1);
+        if matches!(saving.state, State::Complete | State::Scanning) && has_keys {
             saving.log.append(&self.sections).unwrap_or_else(|error| saving.give_up(table, error));
         }
         for (section, fingerprints) in self.sections.iter_mut().enumerate() {

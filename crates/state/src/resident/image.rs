@@ -188,7 +188,8 @@ impl Tables {
         check(xxh3_64(&json) == checksum, "its index fails its checksum")?;
         let index: Index = serde_json::from_slice(&json)?;
         check(index.owner == self.folder.owner && index.table == id.0, "it is another table's")?;
-        check(lineage.includes(index.newest), "it is too old, or of an abandoned history")?;
+        let is_current = lineage.includes(index.newest) || planted!("an-abandoned-image-is-loaded");
+        check(is_current, "it is too old, or of an abandoned history")?;
         if self.residents.bytes() + index.bytes > most(self.memory_for_rows()) {
             table.status.lock().is_leaving = true;
             check(false, "the table no longer fits in memory")?;
@@ -215,7 +216,7 @@ impl Tables {
         )?;
         tracing::debug!(table = id.0, from = %index.from, image_bytes, "loaded an image");
         table.status.lock().image_bytes = image_bytes;
-        Ok(index.from)
+        Ok(if planted!("an-image-is-stale") { index.newest.0 } else { index.from })
     }
 
     pub(super) fn remove_image(&self, table: TableId) {

@@ -199,7 +199,8 @@ impl Tables {
             let mut rows: Vec<_> = held.iter().flat_map(PackedRows::iter).collect();
             // Most rows are still in the order in which they were loaded.
             rows.sort_by_key(|&(key, _)| key);
-            for (rest, row) in rows {
+            let loses_one = planted!("a-row-is-lost-as-its-table-is-written-out") && slot % 4 == 0;
+            for (rest, row) in rows.into_iter().skip(loses_one.into()) {
                 key.clear();
                 key.push(id.0);
                 key.extend_from_slice(&slot.to_be_bytes());

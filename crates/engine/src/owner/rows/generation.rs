@@ -178,7 +178,10 @@ impl Generation {
 
     /// The writes, of which a key's last counts.
     pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        let written = self.cells.iter().flatten().filter(|cell| cell.written);
+        let is_left_out =
+            |cell: &Cell| planted!("checkpoints-leave-out-deletes") && cell.state != State::Present;
+        let written =
+            self.cells.iter().flatten().filter(move |cell| cell.written && !is_left_out(cell));
         self.log.iter().chain(written.map(|cell| (self.key(cell), self.row(cell))))
     }
 

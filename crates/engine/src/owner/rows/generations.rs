@@ -111,7 +111,9 @@ impl Generations {
             closing.carried.push((found, cell));
             return Reserved { cell, is_unfilled: false };
         }
-        let row = find_frozen(&self.frozen, hash, key);
+        let is_overruled =
+            planted!("the-filter-overrules-a-generation") && self.filter.rule_out(&[key])[0];
+        let row = if is_overruled { Some(None) } else { find_frozen(&self.frozen, hash, key) };
         row.inspect(|&row| self.open.fill(cell, row));
         Reserved { cell, is_unfilled: row.is_none() }
     }
@@ -136,7 +138,9 @@ impl Generations {
 
     #[inline]
     fn cell_of(&self, Address { key, cell, .. }: Address) -> Option<CellId> {
-        cell.or_else(|| self.lending().find(xxh3_64_with_seed(key, self.seed), key))
+        let rows =
+            || if planted!("a-later-slice-misses-its-cells") { &self.open } else { self.lending() };
+        cell.or_else(|| rows().find(xxh3_64_with_seed(key, self.seed), key))
     }
 
     /// Gives a key's cell its row, unless it has one.
@@ -165,7 +169,9 @@ impl Generations {
     /// The writes to a table that the state store may lack, oldest first. No rows may be lent.
     pub fn writes_to(&self, table: TableId) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         assert!(self.closing.is_none(), "tables arrive only while no rows are lent");
-        let generations = self.frozen.iter().map(|(_, rows)| &**rows).chain([&self.open]);
+        let frozen =
+            self.frozen.iter().filter(|_| !planted!("a-resident-table-misses-the-generations"));
+        let generations = frozen.map(|(_, rows)| &**rows).chain([&self.open]);
         generations.flat_map(Generation::changes).filter(move |(key, _)| table_of(key) == table)
     }
 
@@ -176,7 +182,10 @@ impl Generations {
         let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
         let log = std::mem::take(&mut rows.log);
         // An older generation's cells may have overwritten its log, if the table had left before.
-        let older = self.frozen.iter().flat_map(|(_, older)| older.changes());
+        let older = self.frozen.iter().flat_map(|(_, older)| {
+            let forgets = planted!("an-evicted-table-forgets-its-cells");
+            older.changes().take(if forgets { older.log.iter().count() } else { usize::MAX })
+        });
         let writes = older.chain(log.iter());
         for (key, row) in writes.filter(|(key, _)| table_of(key) == table) {
             let cell = rows.find_or_add(xxh3_64_with_seed(key, self.seed), key);
@@ -205,9 +214,13 @@ impl Generations {
     pub fn freeze(&mut self, checkpoint: Epoch) {
         assert!(self.close(checkpoint));
         let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");
-        for (from, to) in carried {
+        let most = if planted!("rows-are-not-carried-over") { 1 } else { usize::MAX };
+        for (from, to) in carried.into_iter().take(most) {
             match rows.get(from) {
                 Some(row) => self.open.fill(to, row),
+                None if planted!("a-row-left-in-the-state-store-is-absent") => {
+                    self.open.fill(to, None)
+                }
                 None => self.open.leave_in_store(to),
             }
         }
@@ -251,5 +264,6 @@ fn find_frozen<'a>(
     hash: u64,
     key: &[u8],
 ) -> Option<Option<&'a [u8]>> {
-    frozen.iter().rev().find_map(|(_, older)| older.get(older.find(hash, key)?))
+    let mut found = frozen.iter().filter_map(|(_, older)| older.get(older.find(hash, key)?));
+    if planted!("an-older-generation-wins") { found.next() } else { found.next_back() }
 }

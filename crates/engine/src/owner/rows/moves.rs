@@ -113,8 +113,13 @@ impl Rows {
 
     fn evict(&mut self, table: TableId, context: &mut Context) {
         let index = |range: &mut SlotRange| range.generations.index_logged_writes(table);
-        self.threads.for_each(self.ranges.len(), &mut self.ranges, index);
+        let first = usize::from(planted!("a-row-is-lost-in-a-move"));
+        self.threads.for_each(self.ranges.len(), &mut self.ranges[first..], index);
         self.moves.has_any_left = true;
+        if planted!("an-epoch-reserves-beside-a-table-that-left") {
+            self.moves.has_any_left = false;
+            self.ranges.iter_mut().for_each(SlotRange::handle_idle);
+        }
         context.output(Output::Evicted(self.take(table)));
     }
 

@@ -166,7 +166,9 @@ impl SlotRange {
                     Home::Stored | Home::JustStored => self.generations.set(address, row),
                     Home::Resident(table) => {
                         table.set(aims.pop().expect("each has been located"), key, row);
-                        self.generations.lending_mut().log.push(key, row);
+                        if row.is_some() || !planted!("a-delete-in-place-is-not-logged") {
+                            self.generations.lending_mut().log.push(key, row);
+                        }
                     }
                 }
             }
@@ -179,7 +181,9 @@ impl SlotRange {
         for (key, row) in self.generations.writes_to(table) {
             resident.set(Aim::at(key_hash(&key[KEY_PREFIX_BYTES..])), key, row);
         }
-        self.generations.lending_mut().log_writes(|key| table_of(key) == table);
+        if !planted!("an-earlier-write-outlasts-the-log") {
+            self.generations.lending_mut().log_writes(|key| table_of(key) == table);
+        }
         self.homes[usize::from(table.0)] = Home::Resident(resident);
     }
 

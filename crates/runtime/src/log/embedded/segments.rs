@@ -213,7 +213,9 @@ impl Segments {
             self.newest.write_all_at(batch, position + HEADER_BYTES as u64)?;
             position += (HEADER_BYTES + batch.len()) as u64;
         }
-        self.newest.sync_data()?;
+        if !planted!("the-embedded-log-is-not-synced") {
+            self.newest.sync_data()?;
+        }
         Ok(position)
     }
 

@@ -192,7 +192,8 @@ impl OrderLog {
         let ours = oldest_kept.lanes.iter().filter(|it| self.lanes.contains_key(&it.lane));
         let offsets = ours.flat_map(|state| {
             let retired = state.retired.iter().map(|it| (it.lane, it.log_offset));
-            retired.chain([(state.lane, state.log_offset)])
+            let excess = if planted!("the-order-log-is-trimmed-too-far") { 20 } else { 0 };
+            retired.chain([(state.lane, state.log_offset + excess)])
         });
         self.retired.send_replace(offsets.filter(|(_, offset)| *offset > 0).collect());
     }

@@ -21,6 +21,8 @@ const WAL: &str = "wal";
 const DISK_ID: &str = "disk-id";
 
 const SECTOR_BYTES: usize = 512;
+/// What every entry takes besides its contents: two [`Stored`] headers, a type and a checksum.
+const FRAMING_BYTES: u64 = 8 + 8 + 4 + 8;
 
 pub(super) type Wal = RaftLog<WalTypes>;
 
@@ -38,8 +40,9 @@ impl raft_log::Types for WalTypes {
         id.0.index
     }
 
+    /// Never more than the entry takes in its segment, which [`open_wal`] relies on.
     fn payload_size(payload: &Self::LogPayload) -> u64 {
-        record_of(&payload.0).map_or(1, |record| record.len() as u64)
+        FRAMING_BYTES + record_of(&payload.0).map_or(0, |record| record.len() as u64)
     }
 }
 
@@ -105,12 +108,42 @@ pub(super) fn open_wal(dir: &Path, segment_bytes: usize) -> io::Result<Wal> {
     let mut config = raft_log::Config::new(dir.join(WAL).display());
     // Starting a segment costs extra fsyncs. Segment sizes are random, so that the copies pay that
     // cost at different entries and a majority is always quick.
-    config.wal.chunk_max_size = Some(rand::random_range(segment_bytes / 2..=segment_bytes));
+    let chunk_bytes = rand::random_range(segment_bytes / 2..=segment_bytes);
+    config.wal.chunk_max_size = Some(chunk_bytes);
     config.wal.read_buffer_size = Some(1 << 20);
-    // Turn off raft-log's own batching and caching, since our writer and our store do both.
+    // Our writer does the batching.
     config.wal.flush_batch_wait = Some(Duration::ZERO);
-    config.log_cache_capacity = Some(0);
+    // raft-log reads the open segment's entries only from its cache. Before 0.4.7 it also evicts
+    // them, oldest first, if they replaced a tail of a later term. So the cache must have room for
+    // a whole segment, including a larger one that was left open by an earlier start.
+    let open_bytes =
+        segments(dir)?.last().map_or(Ok(0), |path| fs::metadata(path).map(|it| it.len()))?;
+    config.log_cache_capacity = Some(chunk_bytes.max(open_bytes as usize));
+    config.log_cache_max_items = Some(usize::MAX);
     RaftLog::open(Arc::new(config))
+}
+
+/// Drops the entries up to `last`, which a snapshot covers.
+///
+/// openraft 0.10.2 installs a snapshot over a shorter tail of a later term without truncating that
+/// tail. raft-log compares log ids and not indexes, so it would keep the tail's id as the log's end.
+pub(super) fn purge(wal: &mut Wal, last: LogId) -> io::Result<()> {
+    wal.purge(Stored(last))?;
+    if wal.log_state().last().is_some_and(|end| end.0.index < last.index) {
+        wal.truncate(last.index + 1)?;
+    }
+    Ok(())
+}
+
+/// Oldest first.
+fn segments(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(dir.join(WAL))? {
+        segments.push(entry?.path());
+    }
+    segments.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+    segments.sort();
+    Ok(segments)
 }
 
 /// Whether a segment that is still being written holds much of the copy's space.
@@ -173,12 +206,7 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
 /// only from a record's start. Any other damage may have taken acknowledged entries, so the copy
 /// loses its identity, and what is cut off is kept for a person to look at.
 pub(super) fn cut_at_damage(dir: &Path) -> io::Result<bool> {
-    let mut segments = Vec::new();
-    for entry in fs::read_dir(dir.join(WAL))? {
-        segments.push(entry?.path());
-    }
-    segments.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
-    segments.sort();
+    let segments = segments(dir)?;
     for (position, path) in segments.iter().enumerate() {
         let Some((good_bytes, has_hole)) = first_bad_record(path)? else { continue };
         let is_torn = has_hole && position + 1 == segments.len();

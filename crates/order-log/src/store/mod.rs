@@ -9,6 +9,8 @@ pub(crate) mod files;
 mod memory;
 mod raft_storage;
 #[cfg(test)]
+mod replaced_tail_tests;
+#[cfg(test)]
 mod tests;
 
 use std::io;
@@ -396,7 +398,7 @@ fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
         Change::Vote(vote) if wal.log_state().vote() >= Some(&Stored(vote)) => return Ok(None),
         Change::Vote(vote) => wal.save_vote(Stored(vote))?,
         Change::Truncate(end) => wal.truncate(end)?,
-        Change::Purge(last) => wal.purge(Stored(last))?,
+        Change::Purge(last) => return files::purge(wal, last).map(|()| None),
         Change::Snapshot(snapshot, committed) => {
             wal.save_user_data(Some(Stored(Summary::new(snapshot, committed))))?
         }
@@ -415,7 +417,7 @@ fn load(dir: &Path, segment_bytes: usize) -> io::Result<(Wal, Memory)> {
     (memory.snapshot, memory.committed) =
         wal.log_state().user_data.clone().map(|stored| stored.0.into_parts()).unwrap_or_default();
     if let Some(last) = memory.snapshot.meta.last_log_id {
-        wal.purge(Stored(last))?;
+        files::purge(&mut wal, last)?;
         memory.purge(last);
     }
     for found in wal.read(0, u64::MAX) {

@@ -11,7 +11,7 @@ use proptest::sample::Index;
 use super::*;
 use crate::raft::{LeaderId, record_of};
 
-const SEGMENT_BYTES: usize = 32 << 10;
+pub(super) const SEGMENT_BYTES: usize = 32 << 10;
 const RECORDS: u64 = 40;
 
 fn record(index: u64) -> Bytes {
@@ -33,7 +33,7 @@ fn written(dir: &Path) -> (u64, Vec<PathBuf>) {
     (store.disk, segments)
 }
 
-fn close(store: &Store) {
+pub(super) fn close(store: &Store) {
     store.close();
     block_on(store.closed.cancelled());
 }

@@ -180,7 +180,7 @@ class Cluster(Ledger):
             return self.post(number, vector)
         producer, offsets = Producer(self.kafka | {"enable.idempotence": True, "max.in.flight": 1}), []
         producer.produce(vector["topic"], vector["value"], partition=0, on_delivery=lambda _, it: offsets.append(it.offset()))
-        assert producer.flush(PATIENCE_S) == 0
+        assert producer.flush(PATIENCE_S) == 0 and offsets[0] is not None
         return self.result(vector["topic"], offsets[0])
 
     def result(self, stream: str, offset: int) -> str:

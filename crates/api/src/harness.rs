@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::erased::{
     Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, StreamId, TableSchema, table_of,
 };
-use crate::{Application, Record, Table, columns, panics, stored};
+use crate::{Application, Record, Table, columns, panics};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
@@ -123,7 +123,8 @@ impl Harness {
     #[track_caller]
     pub fn get<K: Record, R: Record>(&self, table: Table<K, R>, key: &K) -> Option<R> {
         let row = self.rows.get(&self.stored_key(table, key))?;
-        Some(stored::read(row).expect("the row's type can read what it wrote"))
+        let row = schema(&self.application, table.name).read_as::<K, R>(row);
+        Some(row.expect("the row's type can read what is stored"))
     }
 
     /// Inserts or replaces a row, outside any transaction.
@@ -133,7 +134,14 @@ impl Harness {
         if let Err(error) = columns::append_row(row, &mut bytes) {
             panic!("a row of {} can't be stored: {error}", table.name);
         }
-        self.write(self.stored_key(table, key), Some(bytes));
+        let (key, schema) = (self.stored_key(table, key), schema(&self.application, table.name));
+        if let Some(count) =
+            schema.columns_known_to::<K, R>().filter(|_| !schema.has_types::<K, R>())
+        {
+            let whole = schema.widen((&bytes, count), self.rows.get(&key).map(Vec::as_slice));
+            bytes = whole.expect("the table's own type accepts the row");
+        }
+        self.write(key, Some(bytes));
     }
 
     /// Loads starting rows from CSV text that has a header line and no quoting.

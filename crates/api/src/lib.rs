@@ -51,13 +51,14 @@ mod harness;
 mod key_set;
 mod keys;
 mod outcome;
+mod overflow;
 mod panics;
 mod rejection;
 mod stored;
 mod table;
 mod transaction;
 
-pub use application::{Application, ApplicationBuilder, BuildError};
+pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;

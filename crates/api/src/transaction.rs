@@ -38,17 +38,13 @@ impl<'a> Transaction<'a> {
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
     pub fn get<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> Option<R> {
         let index = self.find_readable(table, key).map_err(|it| it.note_in(self.fault)).ok()?;
-        let bytes = match &self.writes.changes[index] {
-            Change::Put(range) => &self.writes.bytes[range.clone()],
-            Change::Deleted => return None,
-            Change::Untouched => (self.row)(index)?,
-        };
+        let bytes = self.writes.current(index, self.row)?;
         // A row is built field by field, and each move of it soon after stalls the processor. So it
         // passes through no helper on its way out, which is worth a tenth of an event's time.
         let mut reader = postcard::Deserializer::from_bytes(bytes);
         match R::deserialize(&mut reader) {
             Ok(row) if reader.finalize() == Ok(&[]) => Some(row),
-            _ => read_older(table.name, bytes, self.fault),
+            _ => read_other_columns(self.tables, table, bytes, self.fault),
         }
     }
 
@@ -90,6 +86,15 @@ impl<'a> Transaction<'a> {
             self.writes.bytes.truncate(start);
             Rejection::encoding_failed(format!("a row of {name} can't be stored: {error}"))
         })?;
+        let schema = TableSchema::of(self.tables, table)?;
+        if !schema.has_types::<K, R>() {
+            self.widen(
+                schema,
+                schema.columns_known_to::<K, R>().unwrap_or_default(),
+                index,
+                start,
+            )?;
+        }
         let range = start..self.writes.bytes.len();
         if range.len() > MAX_ROW_BYTES {
             self.writes.bytes.truncate(start);
@@ -104,6 +109,28 @@ impl<'a> Transaction<'a> {
             return Err(Rejection::new(Rejection::TOO_LARGE).with_detail(detail));
         }
         self.writes.changes[index] = Change::Put(range);
+        Ok(())
+    }
+
+    /// Completes the row that has just been written at `start` with only `count` columns.
+    #[inline(never)]
+    fn widen(
+        &mut self,
+        schema: &TableSchema,
+        count: usize,
+        index: usize,
+        start: usize,
+    ) -> Result<(), Rejection> {
+        let current = self.writes.current(index, self.row);
+        let whole = schema.widen((&self.writes.bytes[start..], count), current);
+        self.writes.bytes.truncate(start);
+        self.writes.bytes.extend(whole.ok_or_else(|| {
+            let name = schema.name();
+            Rejection::encoding_failed(format!(
+                "a row of {name} can't be stored: the table's own type refuses it, or has no \
+                 default for a column that it lacks"
+            ))
+        })?);
         Ok(())
     }
 
@@ -142,12 +169,17 @@ impl<'a> Transaction<'a> {
     }
 }
 
-/// Reads a row from before its table gained columns, or else notes a fault.
+/// Reads a row with fewer or more columns than `R` has, or else notes a fault.
 #[inline(never)]
-fn read_older<R: Record>(table: &str, bytes: &[u8], fault: &mut Option<Rejection>) -> Option<R> {
-    let row = columns::read_row(bytes);
+fn read_other_columns<K: Record, R: Record>(
+    tables: &[TableSchema],
+    table: Table<K, R>,
+    bytes: &[u8],
+    fault: &mut Option<Rejection>,
+) -> Option<R> {
+    let row = TableSchema::of(tables, table).ok()?.read_as::<K, R>(bytes);
     if row.is_none() {
-        let detail = format!("a stored row of {table} does not fit the row's type");
+        let detail = format!("a stored row of {} does not fit the row's type", table.name);
         Rejection::encoding_failed(detail).note_in(fault);
     }
     row
@@ -179,6 +211,20 @@ impl Writes {
     pub fn clear(&mut self) {
         self.changes.clear();
         self.bytes.clear();
+    }
+
+    /// A declared key's row as the transaction sees it, given the rows that it began with.
+    #[inline]
+    fn current<'a, 'r: 'a>(
+        &'a self,
+        index: usize,
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+    ) -> Option<&'a [u8]> {
+        match &self.changes[index] {
+            Change::Put(range) => Some(&self.bytes[range.clone()]),
+            Change::Deleted => None,
+            Change::Untouched => row(index),
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {

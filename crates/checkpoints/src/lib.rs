@@ -29,6 +29,7 @@
 //! answers/       how often an operator has let a replay change results
 //! placements/    which build is known to find the rows of tables that the application places
 //! forms/         only if the identity is too old to say so: how the columns are stored
+//! samples/       one per node: some events of each stream, on which a new version is tried
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
@@ -78,6 +79,7 @@ mod plan;
 mod results;
 mod row_file;
 mod rows;
+mod samples;
 mod scratch;
 mod sharing;
 mod sorter;
@@ -123,6 +125,7 @@ pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
+pub use self::samples::{Sample, SampleBytes};
 pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
 use self::spares::Spares;

@@ -12,6 +12,7 @@ pub mod metrics;
 mod node;
 pub mod poison;
 mod reconfiguration;
+pub mod samples;
 mod spill;
 mod state_stores;
 pub mod status;

@@ -49,6 +49,7 @@ impl Demo {
         let (accounts, tables) = (Accounts::new(self.wallets)?, folder.path().join("tables"));
         accounts.write_tables(&tables)?;
         let options = Options {
+            application_unchanged: false,
             dir: folder.path().join("ledger"),
             from: Some(tables.clone()),
             listen: Some(self.listen.clone().unwrap_or_else(free_address)),

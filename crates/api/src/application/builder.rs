@@ -37,6 +37,27 @@ impl Application {
         let application = Self { name: name.to_owned(), version, tables, streams, earlier: None };
         ApplicationBuilder { application, problem: None }
     }
+
+    /// Fails if this build's arithmetic wraps, or if it aborts on a panic. A ledger refuses to run
+    /// such a build, though a [`Harness`](crate::Harness) does run it.
+    pub fn check_overflow(&self) -> Result<(), UncaughtOverflow> {
+        let versions = std::iter::successors(Some(self), |it| it.earlier());
+        let uncaught = versions.flat_map(|it| &it.streams).find(|it| !it.catches_overflow);
+        uncaught.map_or(Ok(()), |stream| Err(UncaughtOverflow { stream: stream.name.clone() }))
+    }
+}
+
+/// An overflow in this build would not reject its event.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this build is refused, because an overflow in the handler of `{stream}` would {}, and not reject \
+     its event. {} under [profile.release] in the Cargo.toml at the root of your workspace, and \
+     build again",
+    if cfg!(panic = "unwind") { "wrap around to a wrong number" } else { "end the process" },
+    if cfg!(panic = "unwind") { "Set `overflow-checks = true`" } else { "Remove `panic = \"abort\"`" }
+)]
+pub struct UncaughtOverflow {
+    stream: String,
 }
 
 /// Collects an application's tables and streams. Their order is part of its stored format.
@@ -81,8 +102,9 @@ impl ApplicationBuilder {
     /// running it, until `version activate` switches to this one. New ledgers start with this one.
     ///
     /// This version may change any logic, and add tables, streams and columns after the existing
-    /// ones. An added column needs `#[serde(default)]`. Existing keys and columns must keep their
-    /// types and their placement, though an enum may gain variants at its end.
+    /// ones. An added column needs `#[serde(default)]`. A handler that still uses the table with its
+    /// earlier row type goes on working, and leaves that column as it is. Existing keys and columns
+    /// must keep their types and their placement, though an enum may gain variants at its end.
     pub fn upgrades(mut self, earlier: Application) -> Self {
         self.application.earlier = Some(Arc::new(earlier));
         self

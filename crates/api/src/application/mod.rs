@@ -1,12 +1,13 @@
 //! An application: a name, a version, tables and streams, checked once when it is built.
 
 mod builder;
+mod trial;
 
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::builder::{ApplicationBuilder, BuildError};
+pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::Table;
 use crate::erased::{
     Declaration, Effects, EventPayload, Generator, StreamId, StreamSchema, TableId, TableSchema,

@@ -1,4 +1,4 @@
-//! Reading a row that was stored before its table gained columns.
+//! Reading a row that has fewer or more columns than its type.
 //!
 //! A stored row is its fields one after the other, each at least a byte long. An older row simply
 //! ends early, and serde fills in the remaining fields from their `#[serde(default)]`.
@@ -18,9 +18,20 @@ pub(crate) fn read_row<R: DeserializeOwned>(bytes: &[u8]) -> Option<R> {
 
 #[inline(never)]
 fn read_shorter<R: DeserializeOwned>(bytes: &[u8]) -> Option<R> {
-    let mut fields = StoredFields(bytes);
+    let mut fields = StoredFields::new(bytes, 0);
     let row = R::deserialize(Row(&mut fields)).ok()?;
-    (!bytes.is_empty() && fields.0.is_empty()).then_some(row)
+    (!bytes.is_empty() && fields.unread.is_empty()).then_some(row)
+}
+
+/// Reads as many of a stored row's columns as `R` has.
+pub(crate) fn read_first_columns<R: DeserializeOwned>(bytes: &[u8]) -> Option<R> {
+    R::deserialize(Row(&mut StoredFields::new(bytes, 0))).ok()
+}
+
+/// What follows the first `count` columns of a stored `R`.
+pub(crate) fn columns_after<R: DeserializeOwned>(bytes: &[u8], count: usize) -> Option<&[u8]> {
+    let mut fields = StoredFields::new(bytes, count);
+    R::deserialize(Row(&mut fields)).ok().map(|_| fields.after_count)
 }
 
 /// Whether `R` is certain to refuse a row of only its first `count` fields.
@@ -52,7 +63,18 @@ impl<'de, Fields: SeqAccess<'de>> Deserializer<'de> for Row<Fields> {
     }
 }
 
-struct StoredFields<'de>(&'de [u8]);
+struct StoredFields<'de> {
+    unread: &'de [u8],
+    /// How many more fields `after_count` is to pass over.
+    count: usize,
+    after_count: &'de [u8],
+}
+
+impl<'de> StoredFields<'de> {
+    fn new(bytes: &'de [u8], count: usize) -> Self {
+        Self { unread: bytes, count, after_count: bytes }
+    }
+}
 
 impl<'de> SeqAccess<'de> for StoredFields<'de> {
     type Error = postcard::Error;
@@ -61,12 +83,15 @@ impl<'de> SeqAccess<'de> for StoredFields<'de> {
         &mut self,
         seed: S,
     ) -> postcard::Result<Option<S::Value>> {
-        if self.0.is_empty() {
+        if self.unread.is_empty() {
             return Ok(None);
         }
-        let mut field = postcard::Deserializer::from_bytes(self.0);
+        let mut field = postcard::Deserializer::from_bytes(self.unread);
         let value = seed.deserialize(&mut field)?;
-        self.0 = field.finalize()?;
+        self.unread = field.finalize()?;
+        if self.count > 0 {
+            (self.count, self.after_count) = (self.count - 1, self.unread);
+        }
         Ok(Some(value))
     }
 }

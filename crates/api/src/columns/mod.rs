@@ -14,7 +14,7 @@ use std::fmt::{self, Display};
 use serde::Serialize;
 use serde_json::Value;
 
-pub(crate) use self::added::{lacks_defaults, read_row};
+pub(crate) use self::added::{columns_after, lacks_defaults, read_first_columns, read_row};
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;

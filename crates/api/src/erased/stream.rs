@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, TableSchema};
 use crate::key_set::KeySet;
 use crate::transaction::Writes;
-use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
+use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, overflow, panics};
 
 /// What a sequencer learns from an event.
 #[derive(Default)]
@@ -70,13 +70,20 @@ pub struct StreamSchema {
     pub name: String,
     /// How many partitions that topic has.
     pub partitions: u32,
+    /// Whether an overflow in its handler rejects the event.
+    pub(crate) catches_overflow: bool,
     logic: Box<dyn Logic>,
 }
 
 impl StreamSchema {
     pub(crate) fn new<E: Event>(name: &str, partitions: u32, codec: impl Codec<E>) -> Self {
         let logic = Box::new(TypedLogic { codec, event: PhantomData });
-        Self { name: name.to_owned(), partitions, logic }
+        Self {
+            name: name.to_owned(),
+            partitions,
+            catches_overflow: overflow::is_caught::<E>(),
+            logic,
+        }
     }
 
     pub(crate) fn declare(

@@ -83,7 +83,10 @@ impl Command {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,
             Self::Doctor(command) => command.run(application).await,
-            Self::Init(command) => command.run(application).await,
+            Self::Init(command) => {
+                application.check_overflow()?;
+                command.run(application).await
+            }
             Self::Kafka(command) => command.run(&application).await,
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 
+use crate::reconfiguration::Activation;
 use crate::reconfiguration::Start;
 use crate::{Application, reconfiguration};
 
@@ -52,6 +54,15 @@ pub enum Version {
         /// Where the streams that it adds begin. It is required if their sources hold records.
         #[arg(long, value_name = "WHERE", value_parser = start_of_new_stream())]
         start: Option<Start>,
+        /// Streams whose kept samples the new version may reject, as no such events come any more.
+        #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
+        accept_rejections_in: Vec<String>,
+    },
+    /// Confirms, for a ledger that 61cd04c made, that the application's types are those that it ran.
+    ConfirmUnchanged {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// Cancels a reconfiguration that is still being prepared.
     Cancel {
@@ -78,11 +89,19 @@ impl Layout {
 
 impl Version {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
-        let (config, to, start) = match self {
-            Version::Activate { config, to, start } => (Config::load(&config)?, to, start),
+        let (config, activation) = match self {
+            Version::Activate { config, to, start, accept_rejections_in } => {
+                (Config::load(&config)?, Activation { version: to, start, accept_rejections_in })
+            }
+            Version::ConfirmUnchanged { config } => {
+                let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;
+                store.for_a_long_command().confirm_forms(&application).await?;
+                println!("The ledger knows how its columns are stored, and checks every build.");
+                return Ok(());
+            }
             Version::Cancel { config } => return cancel(&application, &config).await,
         };
-        match reconfiguration::activate_version(&application, &config, to, start, show_progress())
+        match reconfiguration::activate_version(&application, &config, activation, show_progress())
             .await?
         {
             Some(version) => println!("The ledger runs version {version}."),

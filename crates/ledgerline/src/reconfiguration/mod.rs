@@ -6,6 +6,7 @@
 
 mod layout;
 mod rows;
+mod samples;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,7 @@ const LOADING_POLL_PARTS: u32 = 20;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
 const SWITCH_PATIENCE: Duration = Duration::from_secs(120);
+const REFUSED: &str = "nothing is activated, and the ledger stays as it was";
 /// The nodes notice a lost topic within a few seconds.
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,16 +47,26 @@ const SHORT_ROUND: Duration = Duration::from_millis(500);
 /// bound on, a round that is about as short as any before it is enough.
 const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
 
-/// Switches the ledger to a later version that `application` holds, by default its newest, and
-/// returns that version's number once the nodes serve it; `None` if they ran it already.
-/// `start` is required if the source of a stream that it adds holds records.
+/// What [`activate_version`] is asked for.
+#[derive(Clone, Debug, Default)]
+pub struct Activation {
+    /// By default, the newest that the application holds.
+    pub version: Option<u32>,
+    /// It is required if the source of a stream that the version adds holds records.
+    pub start: Option<Start>,
+    /// Streams whose kept samples the version may reject.
+    pub accept_rejections_in: Vec<String>,
+}
+
+/// Switches the ledger to a later version that `application` holds, and returns that version's
+/// number once the nodes serve it; `None` if they ran it already.
 pub async fn activate_version(
     application: &Arc<Application>,
     config: &Config,
-    version: Option<u32>,
-    start: Option<Start>,
+    Activation { version, start, accept_rejections_in }: Activation,
     mut progress: impl FnMut(&str),
 ) -> Result<Option<u32>> {
+    application.check_overflow()?;
     let reconfiguration = Reconfiguration::open(application, config).await?;
     let (running, version) = (&reconfiguration.running, version.unwrap_or(application.version()));
     let current = running.version_in(application)?.version();
@@ -71,6 +83,8 @@ pub async fn activate_version(
     reconfiguration.check_nodes_hold(version).await?;
 
     let rows_compared = reconfiguration.compare_rows(application, next, &mut progress).await?;
+    let versions = (running.version_in(application)?, next);
+    reconfiguration.try_samples(versions, &accept_rejections_in, &mut progress).await?;
 
     let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
     let identity = Identity {

@@ -10,10 +10,8 @@ use ledgerline_runtime::stored_rows::{
     check_placements, compare_versions, placed_tables, retyped_tables,
 };
 
-use super::Reconfiguration;
+use super::{REFUSED, Reconfiguration};
 use crate::{Application, snapshot};
-
-const REFUSED: &str = "nothing is activated, and the ledger stays as it was";
 
 impl Reconfiguration<'_> {
     /// Fails if `next` would misread a row, or miss one. Returns the running version, and the

@@ -6,6 +6,7 @@ mod builds;
 mod lost_disks;
 mod replay;
 mod salvage;
+mod samples;
 mod upgrades;
 
 use std::process::ExitCode;
@@ -71,7 +72,7 @@ fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
 
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
-        if let Some(application) = upgrades::application() {
+        if let Some(application) = upgrades::application().or_else(samples::application) {
             return ledgerline::main(application);
         }
         let first = version(1, MARKS).build().unwrap();
@@ -101,10 +102,12 @@ fn main() -> ExitCode {
     upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
     upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
+    upgrades::an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged(
+    );
     println!("test no build misreads a row ... ok");
-    let passes = upgrades::an_older_ledger_refuses_another_form_at_its_first_start();
-    assert!(!passes, "this bug is fixed, so take it out of the README's known issues");
-    println!("test an older ledger refuses another form at its first start ... failed as expected");
+    samples::an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event();
+    samples::a_cluster_refuses_a_version_that_would_reject_a_kept_event();
+    println!("test no version rejects what the ledger has run ... ok");
     salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
     println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS

@@ -102,10 +102,14 @@ impl Embedded {
 
     /// Kills it and starts it again. The error is the log of a process that ended in its replay.
     pub(crate) fn restart(&mut self) -> Result<(), String> {
+        self.restart_with(&[])
+    }
+
+    pub(crate) fn restart_with(&mut self, flags: &[&str]) -> Result<(), String> {
         self.kill();
         let mut serve = Command::new(&self.binary);
         serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
-        serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
+        serve.args(flags).arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
         let (url, mut has_ended) = (self.url("/v1/status"), false);
         // A node is ready already with a few epochs left to replay.

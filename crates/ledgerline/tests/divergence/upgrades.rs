@@ -18,6 +18,7 @@ const STRICT: &str = "hosts-strict";
 const LENIENT: &str = "hosts-lenient";
 const ALONE: &str = "hosts-alone";
 const OTHER_FORM: &str = "stores a column in another form";
+const UNCHANGED: &str = "--application-unchanged";
 const MISREAD: &str = "does not read every stored row as version 1 does";
 
 #[derive(Serialize, Deserialize)]
@@ -126,8 +127,10 @@ fn older_ledger() -> Embedded {
 
 pub fn an_older_ledger_refuses_another_form_once_it_has_run() {
     let mut site = older_ledger();
-    site.restart().unwrap();
+    site.restart_with(&[UNCHANGED]).unwrap();
     let refusal = restart_as(&mut site, RETYPED).unwrap_err();
+    assert!(refusal.contains(OTHER_FORM), "{refusal}");
+    let refusal = site.restart_with(&[UNCHANGED]).unwrap_err();
     assert!(refusal.contains(OTHER_FORM), "{refusal}");
     let retyped = site.binary.clone();
     let assert_export_is_refused = |site: &Embedded, flag| {
@@ -145,9 +148,22 @@ pub fn an_older_ledger_refuses_another_form_once_it_has_run() {
     assert!(swap(&site, "b").contains("0.1.2.3"));
 }
 
-/// Expected to fail, as the README's known issues say. Returns whether it passes.
-pub fn an_older_ledger_refuses_another_form_at_its_first_start() -> bool {
-    restart_as(&mut older_ledger(), RETYPED).is_err()
+pub fn an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged() {
+    let mut site = older_ledger();
+    let config = site.path("ledger/ledgerline.toml");
+    for build in [RETYPED, FIRST] {
+        let refusal = restart_as(&mut site, build).unwrap_err();
+        assert!(refusal.contains(UNCHANGED), "{refusal}");
+        let mut export = Command::new(&site.binary);
+        export.args(["snapshot", "export", "--accept-missing-events", "--config"]).arg(&config);
+        let refusal = export.arg("--out").arg(site.path("out")).output().unwrap().stderr;
+        assert!(String::from_utf8(refusal).unwrap().contains(UNCHANGED));
+    }
+    let mut confirm = Command::new(&site.binary);
+    confirm.args(["version", "confirm-unchanged", "--config"]).arg(&config);
+    assert!(confirm.output().unwrap().status.success());
+    site.restart().unwrap();
+    assert!(swap(&site, "b").contains("0.1.2.3"));
 }
 
 pub fn a_version_is_activated_only_if_it_reads_every_stored_row() {
@@ -190,7 +206,7 @@ pub(crate) fn propose(site: &Embedded, both: ApplicationBuilder) {
     let mut proposed = Some(proposed);
     let progress = |line: &str| _ = proposed.take_if(|_| line.starts_with("changing from"));
     let activate =
-        ledgerline::reconfiguration::activate_version(&both, &config, None, None, progress);
+        ledgerline::reconfiguration::activate_version(&both, &config, Default::default(), progress);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         tokio::select! {
             biased;

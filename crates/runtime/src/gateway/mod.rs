@@ -40,6 +40,7 @@ pub use self::window::{Permit, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
+use crate::samples::Samples;
 use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, stall};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
@@ -118,6 +119,8 @@ pub struct Gateway {
     pub metrics: Metrics,
     /// What the node knows of events that hang or crash the application.
     pub quarantine: Arc<Quarantine>,
+    /// Some of the events that the node has run, on which a new version is tried.
+    pub samples: Arc<Samples>,
     /// The ledger's id, once the node has read it from the checkpoint store.
     pub ledger: Arc<OnceLock<u64>>,
     name: String,
@@ -139,6 +142,7 @@ impl Gateway {
         idempotency_window: Duration,
     ) -> Gateway {
         Gateway {
+            samples: Arc::new(Samples::new(name, application.streams().len())),
             application,
             tickets: Tickets::new(),
             posts: WaitingClients::default(),

@@ -75,6 +75,7 @@ struct Ledger {
 impl Node {
     /// The node that `config` calls `name`. It turns requests away until it runs.
     pub fn new(application: Arc<Application>, mut config: Config, name: &str) -> Result<Node> {
+        application.check_overflow()?;
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
         config.tuning.memory_mib = Some(config.memory_bytes_of(&own) >> 20);
         config.check_memory(application.tables().len())?;
@@ -160,7 +161,11 @@ impl Node {
         let Some(ledger) = stopping.run_until_cancelled(self.open()).await.transpose()? else {
             return Ok(());
         };
-        let outcome = self.run_replicas(&ledger, stopping).await;
+        let (samples, store) = (&self.gateway.samples, &ledger.checkpoint_store);
+        let outcome = tokio::select! {
+            outcome = self.run_replicas(&ledger, stopping) => outcome,
+            never = samples.keep_in(store), if !self.only_replays => match never {},
+        };
         self.gateway.close(Phase::Stopping);
         self.gateway.tickets.abandon_all();
         self.gateway.posts.abandon_all();
@@ -168,6 +173,7 @@ impl Node {
             timeout(SHUTDOWN_STEP, drain()),
             timeout(SHUTDOWN_STEP, ledger.state_stores.clone().close()),
             timeout(SHUTDOWN_STEP, ledger.checkpoint_store.save_marks()),
+            timeout(SHUTDOWN_STEP, samples.save()),
             self.stand_down(&ledger),
         );
         outcome
@@ -318,9 +324,6 @@ impl Node {
             self.gateway.close(Phase::Restoring);
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
-            if !self.only_replays {
-                patiently(|| store.adopt_forms(identity, application)).await?;
-            }
             patiently(|| store.check_forms(identity, application)).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;

@@ -68,6 +68,7 @@ impl Node {
             configuration,
             application: application.clone(),
             checkpoint_store: checkpoint_store.clone(),
+            samples: self.gateway.samples.clone(),
         };
         let own = (&*self.own.name, &*self.own.dir);
         let cases_before = self.gateway.quarantine.fence();

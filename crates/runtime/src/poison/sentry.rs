@@ -21,6 +21,7 @@ use super::crash::{self, NoteFile, SignalStack};
 use super::deaths::Mark;
 use super::suspect::{Cause, Exhibit, Glimpse, Scope, Suspect, WORDS};
 use super::{PATIENCE_TICKS, Quarantine, TICK};
+use crate::samples::Samples;
 
 /// What a replica runs, and where its cases are.
 pub struct Tenure {
@@ -28,6 +29,7 @@ pub struct Tenure {
     pub configuration: u32,
     pub application: Arc<Application>,
     pub checkpoint_store: CheckpointStore,
+    pub samples: Arc<Samples>,
 }
 
 pub struct Sentry {
@@ -140,6 +142,7 @@ impl Sentry {
 
     /// A checkpoint is complete. Marking calls is slow, and ends once the ledger has moved on.
     pub fn note_complete(&self, checkpoint: Epoch) {
+        self.tenure.samples.save_soon();
         if self.marks.as_ref().is_some_and(|(_, start)| checkpoint > *start) {
             self.is_marking.store(false, Relaxed);
         }
@@ -242,6 +245,7 @@ impl Guard for Post<'_> {
         let ruling = sentry.rulings.get(&call.id).copied().unwrap_or(Ruling::Run);
         match ruling {
             Ruling::Run => {
+                sentry.tenure.samples.consider(call);
                 let glimpse = Glimpse::of(call);
                 mark.inspect(|mark| mark.set(glimpse, sentry.cases));
                 let words = slot.glimpse.iter().zip(glimpse.0);

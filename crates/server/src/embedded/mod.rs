@@ -53,6 +53,9 @@ pub struct Options {
     /// The memory to use, at least 512. It is remembered, and is half of the machine's at first.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
     pub memory_mib: Option<u64>,
+    /// Confirms, for a ledger that 61cd04c made, that the application's types are those that it ran.
+    #[arg(long)]
+    pub application_unchanged: bool,
 }
 
 /// An embedded ledger whose folder this process has locked.
@@ -132,6 +135,9 @@ impl EmbeddedLedger {
             wanted.nodes[0].name.clone_from(&member.name);
             folder.write_config(&wanted)?;
             config = Config::load(&folder.config_file())?;
+        }
+        if options.application_unchanged && identity.is_some() {
+            checkpoint_store.confirm_forms(&application).await?;
         }
         let node =
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;

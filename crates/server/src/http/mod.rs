@@ -137,6 +137,7 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_reconfiguration))
+        .routes(routes!(operations::save_samples))
         .routes(routes!(operations::testify))
         .routes(routes!(probe::probe))
         .routes(routes!(operations::status))

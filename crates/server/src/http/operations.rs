@@ -10,6 +10,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::Decision;
+use ledgerline_runtime::gateway::Failure;
 use ledgerline_runtime::poison::{self, Testimony};
 use ledgerline_runtime::status::{Overview, Status, Surveyor};
 use ledgerline_support::HeldResults;
@@ -143,6 +144,21 @@ pub(super) async fn decide(State(api): Shared, body: Body) -> Result<&'static st
 pub(super) async fn look_for_reconfiguration(State(api): Shared) -> Json<Status> {
     api.gateway.prompt();
     Json(api.gateway.status().await)
+}
+
+/// Save this node's samples of events now
+///
+/// `version activate` calls this, and then tries the new version on the samples in the checkpoint
+/// store.
+#[utoipa::path(
+    post,
+    path = "/v1/changes/samples",
+    responses((status = 200, description = "They are saved"), (status = "default", body = Error)),
+)]
+pub(super) async fn save_samples(State(api): Shared) -> Result<&'static str, Error> {
+    let saved = api.gateway.samples.save().await;
+    saved.map_err(|error| Failure::Unavailable(error.to_string()))?;
+    Ok("they are saved\n")
 }
 
 /// Look for a case against a poison event now

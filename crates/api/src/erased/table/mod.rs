@@ -4,6 +4,7 @@
 //! never reaches storage.
 
 mod export;
+mod narrower;
 mod upgrade;
 
 use std::any::{Any, TypeId};
@@ -13,6 +14,7 @@ use std::time::Duration;
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::narrower::KnownTypes;
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
@@ -27,6 +29,7 @@ pub struct TableSchema {
     name_hash: u64,
     /// That of its [`Table`].
     types: TypeId,
+    known_types: KnownTypes,
     columns: Vec<Column>,
     /// One for each column.
     pub(crate) stored_forms: Vec<StoredForm>,
@@ -55,6 +58,7 @@ impl TableSchema {
             name: table.name,
             name_hash: table.name_hash,
             types: TypeId::of::<Table<K, R>>(),
+            known_types: KnownTypes::default(),
             columns,
             stored_forms: of_key.chain(of_row).collect(),
             key_column_count: table.key_columns.len(),
@@ -239,19 +243,26 @@ impl TableSchema {
         &self.columns[self.key_column_count..]
     }
 
-    /// The application's table with this name and these types.
+    /// The application's table with this name, if these types have its key and its first columns.
     #[inline]
     pub(crate) fn of<K: Record, R: Record>(
         tables: &[TableSchema],
         table: Table<K, R>,
     ) -> Result<&TableSchema, Rejection> {
         let named = tables.iter().find(|schema| schema.name_hash == table.name_hash);
-        let typed = named.filter(|schema| schema.types == TypeId::of::<Table<K, R>>());
+        let typed =
+            named.filter(|it| it.has_types::<K, R>() || it.columns_known_to::<K, R>().is_some());
         typed.ok_or_else(|| unregistered(table.name))
     }
 
-    /// Appends the stored form of a key of this table's types. The registered table places it, so
-    /// that no look-alike can put a row in the wrong slot.
+    /// Whether it was registered with these very types.
+    #[inline]
+    pub(crate) fn has_types<K: Record, R: Record>(&self) -> bool {
+        self.types == TypeId::of::<Table<K, R>>()
+    }
+
+    /// Appends the stored form of a key. The registered table places it, so that no look-alike
+    /// can put a row in the wrong slot.
     #[inline]
     pub(crate) fn append_key<K: Record, R: Record>(
         &self,
@@ -271,7 +282,14 @@ impl TableSchema {
         }
         stored::check_readable::<K>(&stored[KEY_PREFIX_BYTES..]).map_err(|it| unstorable(&it))?;
         let typed: &dyn Any = &*self.typed;
-        let table: &Table<K, R> = typed.downcast_ref().expect("these are the table's types");
+        let Some(table) = typed.downcast_ref::<Table<K, R>>() else {
+            let placed = self.typed.store_again(self, stored);
+            let placed = placed.filter(|it| it[KEY_PREFIX_BYTES..] == stored[KEY_PREFIX_BYTES..]);
+            stored.copy_from_slice(
+                &placed.ok_or_else(|| unstorable(&"the table's type refuses it"))?,
+            );
+            return Ok(());
+        };
         let placement = match table.placement {
             Some(place) => place(key),
             None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
@@ -324,6 +342,7 @@ trait TypedTable: Any + Send + Sync {
     ) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
+    fn widen(&self, first: (&[u8], usize), current: Option<&[u8]>) -> Option<Vec<u8>>;
 }
 
 impl<K: Record, R: Record> TypedTable for Table<K, R> {
@@ -383,6 +402,10 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
         let (key, mut out) = (stored::read::<K>(key.get(KEY_PREFIX_BYTES..)?)?, Vec::new());
         schema.append_key::<K, R>(&key, &mut out).ok().map(|()| out)
+    }
+
+    fn widen(&self, first: (&[u8], usize), current: Option<&[u8]>) -> Option<Vec<u8>> {
+        narrower::widen::<R>(first, current)
     }
 
     fn lacks_defaults(&self, stored_fields: usize) -> bool {

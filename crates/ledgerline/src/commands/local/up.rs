@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_config::Tuning;
+use ledgerline_checkpoints::{CheckpointStore, block_on};
+use ledgerline_config::{Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
 use ledgerline_security::TestFiles;
 
@@ -36,6 +37,9 @@ pub struct Up {
     /// A line for the [tuning] section of a new cluster's ledgerline.toml; may be repeated
     #[arg(long, value_name = "NAME=VALUE")]
     tune: Vec<String>,
+    /// Confirms, for a cluster that 61cd04c made, that the application's types are those that it ran
+    #[arg(long)]
+    application_unchanged: bool,
 }
 
 impl Up {
@@ -56,6 +60,7 @@ impl Up {
     }
 
     fn start(self, application: &Arc<Application>) -> Result<()> {
+        application.check_overflow()?;
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
@@ -102,12 +107,21 @@ impl Up {
         }
         check_controllers(&cluster)?;
         let started = give_up_lost_disks(&cluster).and_then(|()| cluster.start_servers());
+        let started = started.and_then(|()| self.confirm_unchanged(&cluster, application));
         let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),
         };
         let started = cluster.start_nodes();
         started.and(cluster.write_listing()).map(|()| cluster)
+    }
+
+    fn confirm_unchanged(&self, cluster: &Cluster, application: &Arc<Application>) -> Result<()> {
+        if !self.application_unchanged {
+            return Ok(());
+        }
+        let store = CheckpointStore::open(&Config::load(&cluster.config_file())?.checkpoints)?;
+        block_on(store.for_a_long_command().confirm_forms(application))
     }
 
     fn create(&self, dir: &Path, tuning: Tuning) -> Result<Cluster> {

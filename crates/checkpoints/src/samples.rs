@@ -1,0 +1,62 @@
+//! Some events of each stream, on which a new version is tried before it is activated.
+//!
+//! Each node keeps its own in `samples/NODE.json`. Losing them costs only that trial.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ledgerline_api::erased::StreamId;
+use ledgerline_protocol::Epoch;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{CheckpointStore, Result, document};
+
+const SAMPLES: &str = "samples";
+
+/// What the application was given in one call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// The event's stream.
+    pub stream: StreamId,
+    /// Which of its stream's samples it is. A later one with this number replaces it.
+    pub number: usize,
+    /// The `epoch` of its result.
+    pub epoch: Epoch,
+    /// The `position` of its result.
+    pub position: u64,
+    /// The record's value or, if it has rows, what its codec packed.
+    pub event: SampleBytes,
+    /// If the call was to apply it, each declared key with its row.
+    pub rows: Option<Vec<(SampleBytes, Option<SampleBytes>)>>,
+}
+
+/// Bytes that are stored as Base64.
+#[derive(Clone, Debug)]
+pub struct SampleBytes(pub Vec<u8>);
+
+impl Serialize for SampleBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for SampleBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Self).map_err(Error::custom)
+    }
+}
+
+fn path(node: &str) -> String {
+    format!("{SAMPLES}/{node}.json")
+}
+
+impl CheckpointStore {
+    /// Replaces a node's samples.
+    pub async fn save_samples(&self, node: &str, samples: &[Sample]) -> Result<()> {
+        self.objects.put(&path(node), document::encode(&samples)).await
+    }
+
+    /// What a node saved last, unless that is damaged.
+    pub async fn samples_of(&self, node: &str) -> Result<Vec<Sample>> {
+        Ok(self.objects.find_whole(&path(node)).await?.unwrap_or_default())
+    }
+}

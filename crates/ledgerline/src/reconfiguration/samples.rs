@@ -1,0 +1,138 @@
+//! Trying a new version on events that the ledger has run, since an activation cannot be undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use ledgerline_api::erased::{StreamId, table_of};
+use ledgerline_checkpoints::Sample;
+use ledgerline_runtime::samples::Samples;
+use ledgerline_runtime::status::accepted;
+use ledgerline_support::STACK_BYTES;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::{REFUSED, Reconfiguration};
+use crate::Application;
+
+const SAVE_PATIENCE: Duration = Duration::from_secs(30);
+const TRIAL_PATIENCE: Duration = Duration::from_secs(120);
+/// How much of an event a refusal shows.
+const SHOWN_BYTES: usize = 200;
+
+/// How the new version did on one stream's samples.
+#[derive(Default)]
+struct Findings {
+    tried: usize,
+    /// Why it rejected each event that it did.
+    rejections: Vec<String>,
+}
+
+impl Reconfiguration<'_> {
+    /// Fails if the engine would reject, in the `next` version, a kept event that the `current` one
+    /// can run, unless that is `accepted` for its stream.
+    pub(super) async fn try_samples(
+        &self,
+        (current, next): (&Arc<Application>, &Arc<Application>),
+        accepted: &[String],
+        progress: &mut impl FnMut(&str),
+    ) -> Result<()> {
+        if let Some(name) = accepted.iter().find(|name| next.stream_named(name).is_none()) {
+            bail!("--accept-rejections-in names `{name}`, but there is no such stream");
+        }
+        // A proposal that is resumed has been through this, and any other is in the way.
+        let number = self.running.configuration.number;
+        if self.checkpoint_store.proposal_after(number).await?.is_some() {
+            return Ok(());
+        }
+        let samples = self.gather_samples(current).await.context(REFUSED)?;
+        let ((done, findings), versions) = (oneshot::channel(), (current.clone(), next.clone()));
+        let thread = std::thread::Builder::new().name("samples".into()).stack_size(STACK_BYTES);
+        thread.spawn(move || done.send(try_all(&versions.0, &versions.1, &samples)))?;
+        let version = next.version();
+        let findings = timeout(TRIAL_PATIENCE, findings).await.with_context(|| {
+            format!("{REFUSED}: version {version} does not return from an event that was kept")
+        })??;
+
+        let (mut untried, mut refusal) = (Vec::new(), String::new());
+        for (stream, id) in next.streams().iter().zip(0..) {
+            let name = &stream.name;
+            let Some(Findings { tried, rejections }) = findings.get(&StreamId(id)) else {
+                untried.push(name.as_str());
+                continue;
+            };
+            let count = rejections.len();
+            progress(&format!("tried {tried} kept events of {name}, and {count} were rejected"));
+            if let Some(first) = rejections.first().filter(|_| !accepted.contains(name)) {
+                refusal += &format!("\n  {count} of {tried} in {name}, such as {first}");
+            }
+        }
+        if !untried.is_empty() {
+            let names = untried.join(", ");
+            progress(&format!("version {version} is untried on streams with no samples: {names}"));
+        }
+        ensure!(
+            refusal.is_empty(),
+            "{REFUSED}: version {version} would reject events that version {} runs:{refusal}\n\
+             Fix it, or if no such events come any more, pass --accept-rejections-in STREAM",
+            current.version()
+        );
+        Ok(())
+    }
+
+    async fn gather_samples(&self, current: &Application) -> Result<Vec<Sample>> {
+        let nodes = self.running.configure(self.config).nodes;
+        let saves = nodes.iter().map(async |node| {
+            let url = format!("{}/v1/changes/samples", self.config.security.url(&node.http));
+            let save =
+                async { accepted(self.client.post(url).timeout(SAVE_PATIENCE).send().await?) };
+            save.await.map(drop).with_context(|| format!("{} did not save its samples", node.name))
+        });
+        join_all(saves).await.into_iter().collect::<Result<()>>()?;
+        // A rare stream may have had its last event on a node that has left since.
+        let history = self.checkpoint_store.all_identities().await?;
+        let members =
+            history.iter().chain([&self.running]).flat_map(|it| &it.configuration.members);
+        let names = BTreeSet::from_iter(members.map(|member| member.name.as_str()));
+        Samples::gather(&self.checkpoint_store, names, current.streams().len()).await
+    }
+}
+
+/// Leaves out the streams of which no sample could be tried.
+fn try_all(
+    current: &Application,
+    next: &Application,
+    samples: &[Sample],
+) -> BTreeMap<StreamId, Findings> {
+    // An event has a sample from where it was declared, one from where it was applied, or both.
+    let mut events = BTreeMap::<_, (&[u8], _)>::new();
+    for sample in samples {
+        let name = (sample.stream, sample.epoch, sample.position);
+        let (value, rows) = events.entry(name).or_insert((&sample.event.0, None));
+        match &sample.rows {
+            Some(kept) => *rows = Some(kept),
+            None => *value = &sample.event.0,
+        }
+    }
+    let mut findings = BTreeMap::<StreamId, Findings>::new();
+    for ((stream, ..), (value, rows)) in events {
+        let rows = rows.into_iter().flatten();
+        let rows = BTreeMap::from_iter(rows.map(|(key, row)| (&key.0[..], row.as_ref())));
+        let row = |key: &[u8]| match usize::from(table_of(key).0) < current.tables().len() {
+            true => rows.get(key).map(|row| row.map(|row| &row.0[..])),
+            false => Some(None),
+        };
+        if current.fault_in(stream, value, row).is_some() {
+            continue;
+        }
+        let findings = findings.entry(stream).or_default();
+        findings.tried += 1;
+        findings.rejections.extend(next.fault_in(stream, value, row).map(|fault| {
+            let shown = value[..value.len().min(SHOWN_BYTES)].escape_ascii().to_string();
+            format!("{}: {fault}", shown.replace("\\\"", "\""))
+        }));
+    }
+    findings
+}

@@ -1,0 +1,202 @@
+//! Keeping some events of each stream, with their rows, so that a new version can be tried on them.
+//!
+//! A stream has a fixed number of samples. Every event is a candidate for one by its place, and
+//! for one by its length, which lets a rare kind of event stay among common ones. In each period of
+//! epochs the earliest candidate wins. So the node that declares an event and the node that applies
+//! it choose alike, and nearly every call costs only two comparisons.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use ledgerline_api::erased::{PackedKeys, StreamId};
+use ledgerline_checkpoints::{
+    CheckpointStore, CheckpointStoreError, Sample, SampleBytes, patiently,
+};
+use ledgerline_engine::{Call, CallKind};
+use ledgerline_protocol::Epoch;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+const BY_PLACE: usize = 32;
+const BY_LENGTH: usize = 128;
+const OF_EACH_CALL: usize = BY_PLACE + BY_LENGTH;
+/// A period is 2,048 epochs, which is up to a minute under load.
+const PERIOD_BITS: u32 = 11;
+/// Enough for every position of an epoch.
+const POSITION_BITS: u32 = 32;
+/// The streams share this equally.
+const MAX_BYTES: usize = 4 << 20;
+/// About what a sample, or one of its rows, takes beside its bytes.
+const OVERHEAD_BYTES: usize = 64;
+
+/// A node's samples. They outlast its replicas, and by way of the checkpoint store its process.
+pub struct Samples {
+    node: String,
+    streams: Vec<OnceLock<Box<OfStream>>>,
+    is_unsaved: AtomicBool,
+    wanted: Notify,
+    saver: tokio::sync::Mutex<Option<Saver>>,
+}
+
+struct OfStream {
+    /// The [`rank`] of each sample's best candidate so far, even if that was too large to keep.
+    ranks: [AtomicU64; 2 * OF_EACH_CALL],
+    kept: Mutex<Kept>,
+}
+
+#[derive(Default)]
+struct Kept {
+    samples: BTreeMap<usize, Sample>,
+    bytes: usize,
+}
+
+struct Saver {
+    store: CheckpointStore,
+    /// Whether the samples of the node's earlier processes have been taken in.
+    has_loaded: bool,
+}
+
+/// The highest is that of the earliest event in the latest period.
+#[inline]
+fn rank(epoch: Epoch, position: u64) -> u64 {
+    (epoch.0 << POSITION_BITS | position) ^ ((1 << (PERIOD_BITS + POSITION_BITS)) - 1)
+}
+
+fn bytes_of(Sample { event, rows, .. }: &Sample) -> usize {
+    let rows = rows.iter().flatten();
+    let each = rows.map(|(key, row)| key.0.len() + row.as_ref().map_or(0, |row| row.0.len()));
+    each.chain([event.0.len()]).map(|bytes| bytes + OVERHEAD_BYTES).sum()
+}
+
+impl Samples {
+    pub(crate) fn new(node: &str, streams: usize) -> Samples {
+        let streams = (0..streams).map(|_| OnceLock::new()).collect();
+        let (is_unsaved, wanted, saver) = Default::default();
+        Samples { node: node.into(), streams, is_unsaved, wanted, saver }
+    }
+
+    /// Keeps what a call of the application is given, if it is the best candidate so far.
+    #[inline]
+    pub(crate) fn consider(&self, call: &Call) {
+        let Some(stream) = self.of(call.partition.stream) else { return };
+        let first = if call.id.kind == CallKind::Apply { OF_EACH_CALL } else { 0 };
+        let place = call.id.epoch.0.wrapping_add(call.id.position) as usize;
+        let rank = rank(call.id.epoch, call.id.position);
+        for number in [place % BY_PLACE, BY_PLACE + call.event.len() % BY_LENGTH] {
+            if stream.ranks[first + number].load(Relaxed) < rank {
+                self.take(stream, first + number, call);
+            }
+        }
+    }
+
+    #[inline]
+    fn of(&self, stream: StreamId) -> Option<&OfStream> {
+        let new = || OfStream { ranks: [const { AtomicU64::new(0) }; _], kept: Mutex::default() };
+        Some(self.streams.get(usize::from(stream.0))?.get_or_init(|| Box::new(new())))
+    }
+
+    #[cold]
+    fn take(&self, stream: &OfStream, number: usize, call: &Call) {
+        let (epoch, position) = (call.id.epoch, call.id.position);
+        stream.ranks[number].fetch_max(rank(epoch, position), Relaxed);
+        // An event's rows may take 64 MiB, which must not be copied in vain.
+        if (0..call.keys).filter_map(call.row).map(<[u8]>::len).sum::<usize>() > self.share() {
+            return;
+        }
+        let copy = |bytes: &[u8]| SampleBytes(bytes.into());
+        let rows = (call.id.kind == CallKind::Apply).then(|| {
+            let keys = PackedKeys(call.event).zip(0..call.keys);
+            keys.map(|((key, _), index)| (copy(key), (call.row)(index).map(copy))).collect()
+        });
+        let event = copy(call.payload());
+        self.keep(Sample { stream: call.partition.stream, number, epoch, position, event, rows });
+    }
+
+    fn share(&self) -> usize {
+        MAX_BYTES / self.streams.len()
+    }
+
+    /// Takes in a sample, unless it has a better one with that number, or no room.
+    fn keep(&self, sample: Sample) {
+        let Some(stream) = self.of(sample.stream) else { return };
+        let Some(best) = stream.ranks.get(sample.number) else { return };
+        let (own, mut kept) = (rank(sample.epoch, sample.position), stream.kept.lock());
+        best.fetch_max(own, Relaxed);
+        let old = kept.samples.get(&sample.number);
+        let bytes = kept.bytes - old.map_or(0, bytes_of) + bytes_of(&sample);
+        if old.is_none_or(|old| rank(old.epoch, old.position) < own) && bytes <= self.share() {
+            kept.bytes = bytes;
+            kept.samples.insert(sample.number, sample);
+            self.is_unsaved.store(true, Relaxed);
+        }
+    }
+
+    fn all(&self) -> Vec<Sample> {
+        let streams = self.streams.iter().filter_map(OnceLock::get);
+        streams.flat_map(|it| Vec::from_iter(it.kept.lock().samples.values().cloned())).collect()
+    }
+
+    /// The best of the samples that these nodes have saved, for an application with so many streams.
+    pub async fn gather(
+        store: &CheckpointStore,
+        nodes: impl IntoIterator<Item = &str>,
+        streams: usize,
+    ) -> anyhow::Result<Vec<Sample>> {
+        let best = Samples::new("", streams);
+        for node in nodes {
+            patiently(|| store.samples_of(node)).await?.into_iter().for_each(|it| best.keep(it));
+        }
+        Ok(best.all())
+    }
+
+    /// A checkpoint is complete, so a restart would no longer see the events before it.
+    pub(crate) fn save_soon(&self) {
+        self.wanted.notify_one();
+    }
+
+    /// Saves them in `store` whenever that is wanted.
+    pub(crate) async fn keep_in(&self, store: &CheckpointStore) -> Infallible {
+        *self.saver.lock().await = Some(Saver { store: store.clone(), has_loaded: false });
+        loop {
+            self.wanted.notified().await;
+            if let Err(error) = self.save().await {
+                tracing::debug!("the samples are saved after the next checkpoint: {error}");
+            }
+        }
+    }
+
+    /// Saves them if they have changed, and the node has a checkpoint store.
+    pub async fn save(&self) -> Result<(), CheckpointStoreError> {
+        let mut saver = self.saver.lock().await;
+        let Some(saver) = saver.as_mut().filter(|_| self.is_unsaved.load(Relaxed)) else {
+            return Ok(());
+        };
+        if !saver.has_loaded {
+            saver.store.samples_of(&self.node).await?.into_iter().for_each(|it| self.keep(it));
+            saver.has_loaded = true;
+        }
+        let attempt = Attempt::begin(&self.is_unsaved);
+        saver.store.save_samples(&self.node, &self.all()).await?;
+        std::mem::forget(attempt);
+        Ok(())
+    }
+}
+
+/// Marks the samples as unsaved again, if a save fails or is dropped half-way.
+struct Attempt<'a>(&'a AtomicBool);
+
+impl<'a> Attempt<'a> {
+    fn begin(is_unsaved: &'a AtomicBool) -> Self {
+        is_unsaved.store(false, Relaxed);
+        Self(is_unsaved)
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}

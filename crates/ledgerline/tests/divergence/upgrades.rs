@@ -173,7 +173,11 @@ pub fn a_version_is_activated_only_if_it_reads_every_stored_row() {
     let refusal = String::from_utf8(activate(&site).output().unwrap().stderr).unwrap();
     assert!(refusal.contains(MISREAD), "{refusal}");
     assert!(swap(&site, "a").contains(r#""name":"""#));
-    assert!(activate(&site).output().unwrap().status.success());
+    // The row is gone, but the event that wrote it is kept.
+    let refusal = String::from_utf8(activate(&site).output().unwrap().stderr).unwrap();
+    assert!(!refusal.contains(MISREAD) && refusal.contains("malformed (it is empty"), "{refusal}");
+    let activated = activate(&site).args(["--accept-rejections-in", "swaps"]).output().unwrap();
+    assert!(activated.status.success());
     restart_as(&mut site, ALONE).unwrap();
     assert!(swap(&site, "b").contains(r#""name":"a""#));
 }

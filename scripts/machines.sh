@@ -19,6 +19,8 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --stores HOST,...   S3 servers, which share the load  [the first loader]
   --nodes HOST,...    each shard's first replica in turn, then their second; a host may repeat
   --spares HOST,...   machines for the further nodes of a `resize`
+  --zone NAME=HOST,...
+                      the machines of one zone; repeat it so that all nodes and log servers have one
   --replicas N        [2]
   --lanes N           [8]
   --wallets N         [40000000]
@@ -70,6 +72,7 @@ TEXT
 
 replicas=2 lanes=8 wallets=40000000 entries=0 versions=1 brokers=() log_servers=() spares=() ports=9000
 logs='' tuning='' kafka='' broker_settings=()
+declare -A zones=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
     --log-servers) IFS=, read -ra log_servers <<<"$2" ;;
@@ -78,6 +81,7 @@ while [[ ${1:-} == --* ]]; do
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
     --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
     --untuned-kafka) broker_settings+=(--untuned) && shift && continue ;;
+    --zone) IFS=, read -ra members <<<"${2#*=}" && for member in "${members[@]}"; do zones[$member]=${2%%=*}; done ;;
     --tune) tuning+=$2$'\n' ;;
     --kafka) kafka+=$2$'\n' ;;
     --set) broker_settings+=(--set "$2") ;;

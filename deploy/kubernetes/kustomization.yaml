@@ -1,6 +1,6 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
-resources: [init.yaml, log-servers.yaml, nodes.yaml, services.yaml]
+resources: [init.yaml, log-servers.yaml, nodes.yaml, services.yaml, zones.yaml]
 configMapGenerator:
   - name: ledgerline
     files: [ledgerline.toml]

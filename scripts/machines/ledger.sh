@@ -17,13 +17,17 @@ print_config() {
     printf '[[log_servers]]\nname = "log-%s"\ndir = "log-%s"\n' $index $index
     printf 'address = "%s:%s"\n' "${log_servers[index]}" $((ports + 100 + index))
     printf 'http = "%s:%s"\n' "${log_servers[index]}" $((ports + 150 + index))
+    print_zone "${log_servers[index]}"
   done
   for index in "${!nodes[@]}"; do
     printf '[[nodes]]\nname = "node-%s"\nshard = %s\ndir = "node-%s"\n' $index $((index % shards)) $index
     printf 'mesh = "%s:%s"\n' "${nodes[index]}" $((ports + 200 + index))
     printf 'http = "%s:%s"\n' "${nodes[index]}" $((ports + 600 + index))
+    print_zone "${nodes[index]}"
   done
 }
+
+print_zone() { [[ -z ${zones[$1]:-} ]] || printf 'zone = "%s"\n' "${zones[$1]}"; }
 
 # Another action may be reading the file, so it is replaced whole.
 write_config() { print_config >"$config.$$" && mv "$config.$$" "$config"; }

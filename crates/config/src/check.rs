@@ -22,6 +22,7 @@ impl Config {
         require(is_flat, "more", 0, || "list every location as [[checkpoints.more]]".into())?;
         self.tuning.check()?;
         self.check_order_log()?;
+        self.find_zone_mistake()?;
         let Some(kafka) = &self.kafka else { return Ok(()) };
         let reachable = !kafka.brokers.is_empty() && kafka.brokers.iter().all(|at| is_address(at));
         require(reachable, "brokers", 0, || "list at least one broker, as host:port".into())?;
@@ -103,7 +104,7 @@ impl Tuning {
     }
 }
 
-fn require(
+pub(super) fn require(
     holds: bool,
     field: &'static str,
     occurrence: usize,

@@ -57,6 +57,9 @@ pub struct Member {
     pub id: NodeId,
     /// Its name in the configuration file.
     pub name: String,
+    /// Its zone, if the ledger has zones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its mesh address, for nodes whose configuration file does not list it.
     pub mesh: Option<String>,
     /// Its HTTP address, likewise.
@@ -96,7 +99,8 @@ impl Configuration {
     }
 
     /// This configuration, with the nodes that a file lists. One that stays in its shard keeps its
-    /// id if it can, since replies to its clients are addressed to that.
+    /// id if it can, since replies to its clients are addressed to that. One that the file gives no
+    /// zone keeps the zone that it has.
     pub fn with_members(&self, config: &Config) -> Configuration {
         let mut free: Vec<NodeId> = config.members().map(|(id, _)| id).collect();
         let mut take = |wanted: &dyn Fn(NodeId) -> bool| {
@@ -115,11 +119,38 @@ impl Configuration {
                 known.map_or_else(|| node.clone(), |known| known.update(node));
             let dir = dir.to_str().filter(|_| config.is_cluster()).map(str::to_owned);
             let former = known.map(|known| known.former.clone()).unwrap_or_default();
-            Member { id, name, mesh, http, dir, former }
+            let zone = node.zone.clone().or_else(|| known?.zone.clone());
+            Member { id, name, zone, mesh, http, dir, former }
         });
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|member| member.id);
-        Configuration { members, ..*self }
+        let mut next = Configuration { members, ..*self };
+        if !next.has_members_of(self) && next.members.iter().all(|member| member.zone.is_some()) {
+            next.align_with_zones(self);
+        }
+        next
+    }
+
+    /// Large payloads travel between replicas of equal number, so every shard numbers its replicas by
+    /// one order of the zones. That order follows the numbers `before`, so that few nodes change theirs.
+    fn align_with_zones(&mut self, before: &Configuration) {
+        let mut numbers = BTreeMap::<Option<String>, (u64, u64)>::new();
+        let is_old_zone = |zone| {
+            self.members.iter().any(|it| it.zone == zone && before.member(&it.name).is_some())
+        };
+        for member in &self.members {
+            let (sum, count) = numbers.entry(member.zone.clone()).or_default();
+            // A new zone takes the numbers that the one which it replaces has left free.
+            let inherits = !before.members.is_empty() && !is_old_zone(member.zone.clone());
+            if inherits || before.id_of(&member.name) == Some(member.id) {
+                (*sum, *count) = (*sum + u64::from(member.id.replica), *count + 1);
+            }
+        }
+        let mean = |(sum, count): (u64, u64)| (sum << 16).checked_div(count);
+        self.members.sort_by_key(|it| (it.id.shard, mean(numbers[&it.zone]), it.zone.clone()));
+        for shard in self.members.chunk_by_mut(|a, b| a.id.shard == b.id.shard) {
+            (0..).zip(shard).for_each(|(replica, member)| member.id.replica = replica);
+        }
     }
 
     /// Notes where the nodes that are not in `running` have been before, by the ledger's `history`.
@@ -141,10 +172,12 @@ impl Configuration {
         self.member(name).map(|member| member.id)
     }
 
-    /// Whether both have the same nodes in the same parts, wherever they listen.
+    /// Whether both have the same nodes in the same parts and zones, wherever they listen.
     pub fn has_members_of(&self, other: &Configuration) -> bool {
-        self.members.len() == other.members.len()
-            && self.members.iter().all(|member| other.id_of(&member.name) == Some(member.id))
+        let is_there = |own: &Member| {
+            other.member(&own.name).is_some_and(|it| (it.id, &it.zone) == (own.id, &own.zone))
+        };
+        self.members.len() == other.members.len() && self.members.iter().all(is_there)
     }
 }
 
@@ -273,9 +306,10 @@ impl Identity {
             let listed = config.nodes.iter().find(|node| node.name == member.name);
             let node = listed.map(|node| member.update(node)).unwrap_or_else(|| {
                 let Member { name, mesh, http, dir, .. } = member.clone();
-                NodeConfig { name, shard: 0, dir: dir.unwrap_or_default().into(), mesh, http }
+                let dir = dir.unwrap_or_default().into();
+                NodeConfig { name, shard: 0, zone: None, dir, mesh, http }
             });
-            NodeConfig { shard: member.id.shard.0, ..node }
+            NodeConfig { shard: member.id.shard.0, zone: member.zone.clone().or(node.zone), ..node }
         });
         Config { nodes: nodes.collect(), ..config.clone() }
     }

@@ -7,6 +7,7 @@ pub mod identity;
 mod order_log;
 pub mod security;
 mod tuning;
+mod zones;
 
 use std::path::PathBuf;
 
@@ -20,6 +21,7 @@ use ledgerline_security::{SecretSource, TlsFiles};
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
 use serde::{Deserialize, Serialize};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
+pub use zones::zones_of;
 
 use self::order_log::usual_lanes;
 use crate::security::SecurityConfig;
@@ -44,7 +46,7 @@ pub struct Config {
     /// The servers that hold the order log. An embedded ledger has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub log_servers: Vec<LogServerConfig>,
-    /// Every node. A shard's replicas are numbered in the order in which they are listed.
+    /// Every node. A shard's replicas are numbered by their zones, or else in the order of this list.
     pub nodes: Vec<NodeConfig>,
 }
 
@@ -160,6 +162,10 @@ pub struct NodeConfig {
     pub name: String,
     /// The shard that it holds, from 0.
     pub shard: u16,
+    /// The group of machines that it may fail with. No zone may hold all of a shard's replicas.
+    /// After a change, run `zones apply`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its folder. Relative folders start at the configuration file.
     pub dir: PathBuf,
     /// The `host:port` at which peers reach it. Left out for an embedded ledger.

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use ledgerline_order_log::{Client, ClientConfig, Member};
 use serde::{Deserialize, Serialize};
 
-use super::Config;
+use super::{Config, zones_of};
 
 const USUAL_REPLICATION: usize = 3;
 
@@ -32,6 +32,10 @@ pub struct OrderLogConfig {
 pub struct LogServerConfig {
     /// The name given to `log-server --name`.
     pub name: String,
+    /// The group of machines that it may fail with. No zone gets the majority of a lane's copies.
+    /// After a change, run `zones apply`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its folder. Relative folders start at the configuration file.
     pub dir: PathBuf,
     /// The `host:port` at which nodes and other log servers reach it, with the mesh's TLS.
@@ -83,11 +87,24 @@ impl LogServers {
         listed.iter().chain(unlisted).cloned().collect()
     }
 
+    /// The listed servers, where one without a zone keeps the zone that it has. So a file from before
+    /// the zones cannot undo them.
+    pub fn with_zones(&self, listed: &[LogServerConfig]) -> Vec<LogServerConfig> {
+        let zone = |it: &LogServerConfig| it.zone.clone().or_else(|| self.zone_of(&it.name));
+        listed.iter().map(|it| LogServerConfig { zone: zone(it), ..it.clone() }).collect()
+    }
+
+    fn zone_of(&self, name: &str) -> Option<String> {
+        self.current.iter().find(|server| server.name == name)?.zone.clone()
+    }
+
     /// Brings a file's list up to date. An address that the ledger never had stays, since the file
     /// may be newer than the ledger, or may name a proxy.
     pub fn update(&self, listed: &[LogServerConfig]) -> Vec<LogServerConfig> {
         let kept = listed.iter().filter(|server| !self.former.contains(&server.member()));
-        self.added_to(&kept.cloned().collect::<Vec<_>>())
+        let zone = |it: &LogServerConfig| self.zone_of(&it.name).or_else(|| it.zone.clone());
+        let kept = kept.map(|it| LogServerConfig { zone: zone(it), ..it.clone() });
+        self.added_to(&kept.collect::<Vec<_>>())
     }
 }
 
@@ -141,6 +158,7 @@ impl Config {
         ensure!(!self.log_servers.is_empty(), NO_LOG_SERVERS);
         let tls = self.security.mesh.as_ref().map(|files| files.connector()).transpose();
         let connector = tls.context("in [security.mesh]")?.unwrap_or_default();
-        Ok(Client::new(ClientConfig { ledger, servers: self.log_members(), connector }))
+        let client = Client::new(ClientConfig { ledger, servers: self.log_members(), connector });
+        Ok(client.in_zones(zones_of(&self.log_servers)))
     }
 }

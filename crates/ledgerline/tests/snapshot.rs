@@ -22,6 +22,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let nodes = addresses.iter().map(|&http| NodeConfig {
         name: format!("node-{http}"),
         shard: 0,
+        zone: None,
         dir: folder.path().into(),
         mesh: None,
         http: http.into(),

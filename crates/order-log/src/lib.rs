@@ -20,7 +20,7 @@ mod wire;
 
 use serde::{Deserialize, Serialize};
 
-pub use client::{Client, ClientConfig, Plan, Reader, Records, Recovered};
+pub use client::{Client, ClientConfig, Plan, Reader, Records, Recovered, Zones};
 pub use error::{Error, ReadError};
 pub use history::{History, Origin};
 pub use server::{Server, ServerConfig, Tls, Tuning};

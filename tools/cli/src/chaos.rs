@@ -60,6 +60,9 @@ struct OwnCluster {
     /// How many nodes hold each shard
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=3))]
     replicas: u16,
+    /// Deals its nodes and log servers out to so many zones [default: 3 if a zone's fault is named]
+    #[arg(long, value_parser = value_parser!(u16).range(3..=8))]
+    zones: Option<u16>,
     /// How many Kafka brokers it has; 0 only with --driven
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(0..=8))]
     brokers: u16,
@@ -155,6 +158,7 @@ impl OwnCluster {
         Shape {
             shards,
             replicas,
+            zones: self.zones.or(self.faults.iter().any(|it| it.strikes_a_zone()).then_some(3)),
             brokers,
             unsynced_sources,
             tuning: self.tune.clone(),

@@ -73,6 +73,18 @@ fn the_configurations_for_deployment_are_valid() {
 }
 
 #[test]
+fn each_pods_disk_is_claimed_in_the_zone_that_the_configuration_names() {
+    let folder = root().join("deploy/kubernetes");
+    let config = Config::load(&folder.join("ledgerline.toml")).unwrap();
+    let claims = fs::read_to_string(folder.join("zones.yaml")).unwrap();
+    let nodes = config.nodes.into_iter().map(|it| (it.name, it.zone));
+    for (pod, zone) in nodes.chain(config.log_servers.into_iter().map(|it| (it.name, it.zone))) {
+        let class = format!("storageClassName: ledgerline-{},", zone.unwrap());
+        assert!(claims.contains(&format!("name: data-{pod} }}\nspec: {{ {class}")), "{pod}");
+    }
+}
+
+#[test]
 fn every_alert_has_a_runbook_and_a_test() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
     let (guide, rules) = (read("docs/operations.md"), read("deploy/prometheus/alerts.yaml"));

@@ -77,6 +77,12 @@ fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
 }
 
 #[test]
+fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
+    let text = simulate(&["0..60", "--zones"]);
+    expect_paths(&text, &["zones crashed", "zones cut off", "zones done without"], 10);
+}
+
+#[test]
 fn an_application_that_is_not_deterministic_stops_every_real_node() {
     simulate(&["0..100", "--flawed"]);
 }

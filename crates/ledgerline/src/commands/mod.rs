@@ -18,6 +18,7 @@ mod skip_input;
 mod snapshot;
 mod status;
 mod topics;
+mod zones;
 
 use std::sync::Arc;
 
@@ -66,6 +67,9 @@ pub enum Command {
     /// Changes a running cluster's shards, replicas or nodes.
     #[command(subcommand)]
     Layout(reconfiguration::Layout),
+    /// Gives a running cluster zones, or replaces a zone that will not return.
+    #[command(subcommand)]
+    Zones(zones::Zones),
     /// Switches a running ledger to a later version of its application.
     #[command(subcommand)]
     Version(reconfiguration::Version),
@@ -96,6 +100,7 @@ impl Command {
             Self::Status(command) => command.run().await,
             Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,
+            Self::Zones(command) => command.run(&application).await,
             Self::Version(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,
         }

@@ -59,6 +59,7 @@ fn describe(overview: &Overview) -> String {
         text += &table(TRIPLE_HEADINGS, triples.iter().map(triple_row));
         text += TIMES_LEGEND;
     }
+    text.extend(overview.zones.iter().map(|zone| format!("{zone}.\n")));
     let nodes = overview.nodes.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     let servers = overview.log_servers.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     text += &match nodes.chain(servers).collect::<Vec<_>>().join(", ").as_str() {

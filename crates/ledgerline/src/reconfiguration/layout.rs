@@ -31,6 +31,7 @@ pub async fn apply_layout(
         configuration: running.configuration.with_members(config),
         ..running.clone()
     };
+    next.configure(config).check_zones()?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = store.proposal_after(running.configuration.number).await? {
         if balances {

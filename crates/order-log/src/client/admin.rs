@@ -1,5 +1,6 @@
 //! An operator's calls: creating the log, changing its servers, and recovering from a disaster.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::placement::place;
+use super::placement::{next_step, place, place_next};
 use super::{Client, check_servers, no_leader, persist, unexpected};
 use crate::wire::{Request, Response};
 use crate::{Error, Lane, LogStatus, Member, ServerStatus};
@@ -46,7 +47,8 @@ impl Client {
             return Err(Error::Invalid("an order log needs at least one lane".to_owned()));
         }
         let servers = &self.shared.peers.configured();
-        let groups = assign(&vec![Vec::new(); usize::from(lanes)], servers, plan.group_size)?;
+        let groups =
+            self.assign(&vec![Vec::new(); usize::from(lanes)], servers, plan.group_size)?;
         let attempt = async || {
             let status = self.status().await;
             if !status.lanes.is_empty() && status.lanes.len() != usize::from(lanes) {
@@ -82,7 +84,7 @@ impl Client {
         group_size: usize,
         wait: Duration,
     ) -> Result<(), Error> {
-        assign(&[], servers, group_size)?;
+        self.assign(&[], servers, group_size)?;
         // One at a time, so that an interruption leaves no gap, which would look like a lost lane.
         for lane in added.clone() {
             let attempt = || self.add_lane(lane, servers, group_size);
@@ -112,7 +114,8 @@ impl Client {
         }
         let earlier = status.lanes.get(..usize::from(lane));
         let earlier = earlier.ok_or_else(|| status.problems.join("; "))?.iter();
-        let members = assign_next(&Vec::from_iter(earlier.map(|it| &it.members)), servers, size);
+        let earlier = Vec::from_iter(earlier.map(|it| &it.members));
+        let members = place_next(&earlier, servers, &self.zones, size);
         if !absent.is_empty() && status.copies_of(lane).next().is_none() {
             // An absent server may have founded a group with the ids of these empty copies.
             for Member { name, .. } in members.iter().filter(|it| !absent.contains(&it.name)) {
@@ -145,14 +148,15 @@ impl Client {
     ///
     /// This adds, removes and replaces servers. New ones must be running. Each lane's group keeps
     /// its assignment and works toward it by itself, so the call is safe to interrupt and repeat.
-    /// Once it has returned, a server that was left out may be stopped.
+    /// Once it has returned, a server that was left out may be stopped. Servers [in zones](Client::in_zones)
+    /// are assigned step by step, and an interrupted lane stays at its last step.
     pub async fn set_servers(
         &self,
         servers: &[Member],
         group_size: usize,
         wait: Duration,
     ) -> Result<(), Error> {
-        assign(&[], servers, group_size)?;
+        self.assign(&[], servers, group_size)?;
         servers.iter().for_each(|server| self.shared.discover(server));
         // The placement is chosen once, and not again from a log that has moved part of the way.
         let chosen = Mutex::new(None);
@@ -163,7 +167,14 @@ impl Client {
                 None => self.choose_groups(servers, group_size).await?,
             };
             *chosen.lock() = Some(groups.clone());
-            let moves = (0..).zip(groups).map(|(lane, members)| self.move_lane(lane, members));
+            let status = &match self.zones.is_empty() {
+                true => None,
+                false => Some(self.status().await),
+            };
+            let moves = (0..).zip(groups).map(async |(lane, members)| match status {
+                None => self.move_lane(lane, members).await,
+                Some(status) => self.step_lane(status, lane, members).await,
+            });
             join_all(moves).await.into_iter().collect::<Result<(), String>>()
         };
         persist("change the log servers", wait, &attempt).await
@@ -186,7 +197,7 @@ impl Client {
             return Err(status.problems.join("; "));
         }
         let current: Vec<_> = status.lanes.into_iter().map(|lane| lane.members).collect();
-        let groups = assign(&current, servers, size).map_err(|error| error.to_string())?;
+        let groups = self.assign(&current, servers, size).map_err(|error| error.to_string())?;
         for server in servers {
             let mut lanes = groups.iter().zip(&current);
             if lanes.any(|(next, now)| next.contains(server) && !now.contains(&server.name)) {
@@ -194,6 +205,49 @@ impl Client {
             }
         }
         Ok(groups)
+    }
+
+    /// Places the lanes on the servers, whatever their order.
+    fn assign(
+        &self,
+        current: &[Vec<String>],
+        servers: &[Member],
+        group_size: usize,
+    ) -> Result<Vec<Vec<Member>>, Error> {
+        check_servers(servers)?;
+        self.zones.check(servers, group_size)?;
+        let mut servers = servers.to_vec();
+        servers.sort();
+        let names: Vec<_> = servers.iter().map(|server| server.name.as_str()).collect();
+        let members = |group: Vec<usize>| group.into_iter().map(|at| servers[at].clone()).collect();
+        Ok(place(current, &names, &self.zones, group_size).into_iter().map(members).collect())
+    }
+
+    /// Takes the lane one step toward the `target`. It succeeds once the lane is there.
+    async fn step_lane(
+        &self,
+        status: &LogStatus,
+        lane: Lane,
+        target: Vec<Member>,
+    ) -> Result<(), String> {
+        let (_, copy) = status.best_copy(lane).ok_or_else(|| no_leader(lane))?;
+        let report = self.shared.ask_leader(lane, Request::Report { lane, open: false }).await?;
+        let Response::Report(Some(report)) = report else { return Err(no_leader(lane)) };
+        let names = |group: &[Member]| BTreeSet::from_iter(group.iter().map(|it| it.name.clone()));
+        // The status may be a second old, and its voters are both halves of a joint membership.
+        let is_fresh = report.assigned == copy.assigned
+            && report.settled == (names(&copy.members) == names(&copy.assigned))
+            && matches!(&report.voters[..], [voters] if voters.len() == copy.members.len());
+        let moving = || format!("lane {lane} is still moving");
+        if !is_fresh {
+            return Err(moving());
+        }
+        let silent = status.servers.iter().filter(|report| report.status.is_err());
+        let silent = Vec::from_iter(silent.map(|report| report.member.name.clone()));
+        let step = next_step(&copy.members, &target, &self.zones, &silent);
+        let is_last = step == target;
+        self.move_lane(lane, step).await?;
+        if is_last { Ok(()) } else { Err(moving()) }
     }
 
     async fn move_lane(&self, lane: Lane, members: Vec<Member>) -> Result<(), String> {
@@ -337,17 +391,6 @@ fn is_created(status: &LogStatus, lane: Lane, absent: &[String]) -> bool {
     summary.is_some_and(|it| it.leader.is_some() && it.counting >= present(&it.members))
 }
 
-/// The group for one more lane: the servers with the fewest copies, led by the one that leads least.
-fn assign_next(current: &[&Vec<String>], servers: &[Member], group_size: usize) -> Vec<Member> {
-    let mut group = servers.to_vec();
-    group.sort();
-    group.sort_by_key(|server| current.iter().filter(|it| it.contains(&server.name)).count());
-    group.truncate(group_size);
-    group
-        .sort_by_key(|server| current.iter().filter(|it| it.first() == Some(&server.name)).count());
-    group
-}
-
 /// The lanes that have no leader with a majority.
 fn stuck_lanes(status: &LogStatus) -> Result<Vec<Lane>, String> {
     if status.lanes.is_empty() {
@@ -367,25 +410,4 @@ fn all_answer(status: &LogStatus) -> Result<(), String> {
         .servers
         .iter()
         .try_for_each(|report| report.status.as_ref().map(drop).map_err(Clone::clone))
-}
-
-/// Places the lanes on the servers, whatever their order.
-fn assign(
-    current: &[Vec<String>],
-    servers: &[Member],
-    group_size: usize,
-) -> Result<Vec<Vec<Member>>, Error> {
-    check_servers(servers)?;
-    if ![1, 3, 5].contains(&group_size) || group_size > servers.len() {
-        return Err(Error::Invalid(format!(
-            "groups of {group_size} cannot be made from {} log servers; a group has 3 or 5 \
-             servers, or 1 for a trial",
-            servers.len()
-        )));
-    }
-    let mut servers = servers.to_vec();
-    servers.sort();
-    let names: Vec<_> = servers.iter().map(|server| server.name.as_str()).collect();
-    let members = |group: Vec<usize>| group.into_iter().map(|at| servers[at].clone()).collect();
-    Ok(place(current, &names, group_size).into_iter().map(members).collect())
 }

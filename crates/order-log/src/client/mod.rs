@@ -24,6 +24,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub use self::admin::{Plan, Recovered};
 use self::append::Queue;
 use self::directory::Directory;
+pub use self::placement::Zones;
 pub use self::read::{Reader, Records};
 use crate::wire::{Errand, Failure, Peers, Request, Response};
 use crate::{Error, History, Label, Lane, Member};
@@ -54,6 +55,7 @@ pub struct ClientConfig {
 pub struct Client {
     shared: Arc<Shared>,
     fence: Option<Arc<Fence>>,
+    zones: Arc<Zones>,
     _stop: Arc<DropGuard>,
 }
 
@@ -81,7 +83,13 @@ impl Client {
             stopped: CancellationToken::new(),
         });
         config.servers.iter().for_each(|server| shared.discover(server));
-        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared, fence: None }
+        let _stop = Arc::new(shared.stopped.clone().drop_guard());
+        Client { _stop, shared, fence: None, zones: Arc::default() }
+    }
+
+    /// A client that creates and moves lanes so that each bears the loss of any one of these zones.
+    pub fn in_zones(&self, zones: Zones) -> Client {
+        Client { zones: Arc::new(zones), ..self.clone() }
     }
 
     /// A client that asks `fence` just before it creates or reassigns a lane, and waits while that

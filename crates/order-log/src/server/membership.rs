@@ -85,18 +85,33 @@ async fn next_change(
 
     let needed = caught_up_at.max(end_of(*stored.log_id()));
     let matched = |id: RaftId| *metrics.replication.as_ref()?.get(&id)?;
+    // Four voters in three zones would not bear the loss of one zone. So a group goes between three
+    // and five in one step, unless a newcomer is down.
+    let is_answering = |server: &&Member| {
+        let heard = shared.heartbeats.heard(&server.name, copy.lane);
+        heard.has_answered && heard.silence < shared.config.tuning.election_timeout
+    };
+    let newcomers = assigned.iter().filter(|it| current.iter().all(|&id| name_of(id) != it.name));
+    let grows_by_two = (current.len(), assigned.len()) == (3, 5)
+        && current.iter().all(|&id| is_live(id) && is_assigned(id))
+        && newcomers.filter(is_answering).count() == 2;
+    let joining = if grows_by_two { 2 } else { 1 };
+    let leaving = if (current.len(), assigned.len()) == (5, 3) { 2 } else { 1 };
+
     let mut next = current.clone();
-    if let Some(learner) =
-        membership.non_write_voter_ids().find(|&id| is_live(id) && end_of(matched(id)) >= needed)
-    {
+    let has_caught_up = |&id: &RaftId| is_live(id) && end_of(matched(id)) >= needed;
+    let learners = Vec::from_iter(membership.non_write_voter_ids().filter(has_caught_up));
+    for &learner in learners.get(..joining).unwrap_or_default() {
         next.retain(|&id| name_of(id) != name_of(learner));
         next.insert(learner);
     }
     // A leader that is no longer assigned hands over, and its successor removes it.
-    let spare = next.iter().copied().filter(|&id| !is_assigned(id) && id != copy.id);
-    if let Some(spare) = spare.min_by_key(|&id| is_live(id)).filter(|_| next.len() > assigned.len())
-    {
-        next.remove(&spare);
+    let mut spare =
+        Vec::from_iter(next.iter().copied().filter(|&id| !is_assigned(id) && id != copy.id));
+    spare.sort_by_key(|&id| is_live(id));
+    if next.len() > assigned.len() {
+        let leaving = if next.len() == 5 { leaving } else { 1 };
+        spare.get(..leaving).unwrap_or_default().iter().for_each(|id| _ = next.remove(id));
     }
     if next != *current && is_majority(&next, is_live) {
         return Some(Change::ReplaceAllVoters(next));

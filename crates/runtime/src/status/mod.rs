@@ -6,6 +6,7 @@ mod diagnosis;
 mod disk;
 mod order_log;
 mod overview;
+mod zones;
 
 use std::fmt;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) use self::disk::DiskTroubles;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
+pub use self::zones::ZoneOverview;
 use crate::gateway::WindowReport;
 
 /// One node's state at one moment.

@@ -15,6 +15,8 @@ const HOLDS_NO_LANE: &str = "it holds no lane. If its disk was replaced, the lea
 pub struct LogServerOverview {
     /// Its name in the configuration file.
     pub name: String,
+    /// Its zone, if it has one.
+    pub zone: Option<String>,
     /// Where it was asked.
     pub http: String,
     /// Whether it counts toward the majority of all its lanes, and has no problem.
@@ -57,6 +59,7 @@ impl LogServerOverview {
             |error: &anyhow::Error| format!("cannot ask {}: {}", server.http, error.root_cause());
         LogServerOverview {
             name: server.name.clone(),
+            zone: server.zone.clone(),
             http: server.http.clone(),
             ready: answer.as_ref().is_ok_and(|status| log_server_trouble(status).is_empty()),
             safe_to_restart: false,
@@ -98,10 +101,13 @@ impl LaneOverview {
         self.leader.is_some() && 2 * self.counting.len() > self.members.len()
     }
 
-    /// Whether a majority that counts, and has room, would be left without this server.
-    pub(super) fn can_spare(&self, name: &str, servers: &[LogServerOverview]) -> bool {
-        let others =
-            servers.iter().filter(|it| it.name != name && self.counting.contains(&it.name));
+    /// Whether a majority that counts, and has room, would be left without the servers that are lost.
+    pub(super) fn can_spare(
+        &self,
+        is_lost: impl Fn(&LogServerOverview) -> bool,
+        servers: &[LogServerOverview],
+    ) -> bool {
+        let others = servers.iter().filter(|it| !is_lost(it) && self.counting.contains(&it.name));
         let with_room = others.filter(|it| it.status.as_ref().is_some_and(|it| !it.disk_full));
         self.leader.is_some() && 2 * with_room.count() > self.members.len()
     }
@@ -178,7 +184,7 @@ pub(super) fn findings(
     [lost, missing, stuck, idle, short].into_iter().flatten().chain(remarks).collect()
 }
 
-fn listed(lanes: impl Iterator<Item = u16>) -> Option<String> {
+pub(super) fn listed(lanes: impl Iterator<Item = u16>) -> Option<String> {
     let lanes: Vec<_> = lanes.map(|lane| lane.to_string()).collect();
     match &lanes[..] {
         [] => None,

@@ -19,7 +19,9 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::diagnosis::findings;
-use super::{LaneOverview, LogServerOverview, Status, accepted, addressed_to, order_log};
+use super::{
+    LaneOverview, LogServerOverview, Status, ZoneOverview, accepted, addressed_to, order_log,
+};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
@@ -44,6 +46,8 @@ pub struct Overview {
     pub log_servers: Vec<LogServerOverview>,
     /// The lanes of a cluster's order log.
     pub lanes: Vec<LaneOverview>,
+    /// The zones of its nodes and log servers, and whether it would bear the loss of each.
+    pub zones: Vec<ZoneOverview>,
     /// Where the time of events that come through Kafka goes, over all nodes.
     pub kafka: KafkaTimes,
 }
@@ -55,6 +59,8 @@ pub struct NodeOverview {
     pub name: String,
     /// Its shard.
     pub shard: u16,
+    /// Its zone, if it has one.
+    pub zone: Option<String>,
     /// Where it was asked.
     pub http: String,
     /// Whether clients should be sent to it.
@@ -209,8 +215,8 @@ impl Overview {
         let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
         for index in 0..log_servers.len() {
             let LogServerOverview { name, status, .. } = &log_servers[index];
-            log_servers[index].safe_to_restart =
-                status.is_some() && lanes.iter().all(|lane| lane.can_spare(name, &log_servers));
+            log_servers[index].safe_to_restart = status.is_some()
+                && lanes.iter().all(|lane| lane.can_spare(|it| it.name == *name, &log_servers));
         }
         let (used, unused) = lanes.split_at(in_use.into());
         let is_log_whole = log_servers.iter().all(|it| it.ready)
@@ -227,6 +233,7 @@ impl Overview {
                 findings(&nodes),
             ]
             .concat(),
+            zones: ZoneOverview::all(&nodes, &log_servers, used),
             nodes,
             log_servers,
             lanes,
@@ -250,6 +257,7 @@ impl NodeOverview {
                 .ok()
                 .filter(|it| it.is_ready())
                 .map_or(node.shard, |it| it.shard),
+            zone: node.zone.clone(),
             http: node.http.clone(),
             ready: answer.as_ref().is_ok_and(Status::is_ready),
             safe_to_restart: false,

@@ -40,6 +40,16 @@ fn assert_success(output: &Output, dir: &Path) {
 }
 
 #[test]
+fn results_flow_and_every_promise_holds_while_a_zone_is_cut_off_or_killed() {
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    chaos
+        .args("--faults kill-zone,isolate-zone --operations resize,replace-log-servers".split(' '));
+    assert_success(&chaos.arg("--dir").arg(dir.path()).output().unwrap(), dir.path());
+}
+
+#[test]
 fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
     let faults = "kill-node,pause-node,corrupt-disk,full-disk,twin,isolate-node,cut-links,\
                   wipe-shard,store-outage,kill-broker,power-loss";
@@ -172,6 +182,7 @@ fn a_sideline_that_is_refused_for_want_of_a_copy_is_given_again() {
     let shape = Shape {
         shards: 1,
         replicas: 1,
+        zones: None,
         brokers: 3,
         unsynced_sources: false,
         tuning: Vec::new(),

@@ -2,6 +2,7 @@
 
 mod files;
 mod lanes;
+mod zones;
 
 use std::fs::{self, File};
 use std::io::Write;

@@ -7,7 +7,7 @@ use ledgerline_simulated_os::{self as os, Cut, MachineId};
 use ledgerline_simulator::shared::millis;
 
 use super::disks::{damage_state_store, replace_folder};
-use super::machines::{FIRST_BROKER, MOST_MACHINES, Machine, Role, STORE};
+use super::machines::{FIRST_BROKER, MOST_MACHINES, Machine, Role, STORE, ZONES};
 use super::{World, after};
 
 const LONGEST_LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -56,9 +56,14 @@ pub enum Fault {
     Impostor,
     /// The older records of the results partitions are deleted.
     ResultsDeleted,
+    /// A zone's nodes and log servers are killed, or lose power.
+    CrashZone,
+    /// They reach only each other.
+    CutZone,
 }
 
 impl Fault {
+    pub const OF_ZONES: [Fault; 2] = [Fault::CrashZone, Fault::CutZone];
     pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
@@ -194,6 +199,7 @@ impl World {
             Fault::CrashAll => self.those(Machine::is_node),
             Fault::CrashLogServer => vec![self.any_machine(false)],
             Fault::Blackout => self.those(|_| true),
+            Fault::CrashZone => self.zone_of(any),
             _ => Vec::new(),
         };
         let cuts_power = cuts_power || fault == Fault::Blackout;
@@ -201,6 +207,8 @@ impl World {
             doomed.into_iter().map(|it| self.crash(it, cuts_power)).collect();
         match fault {
             Fault::Crash | Fault::CrashShard | Fault::CrashAll | Fault::CrashLogServer => {}
+            Fault::CrashZone => self.note("zones crashed"),
+            Fault::CutZone => remedies = self.isolate(&self.zone_of(any)),
             Fault::Blackout | Fault::KafkaLoss => self.cut_brokers_power(),
             Fault::Stop => remedies.push(self.ask_to_stop(any)),
             Fault::Pause => remedies.push(self.pause(any)),
@@ -249,6 +257,9 @@ impl World {
     /// Puts replicas out of action in any way, but leaves every shard one that is healthy, in this
     /// configuration and in those to come. One of three log servers may go too.
     pub(super) fn lose_replicas(&mut self) -> (Vec<usize>, Vec<Remedy>) {
+        if self.scenario.has_zones {
+            return self.lose_zone();
+        }
         let fewest = self.scenario.shapes[self.configuration..].iter().map(|it| it.replicas).min();
         let (fewest, percent) = (u16::from(fewest.unwrap_or(1)), self.dice.pick(&[30, 100]));
         let (turn, mut lost, mut remedies) = (self.dice.index(6) as u16, Vec::new(), Vec::new());
@@ -263,6 +274,30 @@ impl World {
             }
         }
         (lost, remedies)
+    }
+
+    fn lose_zone(&mut self) -> (Vec<usize>, Vec<Remedy>) {
+        self.note("zones done without");
+        let (zone, way) = (self.dice.index(ZONES.into()) as u16, self.dice.index(3));
+        let lost = self.those(|it| it.role.zone() == zone && !it.is_twin);
+        let remedies = match way {
+            0 => self.isolate(&lost),
+            _ => lost.iter().map(|&index| self.crash(index, way == 1)).collect(),
+        };
+        (lost, remedies)
+    }
+
+    /// The machines in this one's zone.
+    fn zone_of(&self, index: usize) -> Vec<usize> {
+        self.those(|it| it.role.zone() == self.machines[index].role.zone())
+    }
+
+    /// Cuts these machines off from the others, the store and the brokers.
+    fn isolate(&mut self, inside: &[usize]) -> Vec<Remedy> {
+        self.note("zones cut off");
+        let outside = (0..self.machines.len()).filter(|index| !inside.contains(index));
+        let outside = outside.map(|index| self.machines[index].id).chain([STORE]);
+        self.cut_off(inside, outside.chain(self.broker_machines()).collect())
     }
 
     pub(super) fn put_out_of_action(&mut self, index: usize) -> Vec<Remedy> {

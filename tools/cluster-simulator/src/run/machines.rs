@@ -22,6 +22,7 @@ pub const STORE: MachineId = 1;
 pub const FIRST_BROKER: MachineId = 2;
 /// The machine of `World::machines[0]`.
 const FIRST_OWN: MachineId = 5;
+pub const ZONES: u16 = 3;
 pub const MOST_MACHINES: usize = 100;
 const NO_ROOM: [&str; 2] = ["No space left", "File too large"];
 const MEMORY_INTERVAL: Duration = millis(100);
@@ -68,6 +69,14 @@ impl Role {
         match self {
             Role::Node(NodeId { shard, replica }) => format!("node-{}-{replica}", shard.0),
             Role::LogServer(number) => format!("log-{number}"),
+        }
+    }
+
+    /// Where it stands if the run has zones.
+    pub fn zone(self) -> u16 {
+        match self {
+            Role::Node(NodeId { shard, replica }) => (shard.0 + u16::from(replica)) % ZONES,
+            Role::LogServer(number) => number % ZONES,
         }
     }
 
@@ -166,6 +175,9 @@ impl Scenario {
                 Role::Node(id) => format!("[[nodes]]\nshard = {}\nmesh = '{peers}'", id.shard.0),
             });
             add(format!("name = '{}'\ndir = '{dir}'\nhttp = '{http}'", role.name()));
+            if self.has_zones {
+                add(format!("zone = 'zone-{}'", role.zone()));
+            }
         }
         let config = toml::from_str(&text).expect("the configuration is well formed");
         Config { tuning: self.tunings[tuning].clone(), ..config }

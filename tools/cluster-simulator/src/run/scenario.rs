@@ -37,6 +37,8 @@ pub struct Scenario {
     pub lanes: u16,
     /// An embedded ledger has none.
     pub log_servers: usize,
+    /// Whether the nodes and log servers stand in three zones.
+    pub has_zones: bool,
     /// With none, all events are posted.
     pub brokers: usize,
     /// How many partitions each stream of the first version starts with.
@@ -87,8 +89,10 @@ impl Scenario {
         let log_servers = if change_lanes && log_servers == 0 { 3 } else { log_servers };
         // An embedded ledger has nothing to do without.
         let log_servers = if liveness && log_servers == 0 { 5 } else { log_servers };
+        let has_zones = arguments.zones;
+        let log_servers = if has_zones { dice.pick(&[3, 3, 5, 6]) } else { log_servers };
         let mut shapes = draw_shapes(dice, log_servers == 0);
-        if liveness && !dice.one_in(4) {
+        if has_zones || liveness && !dice.one_in(4) {
             shapes.iter_mut().for_each(|shape| shape.replicas = shape.replicas.max(2));
             shapes.dedup();
         }
@@ -107,7 +111,8 @@ impl Scenario {
         let has_other_writers = dice.one_in(4);
         let faults = Fault::ALL.into_iter().filter(|_| dice.percent(percent) && !is_calm);
         let fits = |fault: &Fault| fault.fits(log_servers, brokers, has_other_writers);
-        let faults = faults.filter(fits).collect();
+        let of_zones = Fault::OF_ZONES.into_iter().filter(|_| has_zones && !is_calm);
+        let faults = faults.filter(fits).chain(of_zones).collect();
         let idempotency_window = Duration::from_secs(dice.pick(&[1, 5, 120, 120]));
         let shared = Tuning {
             idempotency_window_s: Some(idempotency_window.as_secs()),
@@ -120,8 +125,14 @@ impl Scenario {
         let lifetime = dice.one_in(5).then(|| millis(dice.pick(&[4, 40, 400, 4_000, 70_000])));
         Scenario {
             shapes,
-            lanes: if log_servers == 0 { 1 } else { dice.pick(&[1, 2, 2, 3, 4]) },
+            lanes: match log_servers {
+                0 => 1,
+                // A server without a lane is never ready.
+                6 => dice.pick(&[2, 3, 4]),
+                _ => dice.pick(&[1, 2, 2, 3, 4]),
+            },
             log_servers,
+            has_zones,
             brokers,
             partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),
             tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),

@@ -79,6 +79,10 @@ pub enum Fault {
     KillLogMajority,
     /// Every log server is killed at once, and one of them loses its disk.
     KillLogsAndWipeOne,
+    /// A zone's nodes and log servers are killed at once.
+    KillZone,
+    /// A zone's nodes and log servers reach only each other.
+    IsolateZone,
     /// The object store is killed or frozen.
     StoreOutage,
     /// A broker is killed.
@@ -112,6 +116,9 @@ pub enum Fault {
 impl Fault {
     /// Whether the ledger promises to survive it. A lone broker's disk has no second copy.
     pub fn suits(self, shape: &Shape) -> bool {
+        if self.strikes_a_zone() {
+            return shape.zones.is_some();
+        }
         let needs_three = matches!(self, Fault::WipeBroker | Fault::SidelineAndWipeAnother);
         shape.brokers >= 3 || !(needs_three || self.leaves_a_straggler())
     }
@@ -124,6 +131,11 @@ impl Fault {
     /// A broker that is slow or sidelined is no failure, so the ledger must still mask another fault.
     pub(super) fn leaves_a_straggler(self) -> bool {
         self.slows_a_broker() || self == Fault::SidelineBroker
+    }
+
+    /// Whether it needs a cluster with [zones](Shape::zones).
+    pub fn strikes_a_zone(self) -> bool {
+        matches!(self, Fault::KillZone | Fault::IsolateZone)
     }
 
     /// Whether results must go on flowing while it lasts.
@@ -142,6 +154,7 @@ impl Fault {
             | SlowBrokerDisk
             | SidelineBroker
             | SidelineAndWipeAnother => true,
+            KillZone | IsolateZone => true,
             KillLogMajority | KillLogsAndWipeOne => false,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
             | PowerLoss | KafkaPowerLoss => false,
@@ -176,14 +189,14 @@ impl Fault {
                 | DeafenLog
                 | KillLogMajority
                 | KillLogsAndWipeOne
-        )
+        ) || self.strikes_a_zone()
     }
 
     /// Whether it works on the links between nodes and log servers.
     pub(super) fn needs_relays(self) -> bool {
         use Fault::*;
         matches!(self, Twin | SlowNode | IsolateNode | MuteNode | DeafenNode | Split | CutLinks)
-            || matches!(self, CutLog | SlowLog | IsolateLog | MuteLog | DeafenLog)
+            || matches!(self, CutLog | SlowLog | IsolateLog | MuteLog | DeafenLog | IsolateZone)
     }
 
     pub(super) fn cuts_power(self) -> bool {

@@ -10,6 +10,7 @@ mod judge;
 mod processes;
 mod report;
 mod stores;
+mod zones;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -102,6 +103,7 @@ impl Exam {
         tokio::join!(
             self.attempt("Kafka", kafka),
             self.attempt("a node or log server", processes::check(self, ledger).map(Ok)),
+            zones::check(self),
             join_all(stores.map(|check| self.attempt("the checkpoint store", check))),
         );
     }

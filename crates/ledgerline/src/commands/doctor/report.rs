@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use ledgerline_kafka::BrokerId;
+use ledgerline_runtime::status::ZoneOverview;
 use serde::Serialize;
 
 use super::SAMPLING_PAUSE;
@@ -22,6 +23,12 @@ pub(super) struct Report {
     /// What to change, the most urgent first.
     pub findings: Vec<Finding>,
     pub servers: Vec<Server>,
+    /// The zones of a ledger that runs, and whether it would bear the loss of each.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub zones: Vec<ZoneOverview>,
+    /// The file's zones, if no node runs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub planned_zones: Vec<String>,
     /// The brokers that the ledger does not wait for.
     #[serde(skip)]
     pub sidelined: Vec<String>,
@@ -164,6 +171,10 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "Times are from this machine, in ms, as median / 95th percentile.")?;
         writeln!(f, "{}", table(HEADINGS, self.servers.iter().map(Server::row)))?;
+        self.zones.iter().try_for_each(|zone| writeln!(f, "{zone}."))?;
+        for zone in &self.planned_zones {
+            writeln!(f, "The loss of zone {zone} would be borne, once the file's processes run.")?;
+        }
         let paths = [(self.posted_p99, "posted events"), (self.kafka_p99, "events through Kafka")];
         for (estimate, path) in paths {
             let Some(Estimate { low_ms, high_ms }) = estimate else { continue };

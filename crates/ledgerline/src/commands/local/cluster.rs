@@ -73,7 +73,8 @@ impl Cluster {
             .for_each(|it| it.version = version);
         let io_threads =
             (cores() / shape.nodes().count().max(1)).max(LEAST_IO_THREADS).min(cores());
-        let nodes = shape.nodes().map(|(shard, name, [http, mesh])| Node {
+        let nodes = shape.nodes().zip(0..).map(|((shard, name, [http, mesh]), index)| Node {
+            zone: shape.zone(shard + index % shape.replicas),
             dir: dir.join(&name),
             name,
             shard,
@@ -84,14 +85,16 @@ impl Cluster {
             probe: "/readyz",
             io_threads,
         });
-        let log_servers = shape.log_servers().map(|(name, [http, address])| LogServer {
-            dir: dir.join(&name),
-            name,
-            config_file: dir.join(CONFIG_FILE),
-            http: loopback(http),
-            address: loopback(address),
-            secured: secured.clone(),
-        });
+        let log_servers =
+            shape.log_servers().zip(0..).map(|((name, [http, address]), at)| LogServer {
+                zone: shape.zone(at),
+                dir: dir.join(&name),
+                name,
+                config_file: dir.join(CONFIG_FILE),
+                http: loopback(http),
+                address: loopback(address),
+                secured: secured.clone(),
+            });
         let (nodes, log_servers) = (nodes.collect(), log_servers.collect());
         let write_back = WriteBackProcess::of(dir);
         Cluster { dir: dir.to_owned(), servers, write_back, log_servers, nodes, shape }
@@ -255,9 +258,15 @@ impl Cluster {
     /// Writes `cluster.json`. A process that is down has a null `pid`.
     pub fn write_listing(&self) -> Result<()> {
         let servers = &self.servers;
-        let nodes = self.nodes.iter().map(|it| entry(it, "node", Some(it.shard), Some(it.http)));
+        let in_zone = |mut entry: Value, zone: &Option<String>| {
+            zone.iter().for_each(|zone| entry["zone"] = json!(zone));
+            entry
+        };
+        let node = |it: &Node| in_zone(entry(it, "node", Some(it.shard), Some(it.http)), &it.zone);
+        let log_server = |it: &LogServer| in_zone(entry(it, "log", None, Some(it.http)), &it.zone);
+        let nodes = self.nodes.iter().map(node);
         let processes: Vec<Value> = nodes
-            .chain(self.log_servers.iter().map(|it| entry(it, "log", None, Some(it.http))))
+            .chain(self.log_servers.iter().map(log_server))
             .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None, None)))
             .chain(servers.controllers.iter().map(|server| entry(server, "controller", None, None)))
             .chain([

@@ -17,6 +17,7 @@ const IO_THREADS: usize = 2;
 
 pub struct LogServer {
     pub name: String,
+    pub zone: Option<String>,
     pub dir: PathBuf,
     pub config_file: PathBuf,
     pub http: SocketAddr,
@@ -28,6 +29,7 @@ impl LogServer {
     pub fn config(&self) -> LogServerConfig {
         LogServerConfig {
             name: self.name.clone(),
+            zone: self.zone.clone(),
             dir: self.name.clone().into(),
             address: self.address.to_string(),
             http: self.http.to_string(),

@@ -19,6 +19,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Node {
     pub name: String,
     pub shard: u16,
+    pub zone: Option<String>,
     pub dir: PathBuf,
     pub config_file: PathBuf,
     pub http: SocketAddr,
@@ -45,6 +46,7 @@ impl Node {
         NodeConfig {
             name: self.name.clone(),
             shard: self.shard,
+            zone: self.zone.clone(),
             dir: self.name.clone().into(),
             mesh: Some(self.mesh.to_string()),
             http: self.http.to_string(),

@@ -29,6 +29,9 @@ pub struct ShapeFlags {
     /// How many lanes the order log has [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     lanes: Option<u16>,
+    /// Deals the nodes and log servers out to so many zones, named `a`, `b` and so on [default: none]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=26))]
+    zones: Option<u16>,
     /// Does not fsync the sources, so a power cut can lose events that Kafka acknowledged
     #[arg(long)]
     unsynced_sources: bool,
@@ -47,6 +50,8 @@ pub struct Shape {
     pub brokers: u16,
     pub log_servers: u16,
     pub lanes: u16,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zones: Option<u16>,
     pub unsynced_sources: bool,
     pub secure: bool,
     pub port_base: u16,
@@ -79,12 +84,27 @@ impl Shape {
         self.log_server_names().filter_map(|name| self.ports.get(&name).map(|it| (name, *it)))
     }
 
+    /// The zone whose turn this is, if the cluster has zones.
+    pub fn zone(&self, turn: u16) -> Option<String> {
+        self.zones.map(|zones| char::from(b'a' + (turn % zones) as u8).into())
+    }
+
+    fn check_zones(&self) -> Result<()> {
+        ensure!(
+            self.zones.is_none() || (self.replicas >= 2 && self.log_servers >= 3),
+            "a cluster in zones must bear the loss of one, so it needs --replicas 2 or more, and \
+             --log-servers 3 or more"
+        );
+        Ok(())
+    }
+
     fn log_server_names(&self) -> impl Iterator<Item = String> + use<> {
         (0..self.log_servers).map(|index| format!("log-{index}"))
     }
 
     pub fn resized(&self, (shards, replicas, lanes): (u16, u16, u16)) -> Result<Shape> {
         let resized = Shape { shards, replicas, lanes, next: None, ..self.clone() };
+        resized.check_zones()?;
         let ports = self.ports_with(resized.nodes().map(|(_, name, _)| name))?;
         Ok(Shape { ports, ..resized })
     }
@@ -92,6 +112,7 @@ impl Shape {
     pub fn with_log_servers(&self, log_servers: u16) -> Result<Shape> {
         ensure!(log_servers != 2, "two log servers survive no failure; give 1, or 3 or more");
         let changed = Shape { log_servers, ..self.clone() };
+        changed.check_zones()?;
         Ok(Shape { ports: self.ports_with(changed.log_server_names())?, ..changed })
     }
 
@@ -130,6 +151,7 @@ impl ShapeFlags {
             brokers: self.brokers.unwrap_or(3),
             log_servers: 0,
             lanes: self.lanes.unwrap_or(4),
+            zones: self.zones,
             unsynced_sources: self.unsynced_sources,
             secure: self.secure,
             port_base: 0,
@@ -170,6 +192,10 @@ impl ShapeFlags {
         let log_servers = self.log_servers.filter(|_| shape.log_servers > 0);
         same("--log-servers", log_servers, shape.log_servers)?;
         same("--lanes", self.lanes, shape.lanes)?;
+        match shape.zones {
+            Some(zones) => same("--zones", self.zones, zones)?,
+            None => ensure!(self.zones.is_none(), "it was created without --zones"),
+        }
         same("--port-base", self.port_base, shape.port_base)?;
         ensure!(
             shape.unsynced_sources || !self.unsynced_sources,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, LogServerConfig, LogServers};
+use ledgerline_config::{Config, LogServerConfig, LogServers, zones_of};
 use ledgerline_order_log::{Client, LaneSummary, LogStatus, Member};
 use ledgerline_protocol::Layout;
 use tokio::time::{Instant, sleep};
@@ -64,6 +64,8 @@ pub async fn apply(config: &Config, store: &CheckpointStore) -> Result<()> {
          [order_log]"
     );
     let (client, mut servers) = connect_as_listed(config, store).await?;
+    let config = &Config { log_servers: servers.with_zones(&config.log_servers), ..config.clone() };
+    config.check_zones()?;
     let (listed, current) = (config.log_members(), members(&servers.current));
     let new: Vec<_> = listed.iter().filter(|server| !current.contains(server)).cloned().collect();
     client.await_servers(&new, APPLY_PATIENCE).await?;
@@ -78,7 +80,7 @@ pub async fn apply(config: &Config, store: &CheckpointStore) -> Result<()> {
         servers.moving_to = Some(listed.iter().map(|server| server.name.clone()).collect());
         servers.replication = Some(replication);
         ensure!(store.replace_log_servers(&mut servers).await?, OVERTAKEN);
-        let fenced = fenced(&client, store, &servers);
+        let fenced = fenced(&client, store, &servers).in_zones(zones_of(&servers.current));
         let move_all = async {
             loop {
                 fenced.set_servers(&listed, replication, APPLY_PATIENCE).await?;
@@ -158,7 +160,8 @@ pub async fn add_lanes(
         let mut reached = members(&servers.update(&config.log_servers));
         reached.retain(|server| servers.current.iter().any(|it| it.name == server.name));
         client.configure(&reached);
-        let fenced = fenced(&client, store, &servers);
+        let zones = zones_of(&servers.update(&config.log_servers));
+        let fenced = fenced(&client, store, &servers).in_zones(zones);
         if unless_overtaken(store, &servers, add(&fenced, config, &servers, added.clone())).await? {
             return Ok(());
         }

@@ -50,6 +50,7 @@ impl Stage {
             | IsolateLog | MuteLog | DeafenLog | KillLogMajority | KillLogsAndWipeOne => {
                 return self.strike_log(fault, random);
             }
+            KillZone | IsolateZone => return self.strike_zone(fault, random),
             StoreOutage => return Ok(stop_server(&self.servers.s3, random.random())),
             KillBroker | PauseBroker | WipeBroker => return self.strike_broker(fault, random),
             SlowBrokerNetwork | SlowBrokerHost | SlowBrokerDisk => {

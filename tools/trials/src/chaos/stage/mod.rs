@@ -16,6 +16,7 @@ mod reads;
 mod reconfiguration;
 mod relays;
 mod stranger;
+mod zones;
 
 use std::fs;
 use std::process::{Command, Stdio};
@@ -49,6 +50,8 @@ pub struct Shape {
     pub shards: u16,
     /// How many nodes hold each.
     pub replicas: u16,
+    /// How many zones its nodes and log servers are dealt out to, if any.
+    pub zones: Option<u16>,
     /// How many Kafka brokers it has.
     pub brokers: u16,
     /// Whether they leave the sources unsynced.

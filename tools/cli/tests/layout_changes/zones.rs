@@ -105,6 +105,7 @@ fn a_change_that_would_undo_the_zones_is_refused_with_its_fix() {
     cluster.write_zones("log0a log1b log3d node0a node2d");
     cluster.refuses("zones replace --lost b", "the file leaves out `node1`");
     cluster.refuses("zones replace --lost c", "zone `c` is not lost");
+    cluster.write(&LOG_SERVERS, &[0, 0]);
     assert_eq!(cluster.borne(), "abc");
 }
 

@@ -116,7 +116,8 @@ impl Harness {
             effects.outcome()
         });
         let (id, packed) = (declaration.id().map(String::from), declaration.packed().to_vec());
-        Run { id, keys, packed, outcome: String::from_utf8_lossy(outcome).into(), writes }
+        let outcome = outcome.read().expect("it was just written").members();
+        Run { id, keys, packed, outcome, writes }
     }
 
     /// Reads a row.

@@ -1,4 +1,10 @@
-//! An outcome is the application's part of a result: JSON members, without the braces around them.
+//! What an event came to, and the frame in which that travels from its executor to its sequencer.
+//!
+//! ```text
+//! flags | if rejected: u16 length, reason | if it emitted: u32 length, records | body
+//! ```
+//!
+//! Rows may hold frames, so a later release only adds flags. Lengths are little-endian.
 
 use serde::Serialize;
 
@@ -9,40 +15,146 @@ const MAX_TEXT_BYTES: usize = 1024;
 const APPLIED: &[u8] = br#""status":"applied""#;
 const RESERVED_NAMES: [&[u8]; 5] = [b"offset", b"epoch", b"position", b"id", b"status"];
 
-/// Replaces `outcome` with that of an applied event.
-pub(crate) fn write_applied(
-    output: &impl Serialize,
-    outcome: &mut Vec<u8>,
-) -> Result<(), Rejection> {
-    outcome.clear();
-    outcome.extend_from_slice(APPLIED);
-    serde_json::to_writer(&mut *outcome, output)
+const IS_REJECTED: u8 = 1;
+const IS_REPEAT: u8 = 2;
+const HAS_EMITTED: u8 = 4;
+
+/// Whether an event took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status<'a> {
+    /// It did.
+    Applied,
+    /// The application or the engine rejected it.
+    Rejected {
+        /// The result's `reason`, of at most 1,024 bytes.
+        reason: &'a str,
+    },
+}
+
+/// The application's part of a result. The engine adds the offset, epoch, position and id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outcome<'a> {
+    /// Whether the event took effect.
+    pub status: Status<'a>,
+    /// Whether this is the outcome of an earlier event with the same id.
+    pub is_repeat: bool,
+    /// The result's other members as JSON without braces, such as `"balance":8`. It may be empty.
+    pub body: &'a [u8],
+    /// The records that the event emitted.
+    pub emitted: &'a [u8],
+}
+
+/// An [`Outcome`] as bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutcomeFrame<'a>(pub &'a [u8]);
+
+impl<'a> OutcomeFrame<'a> {
+    /// The outcome, or `None` if the frame is cut short or has a flag of a later release.
+    #[inline]
+    pub fn read(self) -> Option<Outcome<'a>> {
+        let (&flags, mut body) = self.0.split_first()?;
+        let (mut status, mut emitted) = (Status::Applied, &[][..]);
+        if flags & IS_REJECTED != 0 {
+            let (length, rest) = body.split_first_chunk()?;
+            let reason;
+            (reason, body) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+            status = Status::Rejected { reason: str::from_utf8(reason).ok()? };
+        }
+        if flags & HAS_EMITTED != 0 {
+            let (length, rest) = body.split_first_chunk()?;
+            (emitted, body) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        }
+        let outcome = Outcome { status, is_repeat: flags & IS_REPEAT != 0, body, emitted };
+        (flags & !(IS_REJECTED | IS_REPEAT | HAS_EMITTED) == 0).then_some(outcome)
+    }
+}
+
+impl<'a> Outcome<'a> {
+    /// That of a rejected event.
+    pub const fn rejected(reason: &'a str, body: &'a [u8]) -> Outcome<'a> {
+        Outcome { status: Status::Rejected { reason }, is_repeat: false, body, emitted: &[] }
+    }
+
+    /// Appends its frame.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let flags = out.len();
+        out.push(if self.is_repeat { IS_REPEAT } else { 0 });
+        if let Status::Rejected { reason } = self.status {
+            let reason = shortened(reason);
+            out[flags] |= IS_REJECTED;
+            out.extend_from_slice(&(reason.len() as u16).to_le_bytes());
+            out.extend_from_slice(reason.as_bytes());
+        }
+        if !self.emitted.is_empty() {
+            let length = u32::try_from(self.emitted.len()).expect("an event emits under 4 GiB");
+            out[flags] |= HAS_EMITTED;
+            out.extend_from_slice(&length.to_le_bytes());
+            out.extend_from_slice(self.emitted);
+        }
+        out.extend_from_slice(self.body);
+    }
+
+    /// Its frame.
+    pub fn to_frame(&self) -> Vec<u8> {
+        let mut frame = Vec::new();
+        self.write(&mut frame);
+        frame
+    }
+
+    /// Appends its members of a JSON result. Receipts hash these bytes, so they never change.
+    #[inline]
+    pub fn write_members(&self, json: &mut Vec<u8>) {
+        match self.status {
+            Status::Applied => json.extend_from_slice(APPLIED),
+            Status::Rejected { reason } => {
+                json.extend_from_slice(br#""status":"rejected","reason":"#);
+                append_text(reason, json);
+            }
+        }
+        if self.is_repeat {
+            json.extend_from_slice(br#","repeat":true"#);
+        }
+        if !self.body.is_empty() {
+            json.push(b',');
+            json.extend_from_slice(self.body);
+        }
+    }
+
+    /// Its members of a JSON result, as text.
+    pub fn members(&self) -> String {
+        let mut json = Vec::new();
+        self.write_members(&mut json);
+        String::from_utf8_lossy(&json).into()
+    }
+}
+
+/// Replaces `frame` with that of an applied event.
+pub(crate) fn write_applied(output: &impl Serialize, frame: &mut Vec<u8>) -> Result<(), Rejection> {
+    frame.clear();
+    serde_json::to_writer(&mut *frame, output)
         .map_err(|error| Rejection::encoding_failed(format!("the output is not JSON: {error}")))?;
     // A `RawValue` keeps its white space, and results are told apart by their lines. JSON has no
     // line break within a string, so this changes no value.
-    for byte in &mut outcome[APPLIED.len()..] {
+    for byte in &mut *frame {
         *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
     }
-    merge_output(outcome);
-    if outcome.len() > MAX_RESULT_BYTES {
-        return Err(Rejection::too_large("the result", outcome.len() as u64, MAX_RESULT_BYTES));
+    open_object(frame);
+    // The flags take the place of the opening brace, so that the body is not moved.
+    frame[0] = 0;
+    let bytes = APPLIED.len() + frame.len();
+    if bytes > MAX_RESULT_BYTES {
+        return Err(Rejection::too_large("the result", bytes as u64, MAX_RESULT_BYTES));
     }
     Ok(())
 }
 
-/// Turns the JSON value that follows the status into members.
-fn merge_output(outcome: &mut Vec<u8>) {
-    let start = APPLIED.len();
-    match &outcome[start..] {
-        b"null" => outcome.truncate(start),
-        [b'{', members @ .., b'}'] if members.trim_ascii_start().is_empty() => {
-            outcome.truncate(start)
-        }
-        [b'{', members @ .., b'}'] if !has_reserved_name(members) => {
-            outcome[start] = b',';
-            outcome.pop();
-        }
-        _ => drop(outcome.splice(start..start, *br#","output":"#)),
+/// Turns a JSON value into an opening brace and the members that stand for it in a result.
+fn open_object(json: &mut Vec<u8>) {
+    match &json[..] {
+        b"null" => json.truncate(1),
+        [b'{', members @ .., b'}'] if members.trim_ascii_start().is_empty() => json.truncate(1),
+        [b'{', members @ .., b'}'] if !has_reserved_name(members) => _ = json.pop(),
+        _ => drop(json.splice(..0, *br#"{"output":"#)),
     }
 }
 
@@ -82,18 +194,20 @@ fn is_reserved(quoted: &[u8]) -> bool {
         .is_ok_and(|name: String| RESERVED_NAMES.contains(&name.as_bytes()))
 }
 
-/// Replaces `outcome` with that of a rejected event.
-pub(crate) fn write_rejected(rejection: &Rejection, outcome: &mut Vec<u8>) {
-    outcome.clear();
-    outcome.extend_from_slice(br#""status":"rejected","reason":"#);
-    append_text(rejection.reason, outcome);
+/// Replaces `frame` with that of a rejected event.
+pub(crate) fn write_rejected(rejection: &Rejection, frame: &mut Vec<u8>) {
+    frame.clear();
+    Outcome::rejected(rejection.reason, &[]).write(frame);
     if let Some(detail) = &rejection.detail {
-        outcome.extend_from_slice(br#","detail":"#);
-        append_text(detail, outcome);
+        frame.extend_from_slice(br#""detail":"#);
+        append_text(shortened(detail), frame);
     }
 }
 
-fn append_text(text: &str, outcome: &mut Vec<u8>) {
-    let text = &text[..text.floor_char_boundary(MAX_TEXT_BYTES)];
-    serde_json::to_writer(outcome, text).expect("a string can be written to memory");
+fn shortened(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
+}
+
+fn append_text(text: &str, json: &mut Vec<u8>) {
+    serde_json::to_writer(json, text).expect("a string can be written to memory");
 }

@@ -179,7 +179,7 @@ fn an_event_that_names_other_keys_at_its_executor_is_rejected() {
     let (stream, mut effects) = (application.stream_named("credits").unwrap(), Effects::default());
     application.declare(stream, EventPayload::Value(&[7]), &mut declaration);
     application.apply(stream, declaration.packed(), 1, &|_| None, &mut effects);
-    assert!(str::from_utf8(effects.outcome()).unwrap().contains("undeclared_access"));
+    assert!(effects.outcome().read().unwrap().members().contains("undeclared_access"));
     assert_eq!(effects.writes().count(), 0);
 }
 
@@ -213,7 +213,7 @@ fn declared(mentions: &[Mention]) -> impl PartialEq + use<> {
     let keys = Vec::from_iter(declaration.keys().map(|(key, writes)| (key.to_vec(), writes)));
     let packed = declaration.packed().strip_suffix(&event[..]).map(<[u8]>::to_vec);
     assert!(packed.is_some() || declaration.rejection().is_some());
-    (keys, packed, declaration.rejection().map(<[u8]>::to_vec))
+    (keys, packed, declaration.rejection().map(|it| it.0.to_vec()))
 }
 
 fn mentions() -> impl Strategy<Value = Vec<Mention>> {

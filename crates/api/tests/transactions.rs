@@ -279,7 +279,12 @@ fn an_executor_rejects_what_does_not_match_the_declaration() {
         let mut effects = Effects::default();
         application().apply(StreamId(0), packed, keys, &|_| Some(row), &mut effects);
         assert_eq!(effects.writes().count(), 0);
-        serde_json::from_slice::<Value>(&[b"{", effects.outcome(), b"}"].concat()).unwrap()["reason"].take()
+        serde_json::from_str::<Value>(&format!(
+            "{{{}}}",
+            effects.outcome().read().unwrap().members()
+        ))
+        .unwrap()["reason"]
+            .take()
     };
     assert_eq!(reason(declaration.packed(), 2, b"\x01x"), "undeclared_access");
     assert_eq!(reason(declaration.packed(), 1, b"\x01x and more"), "encoding_failed");

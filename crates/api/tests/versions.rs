@@ -64,7 +64,10 @@ fn an_older_row_gets_the_defaults_of_added_columns_in_transactions_and_exports()
     let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
     second.declare(StreamId(0), EventPayload::Value(b"5"), &mut declaration);
     second.apply(StreamId(0), declaration.packed(), 1, &|_| Some(&row), &mut effects);
-    assert_eq!(effects.outcome(), format!(r#""status":"applied",{columns}"#).as_bytes());
+    assert_eq!(
+        effects.outcome().read().unwrap().members(),
+        format!(r#""status":"applied",{columns}"#)
+    );
 
     let cut_short = &row[..row.len() - 1];
     assert!(second.tables()[0].decode(&key, cut_short, |_, _| {}).is_err());

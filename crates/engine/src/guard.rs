@@ -5,14 +5,17 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::{PackedKeys, StreamId};
+use ledgerline_api::erased::{Outcome, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
 use serde::{Deserialize, Serialize};
 
 /// The outcome of an event that gets [`Ruling::Reject`]. Replays must give the same bytes for ever.
-pub(crate) const POISON: &[u8] = br#""status":"rejected","reason":"poison","detail":"the application hung or crashed on this event, and an operator rejected it""#;
+pub(crate) const POISON: Outcome = Outcome::rejected(
+    "poison",
+    br#""detail":"the application hung or crashed on this event, and an operator rejected it""#,
+);
 
 /// Names one call of the application, the same on every replica and in every replay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use ledgerline_engine::{
     Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
     Setup, Threads,
 };
-use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
     Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipt,
@@ -142,7 +142,8 @@ impl Bench {
         let [from, to] = [offset, end].map(|offset| Position { offset, ..Position::START });
         let partition = Partition { stream: StreamId(0), index: lane.into() };
         let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
-        let (batch, digest) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
+        let (batch, digest) =
+            Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
         let input = self.log(LaneId(lane), batch);
         self.give(input);

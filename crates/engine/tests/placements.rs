@@ -11,7 +11,7 @@ use ledgerline_api::{Application, Event, Keys, Placement, Rejection, Table, Tran
 use ledgerline_engine::{
     Input, LogCommand, MeshCommand, Output, Replica, RestoredKeys, Setup, Spill, SpillStore, Stop,
 };
-use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
     Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipt,
@@ -167,7 +167,7 @@ fn first_batch(lane: u16, events: &[Value]) -> Input {
     let [from, to] = [0, end].map(|offset| Position { offset, ..Position::START });
     let partition = Partition { stream: StreamId(0), index: lane.into() };
     let runs = Vec::from_iter((end > 0).then(|| vec![chunk.finish(partition, from, to)]));
-    let (batch, _) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
+    let (batch, _) = Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });
     Input::Log { lane: LaneId(lane), records: vec![(0, batch)], at_end: true }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
 use ledgerline_engine::{Input, LogCommand, Output, Replica, Setup};
-use ledgerline_protocol::batch::{Batch, Header, Run};
+use ledgerline_protocol::batch::{Batch, Header, Run, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
     Checkpoint, Chunk, ChunkBuilder, Decision, Epoch, LaneId, Layout, NodeId, Partition, Position,
@@ -73,7 +73,11 @@ fn log(configuration: u32, chunk: Chunk, proposals: &[Proposal]) -> Input {
         boundary: Boundary::None,
         time: LedgerTime::START,
     };
-    let (batch, _) = Batch::encode(1, header, &[vec![chunk]], &[], proposals, &Default::default());
+    let (batch, _) = Batch::encode(
+        1,
+        header,
+        Sections { runs: &[vec![chunk]], proposals, ..Sections::default() },
+    );
     Input::Log { lane: LaneId(0), records: vec![(0, batch)], at_end: true }
 }
 

@@ -164,6 +164,13 @@ impl<'a> Reader<'a> {
         Ok(u64::from_le_bytes(*bytes))
     }
 
+    /// Four bytes, little-endian.
+    pub fn fixed_narrow(&mut self) -> Result<u32, Malformed> {
+        let (bytes, rest) = self.0.split_first_chunk().ok_or(CUT_SHORT)?;
+        self.0 = rest;
+        Ok(u32::from_le_bytes(*bytes))
+    }
+
     /// Sixteen bytes, little-endian.
     pub fn fixed_wide(&mut self) -> Result<u128, Malformed> {
         Ok(u128::from(self.fixed()?) | u128::from(self.fixed()?) << 64)

@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId, table_of};
+use ledgerline_api::erased::{Declaration, Effects, EventPayload, Status, StreamId, table_of};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -45,7 +45,9 @@ fn main() {
     report("apply", &cases, |case| {
         let row = |index: usize| case.rows[index].as_deref();
         application.apply(case.stream, &case.packed, case.rows.len(), &row, &mut effects);
-        assert!(black_box(&effects).outcome().starts_with(br#""status":"applied""#));
+        assert!(
+            black_box(&effects).outcome().read().is_some_and(|it| it.status == Status::Applied)
+        );
     });
 }
 

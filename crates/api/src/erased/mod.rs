@@ -2,9 +2,6 @@
 //!
 //! A stored key is `[table: u8][slot: u16, big-endian][the key's own bytes]`. The slot depends on
 //! the key's [`Placement`](crate::Placement) alone, and not on its table.
-//!
-//! An *outcome* is a list of JSON members without braces, such as `"status":"applied","balance":8`.
-//! The engine makes a result of it by adding the offset, epoch, position and id.
 
 mod expiry;
 mod generated;
@@ -19,6 +16,7 @@ pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use crate::columns::{Cell, Column, ColumnKind, RowError};
 pub use crate::key_set::PackedKeys;
+pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 
 /// How many slots keys are spread over.
 pub const SLOTS: u16 = 4096;

@@ -6,7 +6,7 @@
 use std::fmt::Write;
 use std::marker::PhantomData;
 
-use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, TableSchema};
+use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, OutcomeFrame, TableSchema};
 use crate::key_set::KeySet;
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
@@ -39,8 +39,8 @@ impl Declaration {
     }
 
     /// The outcome of an event that is rejected already. It has no keys, and must not be applied.
-    pub fn rejection(&self) -> Option<&[u8]> {
-        (!self.rejection.is_empty()).then_some(&self.rejection)
+    pub fn rejection(&self) -> Option<OutcomeFrame<'_>> {
+        (!self.rejection.is_empty()).then_some(OutcomeFrame(&self.rejection))
     }
 }
 
@@ -59,8 +59,8 @@ impl Effects {
     }
 
     /// The event's outcome.
-    pub fn outcome(&self) -> &[u8] {
-        &self.outcome
+    pub fn outcome(&self) -> OutcomeFrame<'_> {
+        OutcomeFrame(&self.outcome)
     }
 }
 

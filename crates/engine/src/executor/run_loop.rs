@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Effects, StreamId};
+use ledgerline_api::erased::{Effects, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Limits, RangeId, spilled};
@@ -21,7 +21,10 @@ use crate::planner::plan::Use;
 use crate::transaction::{Transaction, put_read_outcome};
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
-pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_large","detail":"the rows that the event declares have more than 64 MiB in all""#;
+pub(crate) const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
+    "too_large",
+    br#""detail":"the rows that the event declares have more than 64 MiB in all""#,
+);
 
 /// Some consecutive transactions of one lane.
 #[derive(Clone)]
@@ -245,7 +248,7 @@ impl Runner {
         let most_bytes = setup.layout.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
         if self.rows.bytes() > most_bytes && self.declared_bytes() > most_bytes {
-            outcomes.put_bytes(ROWS_TOO_LARGE);
+            outcomes.put_bytes(&ROWS_TOO_LARGE.to_frame());
             return Ok(());
         }
         let (application, Runner { declared, effects, rows, writes, .. }) =
@@ -261,7 +264,7 @@ impl Runner {
         match guard.enter(&Call { id, partition, offset, event, keys, row: &row }) {
             Ruling::Run => application.apply(stream, event, keys, &row, effects),
             Ruling::Reject => {
-                outcomes.put_bytes(POISON);
+                outcomes.put_bytes(&POISON.to_frame());
                 return Ok(());
             }
             Ruling::Hold => return Err(Unfinished::Held),
@@ -276,7 +279,7 @@ impl Runner {
             }
             rows.set(declared[key], value);
         }
-        outcomes.put_bytes(effects.outcome());
+        outcomes.put_bytes(effects.outcome().0);
         Ok(())
     }
 }

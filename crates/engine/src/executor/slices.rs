@@ -235,7 +235,7 @@ fn verdict_on_sizes(setup: &Setup, borrowing: &Borrowing) -> Result<Option<Ran>,
         bytes = bytes.saturating_add(Reader(size).number()?);
     }
     let mut outcomes = Vec::new();
-    outcomes.put_bytes(ROWS_TOO_LARGE);
+    outcomes.put_bytes(&ROWS_TOO_LARGE.to_frame());
     let ran = Ran { count: 1, weight: outcomes.len(), outcomes, writes: 0 };
     Ok((bytes > setup.layout.limits.transaction_bytes).then_some(ran))
 }

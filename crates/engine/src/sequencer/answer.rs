@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use ledgerline_api::erased::{Outcome, OutcomeFrame, Status};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
@@ -14,11 +15,9 @@ use crate::Setup;
 use crate::posted::lines::{Lines, Passage};
 use crate::sequencer::declare::{Declared, Envelope};
 
-const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
-
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
 pub(crate) struct Outcomes {
-    /// For each executor, its transactions' outcomes as byte strings, in their order, slice by slice.
+    /// For each executor, its transactions' frames as byte strings, in their order, slice by slice.
     pub bodies: Vec<Vec<Bytes>>,
     /// For each transaction, the executor that has its outcome.
     pub body_of: Vec<u16>,
@@ -81,14 +80,19 @@ pub(crate) fn answer(
                 && records.len() < setup.layout.limits.results_bytes()
             {
                 let envelope = Envelope::read(&mut envelopes)?;
-                let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
-                digest = xxh3_64_with_seed(outcome, digest);
-                if let Some(rest) = outcome.strip_prefix(REJECTED) {
-                    answers
-                        .count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
+                let frame = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+                let outcome =
+                    OutcomeFrame(frame).read().ok_or(Malformed("an outcome is damaged"))?;
+                if let Status::Rejected { reason } = outcome.status {
+                    answers.count_rejection(reason.as_bytes());
                 }
                 let offset = posted.is_none().then_some(envelope.offset);
-                write_result(&mut json, (offset, envelope.id), epoch, position, outcome);
+                let start =
+                    write_result(&mut json, (offset, envelope.id), epoch, position, &outcome);
+                digest = xxh3_64_with_seed(&json[start..json.len() - 1], digest);
+                if !outcome.emitted.is_empty() {
+                    digest = xxh3_64_with_seed(outcome.emitted, digest);
+                }
                 (position, count) = (position + 1, count + 1);
                 if let Some(events) = &mut events {
                     lines.push(&json);
@@ -145,14 +149,15 @@ impl Answers {
     }
 }
 
+/// Replaces `json` with a result, and returns where the outcome's members begin.
 #[inline]
 fn write_result(
     json: &mut Vec<u8>,
     (offset, id): (Option<i64>, Option<&[u8]>),
     epoch: Epoch,
     position: usize,
-    outcome: &[u8],
-) {
+    outcome: &Outcome,
+) -> usize {
     let mut digits = itoa::Buffer::new();
     json.clear();
     json.push(b'{');
@@ -170,8 +175,10 @@ fn write_result(
         write_string(json, id);
     }
     json.push(b',');
-    json.extend_from_slice(outcome);
+    let start = json.len();
+    outcome.write_members(json);
     json.push(b'}');
+    start
 }
 
 #[inline]

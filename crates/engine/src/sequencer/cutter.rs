@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
+use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::posted::{Piece, Pieces, Retention};
 use ledgerline_protocol::{
@@ -431,8 +431,9 @@ impl Sequencer {
         let source_runs = runs.len();
         runs.extend(posted_runs);
         let proposals = std::mem::take(&mut self.proposals);
-        let (record, digest) =
-            Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals, &pieces);
+        let sections =
+            Sections { runs: &runs, reads: &reads, proposals: &proposals, posted: Some(&pieces) };
+        let (record, digest) = Batch::encode(context.setup.ledger, header, sections);
         runs.truncate(source_runs);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
         if self.under_way.is_empty() {

@@ -92,7 +92,7 @@ impl Declared {
 pub(crate) struct Envelope<'a> {
     pub offset: i64,
     pub id: Option<&'a [u8]>,
-    /// The outcome, if the event never became a transaction.
+    /// The frame of its outcome, if the event never became a transaction.
     pub rejection: Option<&'a [u8]>,
 }
 
@@ -209,15 +209,19 @@ impl Buffers {
         let event = if let EventPayload::Value(value) = record.payload { value } else { &[] };
         let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
         let declaration = &mut self.declaration;
+        let poison;
         let (id, rejection) = match guard.enter(&call) {
             Ruling::Run => {
                 application.declare(partition.stream, record.payload, declaration);
                 if !guard.leave() {
                     return Err(Unfinished::Held);
                 }
-                (declaration.id().map(str::as_bytes), declaration.rejection())
+                (declaration.id().map(str::as_bytes), declaration.rejection().map(|it| it.0))
             }
-            Ruling::Reject => (None, Some(POISON)),
+            Ruling::Reject => {
+                poison = POISON.to_frame();
+                (None, Some(&poison[..]))
+            }
             Ruling::Hold => return Err(Unfinished::Held),
         };
         Envelope { offset: record.offset, id, rejection }.write(&mut self.envelopes);

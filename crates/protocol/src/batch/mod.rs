@@ -2,21 +2,25 @@
 //!
 //! ```text
 //! "LLB" version | ledger | digest of the rest | configuration lane epoch follows
-//! leading_replica boundary time | runs | reads | decisions | pieces | seals
+//! leading_replica boundary time | sections
 //! ```
+//!
+//! Each kind of input has one of the tagged `sections`.
+
+mod sections;
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::sections::Sections;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
-use crate::posted::{Piece, Pieces};
-use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read, Trail};
+use crate::posted::Pieces;
+use crate::{Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 3;
-/// Its runs have no landmarks.
+const VERSION: u8 = 4;
 const OLDEST_VERSION: u8 = 2;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
@@ -25,7 +29,7 @@ const CONTENT_AT: usize = DIGEST_AT + 8;
 pub const POSITIONS_PER_LANE: usize = 1_000_000;
 
 /// What a batch says about itself.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Header {
     /// The configuration of the replica that appended it. It may be run in a later one.
     pub configuration: u32,
@@ -45,6 +49,7 @@ pub struct Header {
 }
 
 /// A batch's events come first, run by run, and then its reads.
+#[derive(Default)]
 pub struct Batch {
     /// Its place in the lane, and who appended it.
     pub header: Header,
@@ -75,19 +80,9 @@ pub struct Run {
 }
 
 impl Batch {
-    /// Returns the record and its digest. Each run is some consecutive chunks of one partition.
-    pub fn encode(
-        ledger: u64,
-        header: Header,
-        runs: &[Vec<Chunk>],
-        reads: &[Read],
-        proposals: &[Proposal],
-        posted: &Pieces,
-    ) -> (Bytes, u64) {
-        let record_bytes: usize = runs.iter().flatten().map(Chunk::bytes).sum();
-        let mut out = Vec::with_capacity(
-            record_bytes + 64 + 56 * runs.len() + Piece::BYTES * posted.pieces.len(),
-        );
+    /// Returns the record and its digest.
+    pub fn encode(ledger: u64, header: Header, sections: Sections) -> (Bytes, u64) {
+        let mut out = Vec::with_capacity(64 + sections.bytes());
         out.extend_from_slice(MAGIC);
         out.push(VERSION);
         out.put_fixed(ledger);
@@ -98,28 +93,7 @@ impl Batch {
         out.put_fixed(header.follows);
         out.extend([header.leading_replica, header.boundary as u8]);
         out.put_number(header.time.0);
-        out.put_count(runs.len());
-        for chunks in runs {
-            let last = chunks.last().expect("a run has a chunk");
-            out.put_partition(last.partition);
-            out.put_number(last.to.leader_epoch.cast_unsigned().into());
-            out.put_number(last.to.offset.cast_unsigned());
-            let landmarks = last.to.trail.since(&chunks[0].from.trail);
-            out.put_list(landmarks, |out, &(leader_epoch, offset, checksum)| {
-                out.put_number(leader_epoch.cast_unsigned().into());
-                out.put_number(offset.cast_unsigned());
-                out.put_number(checksum.into());
-            });
-            out.put_count(chunks.iter().map(|chunk| chunk.count).sum());
-            out.put_count(chunks.iter().map(Chunk::bytes).sum());
-            chunks.iter().for_each(|chunk| out.extend_from_slice(&chunk.records));
-        }
-        out.put_count(reads.len());
-        reads.iter().for_each(|read| read.write(&mut out));
-        out.put_list(proposals, |out, proposal| proposal.write(out));
-        if !posted.is_empty() {
-            posted.write(&mut out);
-        }
+        sections.write(&mut out);
         let digest = xxh3_64(&out[CONTENT_AT..]);
         out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
         (out.into(), digest)
@@ -152,22 +126,8 @@ impl Batch {
             boundary: Boundary::read(reader)?,
             time: LedgerTime(reader.number()?),
         };
-        let runs = reader.list(|reader| {
-            let partition = reader.partition()?;
-            let leader_epoch = reader.number::<u32>()?.cast_signed();
-            let mut to = Position::new(leader_epoch, reader.number()?);
-            if version > OLDEST_VERSION {
-                to.trail = Trail::from_iter(reader.list(|reader| {
-                    Ok((reader.number::<u32>()?.cast_signed(), reader.number()?, reader.number()?))
-                })?);
-            }
-            let count = reader.number()?;
-            Ok(Run { partition, to, count, records: bytes.slice_ref(reader.bytes()?) })
-        })?;
-        let reads = reader.list(Read::decode)?;
-        let proposals = reader.list(Proposal::read)?;
-        let posted = if reader.is_empty() { Pieces::default() } else { Pieces::read(reader)? };
-        let batch = Batch { header, digest, bytes: bytes.len(), runs, reads, proposals, posted };
+        let mut batch = Batch { header, digest, bytes: bytes.len(), ..Batch::default() };
+        batch.read_sections(version, reader, bytes)?;
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }

@@ -1,0 +1,147 @@
+//! A batch's sections: one for each kind of input that it holds.
+//!
+//! ```text
+//! tag | u32 length | content
+//! ```
+//!
+//! Tags rise, and a section with nothing in it is left out. A new kind of input gets a new tag, and
+//! no new version of the batch. A reader refuses a tag that it does not know, since replicas that
+//! passed over one would compute other tables than those that ran it.
+
+use bytes::Bytes;
+
+use super::{Batch, Run};
+use crate::codec::{Malformed, Put, Reader};
+use crate::posted::{Piece, Pieces};
+use crate::{Chunk, Position, Proposal, Read, Trail};
+
+mod tag {
+    pub const RUNS: u8 = 1;
+    pub const READS: u8 = 2;
+    pub const PROPOSALS: u8 = 3;
+    pub const POSTED: u8 = 4;
+}
+
+/// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
+const FIRST_TAGGED_VERSION: u8 = 4;
+const FIRST_VERSION_WITH_TRAILS: u8 = 3;
+
+/// What goes into a batch.
+#[derive(Clone, Copy, Default)]
+pub struct Sections<'a> {
+    /// Its events. Each run is some consecutive chunks of one partition.
+    pub runs: &'a [Vec<Chunk>],
+    /// The reads that it orders.
+    pub reads: &'a [Read],
+    /// The operators' decisions that it records.
+    pub proposals: &'a [Proposal],
+    /// Which requests its posted events belong to.
+    pub posted: Option<&'a Pieces>,
+}
+
+impl Sections<'_> {
+    /// About how long they are.
+    pub(super) fn bytes(&self) -> usize {
+        let record_bytes: usize = self.runs.iter().flatten().map(Chunk::bytes).sum();
+        let pieces = self.posted.map_or(0, |it| it.pieces.len());
+        record_bytes + 32 + 56 * self.runs.len() + Piece::BYTES * pieces
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        put_list(out, tag::RUNS, self.runs, |out, chunks| write_run(out, chunks));
+        put_list(out, tag::READS, self.reads, |out, read| read.write(out));
+        put_list(out, tag::PROPOSALS, self.proposals, |out, proposal| proposal.write(out));
+        if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
+            put_section(out, tag::POSTED, |out| posted.write(out));
+        }
+    }
+}
+
+impl Batch {
+    /// Reads all that is left of `record`.
+    pub(super) fn read_sections(
+        &mut self,
+        version: u8,
+        reader: &mut Reader,
+        record: &Bytes,
+    ) -> Result<(), Malformed> {
+        let mut last = 0;
+        while !reader.is_empty() {
+            if version < FIRST_TAGGED_VERSION {
+                last += 1;
+                self.read_section((version, last), reader, record)?;
+                continue;
+            }
+            let tag = reader.byte()?;
+            if tag <= std::mem::replace(&mut last, tag) {
+                return Err(Malformed("its sections are out of order"));
+            }
+            let length = reader.fixed_narrow()?;
+            let mut content = Reader(reader.take(length as usize)?);
+            self.read_section((version, tag), &mut content, record)?;
+            if !content.is_empty() {
+                return Err(Malformed("bytes follow the end of one of its sections"));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_section(
+        &mut self,
+        (version, tag): (u8, u8),
+        reader: &mut Reader,
+        record: &Bytes,
+    ) -> Result<(), Malformed> {
+        match tag {
+            tag::RUNS => self.runs = reader.list(|reader| read_run(version, reader, record))?,
+            tag::READS => self.reads = reader.list(Read::decode)?,
+            tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
+            tag::POSTED => self.posted = Pieces::read(reader)?,
+            _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
+        }
+        Ok(())
+    }
+}
+
+fn put_section(out: &mut Vec<u8>, tag: u8, put: impl FnOnce(&mut Vec<u8>)) {
+    out.extend([tag, 0, 0, 0, 0]);
+    let start = out.len();
+    put(out);
+    let length = u32::try_from(out.len() - start).expect("a batch is under 4 GiB");
+    out[start - 4..start].copy_from_slice(&length.to_le_bytes());
+}
+
+fn put_list<T>(out: &mut Vec<u8>, tag: u8, items: &[T], put: impl FnMut(&mut Vec<u8>, &T)) {
+    if !items.is_empty() {
+        put_section(out, tag, |out| out.put_list(items, put));
+    }
+}
+
+fn write_run(out: &mut Vec<u8>, chunks: &[Chunk]) {
+    let last = chunks.last().expect("a run has a chunk");
+    out.put_partition(last.partition);
+    out.put_number(last.to.leader_epoch.cast_unsigned().into());
+    out.put_number(last.to.offset.cast_unsigned());
+    let landmarks = last.to.trail.since(&chunks[0].from.trail);
+    out.put_list(landmarks, |out, &(leader_epoch, offset, checksum)| {
+        out.put_number(leader_epoch.cast_unsigned().into());
+        out.put_number(offset.cast_unsigned());
+        out.put_number(checksum.into());
+    });
+    out.put_count(chunks.iter().map(|chunk| chunk.count).sum());
+    out.put_count(chunks.iter().map(Chunk::bytes).sum());
+    chunks.iter().for_each(|chunk| out.extend_from_slice(&chunk.records));
+}
+
+fn read_run(version: u8, reader: &mut Reader, record: &Bytes) -> Result<Run, Malformed> {
+    let partition = reader.partition()?;
+    let leader_epoch = reader.number::<u32>()?.cast_signed();
+    let mut to = Position::new(leader_epoch, reader.number()?);
+    if version >= FIRST_VERSION_WITH_TRAILS {
+        to.trail = Trail::from_iter(reader.list(|reader| {
+            Ok((reader.number::<u32>()?.cast_signed(), reader.number()?, reader.number()?))
+        })?);
+    }
+    let count = reader.number()?;
+    Ok(Run { partition, to, count, records: record.slice_ref(reader.bytes()?) })
+}

@@ -1,0 +1,72 @@
+//! Every format of batch reads alike, and one with a section of a later release is refused.
+
+use bytes::Bytes;
+use ledgerline_api::erased::{EventPayload, StreamId};
+use ledgerline_protocol::batch::{Batch, Header, Sections};
+use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::source::Record;
+use ledgerline_protocol::{ChunkBuilder, Epoch, Partition, Position, Read, Ticket};
+use xxhash_rust::xxh3::xxh3_64;
+
+const LEDGER: u64 = 7;
+/// Configuration 0, lane 0, epoch 1, and zeros for the rest.
+const HEADER: [u8; 14] = [0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+/// One run of stream 1, partition 2, which ends at leader epoch 3 and offset 10.
+const RUN: [u8; 5] = [1, 1, 2, 3, 10];
+/// One record, of five bytes: offset 9 has the value `hi`.
+const RECORDS: [u8; 7] = [1, 5, 9, 0, 2, b'h', b'i'];
+/// One read, with the first ticket and the key `key`.
+const READS: [u8; 17] = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 3, b'k', b'e', b'y'];
+
+fn record(version: u8, sections: &[&[u8]]) -> Bytes {
+    let content = [&HEADER[..], &sections.concat()].concat();
+    let (ledger, digest) = (LEDGER.to_le_bytes(), xxh3_64(&content).to_le_bytes());
+    [b"LLB", &[version][..], &ledger, &digest, &content].concat().into()
+}
+
+fn tagged() -> Vec<u8> {
+    [&[1, 13, 0, 0, 0][..], &RUN, &[0], &RECORDS, &[2, 17, 0, 0, 0], &READS].concat()
+}
+
+fn read() -> Read {
+    Read { ticket: Ticket::FIRST, keys: vec![b"key".to_vec()] }
+}
+
+#[test]
+fn batches_of_every_format_read_alike() {
+    let second = record(2, &[&RUN, &RECORDS, &READS, &[0]]);
+    let third = record(3, &[&RUN, &[0], &RECORDS, &READS, &[0]]);
+    for record in [second, third, record(4, &[&tagged()])] {
+        let batch = Batch::decode(LEDGER, &record).unwrap().unwrap();
+        let [run] = &batch.runs[..] else { panic!("it has one run") };
+        assert_eq!((run.partition.stream.0, run.partition.index), (1, 2));
+        assert_eq!((run.to, run.count), (Position::new(3, 10), 1));
+        let event = Record::read(&mut Reader(&run.records)).unwrap();
+        assert_eq!((event.offset, event.payload), (9, EventPayload::Value(b"hi")));
+        assert_eq!(batch.reads, [read()]);
+    }
+}
+
+#[test]
+fn a_batch_is_written_with_only_the_sections_that_it_needs() {
+    let mut builder = ChunkBuilder::default();
+    builder.push(9, Some(b"hi"));
+    let partition = Partition { stream: StreamId(1), index: 2 };
+    let runs = [vec![builder.finish(partition, Position::START, Position::new(3, 10))]];
+    let sections = Sections { runs: &runs, reads: &[read()], ..Sections::default() };
+    let header = Header { epoch: Epoch(1), ..Header::default() };
+    assert_eq!(Batch::encode(LEDGER, header, sections).0, record(4, &[&tagged()]));
+}
+
+#[test]
+fn a_section_that_is_unknown_repeated_or_of_the_wrong_length_is_refused() {
+    for (extra, words) in [
+        (&[200, 1, 0, 0, 0, 0][..], "only a later Ledgerline"),
+        (&[2, 1, 0, 0, 0, 0], "out of order"),
+        (&[3, 2, 0, 0, 0, 0, 0], "bytes follow"),
+        (&[3, 2, 0, 0, 0, 0], "cut short"),
+    ] {
+        let refusal = Batch::decode(LEDGER, &record(4, &[&tagged(), extra])).err().unwrap();
+        assert!(refusal.0.contains(words), "{refusal}");
+    }
+}

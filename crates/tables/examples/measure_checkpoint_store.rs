@@ -12,7 +12,7 @@ use futures::executor::block_on;
 use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_checkpoints::{CheckpointStore, Delta, SortedPart};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_config::identity::Identity;
+use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_protocol::{Checkpoint, Layout, ShardId};
 use ledgerline_tables::{self as tables, Format};
 use rand::seq::SliceRandom;
@@ -39,7 +39,7 @@ fn main() -> Result<()> {
         fingerprint: application.fingerprint(),
         layout,
         kafka: None,
-        configuration: Default::default(),
+        configuration: Configuration::default().with_version(&application),
     };
     block_on(checkpoint_store.create_ledger(&identity, &genesis, &starting))?;
     println!("import: {:.1?}", start.elapsed());

@@ -1,9 +1,7 @@
 //! Running an event on rows that were kept with it, to see whether the engine would reject it.
 
-use serde::Deserialize;
-
 use super::Application;
-use crate::erased::{Declaration, Effects, EventPayload, StreamId};
+use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Status, StreamId};
 use crate::{Rejection, panics};
 
 const FAULTS: [&str; 5] = [
@@ -13,12 +11,6 @@ const FAULTS: [&str; 5] = [
     Rejection::TOO_MANY_KEYS,
     Rejection::ENCODING_FAILED,
 ];
-
-#[derive(Deserialize)]
-struct Rejected {
-    reason: String,
-    detail: Option<String>,
-}
 
 impl Application {
     /// Why the engine itself would reject an event, and not the application's rules, if it would.
@@ -36,28 +28,24 @@ impl Application {
             self.declare(stream, EventPayload::Value(value), &mut declaration)
         });
         if let Some(outcome) = declaration.rejection() {
-            return Rejected::of(outcome).map(Rejected::describe);
+            return rejection_in(outcome).map(|(_, described)| described);
         }
         let rows = Vec::from_iter(declaration.keys().map(|(key, _)| row(key)));
         let row = |index: usize| rows[index].flatten();
         let apply = || self.apply(stream, declaration.packed(), rows.len(), &row, &mut effects);
         panics::reporting(false, apply);
-        let rejected = Rejected::of(effects.outcome())?;
-        let is_excused = rejected.reason == Rejection::PANICKED && rows.contains(&None);
-        (FAULTS.contains(&&*rejected.reason) && !is_excused).then(|| rejected.describe())
+        let (reason, described) = rejection_in(effects.outcome())?;
+        let is_excused = reason == Rejection::PANICKED && rows.contains(&None);
+        (FAULTS.contains(&reason) && !is_excused).then_some(described)
     }
 }
 
-impl Rejected {
-    fn of(outcome: &[u8]) -> Option<Rejected> {
-        let members = outcome.strip_prefix(br#""status":"rejected","#)?;
-        serde_json::from_slice(&[b"{", members, b"}"].concat()).ok()
-    }
-
-    fn describe(self) -> String {
-        match self.detail {
-            Some(detail) => format!("{} ({detail})", self.reason),
-            None => self.reason,
-        }
-    }
+/// A rejection's reason, and the same with its detail.
+fn rejection_in(frame: OutcomeFrame<'_>) -> Option<(&str, String)> {
+    let outcome = frame.read()?;
+    let Status::Rejected { reason } = outcome.status else { return None };
+    let body: serde_json::Value =
+        serde_json::from_slice(&[b"{", outcome.body, b"}"].concat()).ok()?;
+    let detail = body["detail"].as_str().map(|detail| format!(" ({detail})"));
+    Some((reason, format!("{reason}{}", detail.unwrap_or_default())))
 }

@@ -60,7 +60,7 @@ pub fn identity(shards: u16) -> Identity {
         fingerprint: application.fingerprint(),
         layout: Layout::new(&application, shards, 2, 1),
         kafka: None,
-        configuration: Default::default(),
+        configuration: Configuration::default().with_version(&application),
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_config::identity::Identity;
+use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_protocol::{Checkpoint, Layout};
 use ledgerline_tables::{self as tables, Format, Snapshot};
 use proptest::prelude::*;
@@ -85,7 +85,7 @@ fn convert(
         fingerprint: application.fingerprint(),
         layout,
         kafka: None,
-        configuration: Default::default(),
+        configuration: Configuration::default().with_version(application),
     };
     futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &starting))
         .unwrap();

@@ -31,6 +31,9 @@ public class Driver {
                 try {
                     if (words[0].equals("read")) {
                         report(number, client.read(words[1]).strip(), null);
+                    } else if (words[0].equals("outcome")) {
+                        String id = words[1].substring(1, words[1].length() - 1);
+                        report(number, client.outcome("transfers", id).orElse("null"), null);
                     } else {
                         client.send(words[0], words[1]).whenComplete((result, error) -> report(number, result, error));
                     }

@@ -28,6 +28,9 @@ with Client(urls.split(","), token=token, ssl_context=ssl.create_default_context
             rows = [(row["table"], row["key"]) for row in json.loads(text)["rows"]]
             report(number, lambda: {"rows": client.read(*rows)})
             continue
+        if stream == "outcome":
+            report(number, lambda text=text: client.outcome("transfers", json.loads(text)))
+            continue
         try:
             future = client.send(stream, json.loads(text))
         except LedgerlineError as error:

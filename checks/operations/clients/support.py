@@ -1,6 +1,6 @@
 """Runs either library in a process of its own, so that one set of tests serves both.
 
-A driver reads lines of `STREAM EVENT` or `read REQUEST`, and numbers them from 0. For each it prints
+A driver reads lines of `STREAM EVENT`, `read REQUEST` or `outcome "ID"`, and numbers them from 0. For each it prints
 `NUMBER ok JSON`, `NUMBER NotApplied MESSAGE` or `NUMBER OutcomeUnknown MESSAGE`.
 """
 

@@ -1,6 +1,6 @@
 """Both libraries against a secured cluster without Kafka, whose processes are killed and paused.
 
-The application is examples/bank, which the variable BANK names. Its transfers have no id, so only the
+The application is examples/bank, which the variable BANK names. Most transfers here have no id, so only the
 libraries' keys keep a copy from paying again. Each client pays 1 at a time from an account of its own,
 and a result has the payer's balance, so a transfer that is lost, repeated or out of order shows.
 """
@@ -66,6 +66,16 @@ class Faults(unittest.TestCase):
                 [(kind, message)] = driver.send(stream, {"from": 0, "to": PAYEE, "amount": 1}).finish()
                 self.assertEqual(kind, "NotApplied", message)
                 self.assertIn(clue, message)
+
+    def test_an_id_runs_once_and_its_outcome_can_be_looked_up(self):
+        for language in COMMANDS:
+            id = f"{language} a+b/c?d#%41,ü"
+            transfer = {"id": id, "from": 999, "to": PAYEE, "amount": 1}
+            driver = Driver(self, language, self.urls, **self.access).send("outcome", id)
+            unknown, (_, first), (_, second) = driver.send("transfers", transfer, transfer).finish()
+            self.assertEqual((unknown, first.get("repeat"), second["repeat"]), (("ok", None), None, True))
+            [found] = Driver(self, language, self.urls, **self.access).send("outcome", id).finish()
+            self.assertEqual(found, ("ok", {"id": id, "status": "rejected", "reason": "unknown_account"}))
 
     def test_every_transfer_is_applied_once_while_nodes_and_log_servers_fail(self):
         self.drivers = [Driver(self, language, self.urls, batches_in_flight=in_flight, **self.access)

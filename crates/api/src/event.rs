@@ -1,5 +1,6 @@
 //! An event is one record of a stream, and runs as one transaction.
 
+use std::convert::Infallible;
 use std::fmt::Display;
 
 use serde::Serialize;
@@ -18,10 +19,10 @@ pub trait Event: 'static {
     /// `epoch`, `position`, `id`, `status`), appears whole under `output`.
     type Output: Serialize;
 
-    /// The `id` of the result, and its key in Kafka. It is a label: the engine applies two events
-    /// with the same id as two events.
+    /// The `id` of the result, and its key in Kafka. Two events with the same id both run, unless
+    /// their stream runs each id [once](crate::ApplicationBuilder::once_per_id).
     fn id(&self) -> Option<impl Display> {
-        None::<&str>
+        None::<Infallible>
     }
 
     /// Names every key that [`apply`](Self::apply) may touch, in any order.
@@ -29,6 +30,11 @@ pub trait Event: 'static {
 
     /// Runs the event on the rows it declared. All of its writes take effect, or none.
     fn apply(&self, transaction: &mut Transaction) -> Result<Self::Output, Rejection>;
+}
+
+/// Whether `id`, an event's method, can return one. The default's result has no room for any.
+pub(crate) fn can_have_id<'a, E: 'a, Id>(_id: impl Fn(&'a E) -> Option<Id>) -> bool {
+    size_of::<Option<Id>>() > 0
 }
 
 /// How a stream's events are read, and how they travel between nodes.

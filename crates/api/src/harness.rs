@@ -85,9 +85,7 @@ impl Harness {
     /// Like [`send`](Self::send), for any record that a source may hold.
     #[track_caller]
     pub fn send_payload(&mut self, stream: &str, event: EventPayload) -> Value {
-        let Some(id) = self.application.stream_named(stream) else {
-            panic!("the application has no stream {stream}");
-        };
+        let id = self.stream_named(stream);
         let run = panics::reporting(true, || self.run(id, event));
         if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
             panic!(
@@ -102,6 +100,24 @@ impl Harness {
         }
         run.writes.into_iter().for_each(|(index, row)| self.write(run.keys[index].0.clone(), row));
         result
+    }
+
+    /// The first result of an id, if a stream that runs each id
+    /// [once](crate::ApplicationBuilder::once_per_id) remembers it.
+    #[track_caller]
+    pub fn outcome(&self, stream: &str, id: &str) -> Option<Value> {
+        let schema = &self.application.streams()[usize::from(self.stream_named(stream).0)];
+        let Some(outcomes) = schema.outcomes() else { panic!("stream {stream} keeps no outcomes") };
+        let json = outcomes.to_json(id, self.rows.get(&outcomes.key(id)?)?);
+        Some(json.and_then(|it| serde_json::from_str(&it).ok()).expect("an outcome is JSON"))
+    }
+
+    #[track_caller]
+    fn stream_named(&self, name: &str) -> StreamId {
+        match self.application.stream_named(name) {
+            Some(stream) => stream,
+            None => panic!("the application has no stream {name}"),
+        }
     }
 
     fn run(&mut self, stream: StreamId, event: EventPayload) -> Run {

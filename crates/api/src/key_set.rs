@@ -17,7 +17,7 @@ const SCANNED_KEYS: usize = 16;
 /// In place of a packed key's length, this says that the length follows in two bytes.
 const LONG_KEY: u8 = 63;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Access {
     pub reads: bool,
     pub writes: bool,
@@ -61,6 +61,12 @@ impl KeySet {
         self.keys[index].access
     }
 
+    /// The position of a table's first key.
+    #[inline]
+    pub fn first_of(&self, table: TableId) -> Option<usize> {
+        self.keys.iter().position(|key| key.table == table)
+    }
+
     /// The position of a key, which is told by its value alone.
     #[inline]
     pub fn find(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
@@ -96,11 +102,22 @@ impl KeySet {
             known.writes |= access.writes;
             return Ok(());
         }
+        self.push(schema.id(), access, |bytes| schema.append_key::<K, R>(key, bytes))
+    }
+
+    /// Takes in a new key, whose stored form `append` writes.
+    #[inline]
+    pub fn push(
+        &mut self,
+        table: TableId,
+        access: Access,
+        append: impl FnOnce(&mut Vec<u8>) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
         // A key that could not be stored may have left a part of itself.
         let start = self.keys.last().map_or(0, |last| last.place.end);
         self.bytes.truncate(start as usize);
-        schema.append_key::<K, R>(key, &mut self.bytes)?;
-        self.keys.push(Key { table: schema.id(), access, place: start..self.bytes.len() as u32 });
+        append(&mut self.bytes)?;
+        self.keys.push(Key { table, access, place: start..self.bytes.len() as u32 });
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }

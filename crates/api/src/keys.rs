@@ -13,7 +13,7 @@ pub struct Keys<'a> {
 }
 
 impl<'a> Keys<'a> {
-    /// Replaces `declared` with the keys that an event names. Neither they nor a rejection depend
+    /// Adds to `declared` the keys that an event names. Neither they nor a rejection depend
     /// on the order in which it names them.
     #[inline]
     pub(crate) fn collect(
@@ -21,7 +21,6 @@ impl<'a> Keys<'a> {
         event: &impl Event,
         declared: &'a mut KeySet,
     ) -> Result<(), Rejection> {
-        declared.clear();
         let mut keys = Self { tables, declared, fault: None };
         // Which of several panics comes first may depend on the order, so none is quoted.
         panics::contain(|| event.declare(&mut keys))

@@ -13,7 +13,12 @@ use crate::erased::MAX_RESULT_BYTES;
 
 const MAX_TEXT_BYTES: usize = 1024;
 const APPLIED: &[u8] = br#""status":"applied""#;
-const RESERVED_NAMES: [&[u8]; 5] = [b"offset", b"epoch", b"position", b"id", b"status"];
+/// The names of a result's own members.
+type Reserved = &'static [&'static [u8]];
+pub(crate) const RESERVED_NAMES: Reserved = RESERVED_WITH_REPEATS.split_at(5).0;
+/// The same, in a stream that runs each id once.
+pub(crate) const RESERVED_WITH_REPEATS: Reserved =
+    &[b"offset", b"epoch", b"position", b"id", b"status", b"repeat", b"body_differs"];
 
 const IS_REJECTED: u8 = 1;
 const IS_REPEAT: u8 = 2;
@@ -129,7 +134,11 @@ impl<'a> Outcome<'a> {
 }
 
 /// Replaces `frame` with that of an applied event.
-pub(crate) fn write_applied(output: &impl Serialize, frame: &mut Vec<u8>) -> Result<(), Rejection> {
+pub(crate) fn write_applied(
+    output: &impl Serialize,
+    reserved: Reserved,
+    frame: &mut Vec<u8>,
+) -> Result<(), Rejection> {
     frame.clear();
     serde_json::to_writer(&mut *frame, output)
         .map_err(|error| Rejection::encoding_failed(format!("the output is not JSON: {error}")))?;
@@ -138,7 +147,7 @@ pub(crate) fn write_applied(output: &impl Serialize, frame: &mut Vec<u8>) -> Res
     for byte in &mut *frame {
         *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
     }
-    open_object(frame);
+    open_object(frame, reserved);
     // The flags take the place of the opening brace, so that the body is not moved.
     frame[0] = 0;
     let bytes = APPLIED.len() + frame.len();
@@ -149,17 +158,17 @@ pub(crate) fn write_applied(output: &impl Serialize, frame: &mut Vec<u8>) -> Res
 }
 
 /// Turns a JSON value into an opening brace and the members that stand for it in a result.
-fn open_object(json: &mut Vec<u8>) {
+fn open_object(json: &mut Vec<u8>, reserved: Reserved) {
     match &json[..] {
         b"null" => json.truncate(1),
         [b'{', members @ .., b'}'] if members.trim_ascii_start().is_empty() => json.truncate(1),
-        [b'{', members @ .., b'}'] if !has_reserved_name(members) => _ = json.pop(),
+        [b'{', members @ .., b'}'] if !has_reserved_name(members, reserved) => _ = json.pop(),
         _ => drop(json.splice(..0, *br#"{"output":"#)),
     }
 }
 
 /// Scans members that are valid JSON. Those of a `RawValue` may be spaced, or have escaped letters.
-fn has_reserved_name(members: &[u8]) -> bool {
+fn has_reserved_name(members: &[u8], reserved: Reserved) -> bool {
     let mut depth = 0_usize;
     let mut bytes = members.iter().enumerate();
     while let Some((start, byte)) = bytes.next() {
@@ -176,7 +185,7 @@ fn has_reserved_name(members: &[u8]) -> bool {
                     }
                 };
                 let is_name = depth == 0 && members[end + 1..].trim_ascii_start().starts_with(b":");
-                if is_name && is_reserved(&members[start..=end]) {
+                if is_name && is_reserved(&members[start..=end], reserved) {
                     return true;
                 }
             }
@@ -186,12 +195,11 @@ fn has_reserved_name(members: &[u8]) -> bool {
     false
 }
 
-fn is_reserved(quoted: &[u8]) -> bool {
+fn is_reserved(quoted: &[u8], reserved: Reserved) -> bool {
     if !quoted.contains(&b'\\') {
-        return RESERVED_NAMES.contains(&&quoted[1..quoted.len() - 1]);
+        return reserved.contains(&&quoted[1..quoted.len() - 1]);
     }
-    serde_json::from_slice(quoted)
-        .is_ok_and(|name: String| RESERVED_NAMES.contains(&name.as_bytes()))
+    serde_json::from_slice(quoted).is_ok_and(|name: String| reserved.contains(&name.as_bytes()))
 }
 
 /// Replaces `frame` with that of a rejected event.

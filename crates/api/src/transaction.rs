@@ -227,6 +227,15 @@ impl Writes {
         }
     }
 
+    /// Puts the row that `append` writes, outside a transaction, for one of so many declared keys.
+    #[inline]
+    pub fn put(&mut self, (index, keys): (usize, usize), append: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        append(&mut self.bytes);
+        self.changes.resize(keys, Change::Untouched);
+        self.changes[index] = Change::Put(start..self.bytes.len());
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.changes.iter().enumerate().filter_map(|(index, change)| match change {
             Change::Untouched => None,

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use ledgerline::{Application, BuildError, Event, Keys, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,7 @@ const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
 
 #[derive(Deserialize)]
 struct Transfer {
+    id: Option<String>,
     from: u64,
     to: u64,
     amount: u64,
@@ -17,6 +20,10 @@ struct Transfer {
 
 impl Event for Transfer {
     type Output = Account;
+
+    fn id(&self) -> Option<impl std::fmt::Display> {
+        self.id.as_ref()
+    }
 
     fn declare(&self, keys: &mut Keys) {
         keys.read_write(ACCOUNTS, &self.from).read_write(ACCOUNTS, &self.to);
@@ -34,7 +41,11 @@ impl Event for Transfer {
 }
 
 fn application() -> Result<Application, BuildError> {
-    Application::builder("bank", 1).table(ACCOUNTS).stream::<Transfer>("transfers", 4).build()
+    Application::builder("bank", 1)
+        .table(ACCOUNTS)
+        .stream::<Transfer>("transfers", 4)
+        .once_per_id("transfers", Duration::from_secs(24 * 3600))
+        .build()
 }
 
 fn main() -> Result<std::process::ExitCode, BuildError> {
@@ -47,4 +58,14 @@ fn a_transfer_to_oneself_creates_no_money() {
     bank.put(ACCOUNTS, &1, &Account { balance: 100 });
     assert_eq!(bank.send("transfers", r#"{"from":1,"to":1,"amount":30}"#)["status"], "applied");
     assert_eq!(bank.get(ACCOUNTS, &1).unwrap().balance, 100);
+}
+
+#[test]
+fn a_resent_transfer_pays_once() {
+    let mut bank = ledgerline::Harness::new(application().unwrap());
+    bank.put(ACCOUNTS, &1, &Account { balance: 100 });
+    let transfer = r#"{"id":"t-1","from":1,"to":2,"amount":30}"#;
+    assert_eq!(bank.send("transfers", transfer)["balance"], 70);
+    assert_eq!(bank.send("transfers", transfer)["repeat"], true);
+    assert_eq!(bank.get(ACCOUNTS, &1).unwrap().balance, 70);
 }

@@ -6,8 +6,12 @@ pub mod shipping;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use ledgerline::{Application, BuildError, Event, Keys, Placement, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
+
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const STOCK: Table<String, Stock> = Table::new("stock", &["item"]);
 const ORDERS: Table<u64, Order> = Table::new("orders", &["id"]);
@@ -34,12 +38,18 @@ struct Reservation {
 /// Adds to an item's stock, creating the item if need be.
 #[derive(Deserialize)]
 struct Delivery {
+    /// The number of its delivery note. A delivery that has one is booked once.
+    note: Option<String>,
     item: String,
     quantity: u32,
 }
 
 impl Event for Delivery {
     type Output = Stock;
+
+    fn id(&self) -> Option<impl std::fmt::Display> {
+        self.note.as_ref()
+    }
 
     fn declare(&self, keys: &mut Keys) {
         keys.read_write(STOCK, &self.item);
@@ -175,5 +185,6 @@ pub fn application() -> Result<Application, BuildError> {
         .stream::<Delivery>("deliveries", 2)
         .stream::<Purchase>("purchases", 4)
         .stream::<Cancellation>("cancellations", 2)
+        .once_per_id("deliveries", WEEK)
         .build()
 }

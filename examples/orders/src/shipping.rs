@@ -6,7 +6,7 @@
 use ledgerline::{Application, BuildError, Event, Keys, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{Delivery, RESERVATIONS, STOCK};
+use crate::{Delivery, RESERVATIONS, STOCK, WEEK};
 
 const ORDERS: Table<u64, Order> = Table::new("orders", &["id"]);
 const PARCELS: Table<u64, Parcel> = Table::new("parcels", &["order"]);
@@ -101,10 +101,11 @@ pub fn application() -> Result<Application, BuildError> {
         .table(STOCK)
         .table(ORDERS)
         .table(RESERVATIONS)
-        .table(PARCELS)
         .stream::<Delivery>("deliveries", 2)
         .stream::<Purchase>("purchases", 4)
         .stream::<Cancellation>("cancellations", 2)
+        .once_per_id("deliveries", WEEK)
+        .table(PARCELS)
         .stream::<Shipment>("shipments", 2)
         .upgrades(crate::application()?)
         .build()

@@ -81,3 +81,12 @@ fn an_order_may_have_thousands_of_lines() {
     assert_eq!(purchase(&mut warehouse, 1, &lines)["items"], 4000);
     assert!(items.iter().all(|item| available(&warehouse, item) == 1));
 }
+
+#[test]
+fn a_delivery_note_is_booked_once() {
+    let mut warehouse = warehouse();
+    let delivery = json!({"note": "N-17", "item": "motor", "quantity": 10}).to_string();
+    assert_eq!(warehouse.send("deliveries", &delivery)["repeat"], Value::Null);
+    assert_eq!(warehouse.send("deliveries", &delivery)["repeat"], true);
+    assert_eq!(available(&warehouse, "motor"), 13);
+}

@@ -118,6 +118,8 @@ impl Site {
     /// Expects order 0 to exist, and every node to hold both versions.
     fn activate_while_orders_arrive(&self) {
         assert_eq!(self.ship(0).0, 404);
+        let delivery = json!({"note": "N-1", "item": "gear", "quantity": 0});
+        let delivered = self.send("deliveries", delivery.clone()).1["available"].clone();
         let orders = fs::read_to_string(self.export(SECOND).join("orders.csv")).unwrap();
         assert_eq!(orders, "id,customer,items\n0,Ada,1\n");
 
@@ -141,6 +143,8 @@ impl Site {
         assert!(epochs(false).max().unwrap() < epochs(true).min().unwrap());
 
         assert_eq!(self.ship(0).1["shipped"], true);
+        let again = self.send("deliveries", delivery).1;
+        assert_eq!((&again["repeat"], &again["available"]), (&json!(true), &delivered));
         let out = self.export(SECOND);
         let table = |name: &str| fs::read_to_string(out.join(name)).unwrap();
         let sold = results.len() as u64 + 1;

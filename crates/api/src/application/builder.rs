@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
 use super::Application;
-use crate::erased::{StreamSchema, TableId, TableSchema};
+use crate::erased::{Outcomes, StreamSchema, TableId, TableSchema};
 use crate::event::Json;
 use crate::{Codec, Event, Record, Table, panics};
 
@@ -70,15 +71,22 @@ pub struct ApplicationBuilder {
 impl ApplicationBuilder {
     /// Adds a table, which every stream may use.
     pub fn table<K: Record, R: Record>(mut self, table: Table<K, R>) -> Self {
-        let schema = u8::try_from(self.application.tables.len())
-            .map_err(|_| "an application has at most 256 tables".to_owned())
-            .and_then(|id| TableSchema::new(TableId(id), table));
-        match schema {
-            Ok(schema) => self.application.tables.push(schema),
-            Err(problem) => {
-                _ = self.problem.get_or_insert(format!("table {}: {problem}", table.name))
-            }
-        }
+        let added = self.add_table(|id| TableSchema::new(id, table));
+        self.noting(added.map_err(|problem| format!("table {}: {problem}", table.name)))
+    }
+
+    fn add_table(
+        &mut self,
+        schema: impl FnOnce(TableId) -> Result<TableSchema, String>,
+    ) -> Result<TableId, String> {
+        let tables = &mut self.application.tables;
+        let id = u8::try_from(tables.len()).map_err(|_| "an application has at most 256 tables")?;
+        tables.push(schema(TableId(id))?);
+        Ok(TableId(id))
+    }
+
+    fn noting<T>(mut self, step: Result<T, String>) -> Self {
+        self.problem = self.problem.or(step.err());
         self
     }
 
@@ -96,6 +104,30 @@ impl ApplicationBuilder {
     ) -> Self {
         self.application.streams.push(StreamSchema::new(name, partitions, codec));
         self
+    }
+
+    /// Runs each [`Event::id`] of a stream, which has been added, only once within `window`.
+    ///
+    /// A later event with that id has no effect, on whichever partition it comes, or over HTTP. It
+    /// gets the first one's outcome, applied or rejected, with `"repeat":true`, and also
+    /// `"body_differs":true` if its bytes are others. An event whose id is `None` always runs.
+    ///
+    /// This adds the table `<stream>_outcomes`, whose rows [expire](Table::expires_after). Like any
+    /// table it keeps its place, so a later version adds its tables after this call.
+    pub fn once_per_id(mut self, stream: &str, window: Duration) -> Self {
+        let added = self.add_outcomes(stream, window);
+        self.noting(added.map_err(|problem| format!("once_per_id for {stream}: {problem}")))
+    }
+
+    fn add_outcomes(&mut self, name: &str, window: Duration) -> Result<(), String> {
+        let stream = self.application.stream_named(name);
+        let index = usize::from(stream.ok_or(format!("no stream {name} is added before it"))?.0);
+        if !self.application.streams[index].can_have_ids {
+            return Err("its events have no ids; implement Event::id".into());
+        }
+        let table = self.add_table(|id| Outcomes(id).table(name, window))?;
+        self.application.streams[index].outcomes = Some(Outcomes(table));
+        Ok(())
     }
 
     /// Keeps the version before this one in the binary. A ledger of that version then goes on
@@ -147,8 +179,11 @@ fn check_follows(later: &Application, earlier: &Application) -> Result<(), Strin
     for (index, table) in earlier.tables.iter().enumerate() {
         let name = table.name();
         let kept = later.tables.get(index).filter(|kept| kept.name() == name);
-        kept.ok_or(format!("table {name} must keep its place; add tables only at the end"))?
-            .check_follows(table)?;
+        let advice = match table.is_system {
+            true => "keep the call of once_per_id that adds it, and add tables only after that",
+            false => "add tables, and calls of once_per_id, only at the end",
+        };
+        kept.ok_or(format!("table {name} must keep its place; {advice}"))?.check_follows(table)?;
     }
     for (index, StreamSchema { name, partitions, .. }) in earlier.streams.iter().enumerate() {
         let kept = later.streams.get(index);

@@ -1,7 +1,7 @@
 //! Running an event on rows that were kept with it, to see whether the engine would reject it.
 
 use super::Application;
-use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Status, StreamId};
+use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Status, StreamId, table_of};
 use crate::{Rejection, panics};
 
 const FAULTS: [&str; 5] = [
@@ -30,7 +30,10 @@ impl Application {
         if let Some(outcome) = declaration.rejection() {
             return rejection_in(outcome).map(|(_, described)| described);
         }
-        let rows = Vec::from_iter(declaration.keys().map(|(key, _)| row(key)));
+        // An event that was a repeat is run all the same.
+        let is_outcome = |key| self.tables[usize::from(table_of(key).0)].is_system;
+        let known = |(key, _)| if is_outcome(key) { Some(None) } else { row(key) };
+        let rows = Vec::from_iter(declaration.keys().map(known));
         let row = |index: usize| rows[index].flatten();
         let apply = || self.apply(stream, declaration.packed(), rows.len(), &row, &mut effects);
         panics::reporting(false, apply);

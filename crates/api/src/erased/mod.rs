@@ -5,6 +5,7 @@
 
 mod expiry;
 mod generated;
+mod once;
 mod stream;
 mod table;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
+pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use crate::columns::{Cell, Column, ColumnKind, RowError};

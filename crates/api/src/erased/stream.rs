@@ -6,10 +6,19 @@
 use std::fmt::Write;
 use std::marker::PhantomData;
 
-use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, OutcomeFrame, TableSchema};
-use crate::key_set::KeySet;
+use super::{
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, OutcomeFrame, Outcomes, TableSchema, once,
+};
+use crate::key_set::{Access, KeySet};
+use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::transaction::Writes;
-use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, overflow, panics};
+use crate::{Codec, Event, Keys, Rejection, Transaction, event, outcome, overflow, panics};
+
+/// How an event declares its id's outcome.
+const RUNNABLE: Access = Access { reads: true, writes: true };
+/// Likewise, if declaring it has failed. Its rejection is then packed in its place, and counts only
+/// if its id is new.
+const REJECTED: Access = Access { reads: false, writes: true };
 
 /// What a sequencer learns from an event.
 #[derive(Default)]
@@ -42,6 +51,14 @@ impl Declaration {
     pub fn rejection(&self) -> Option<OutcomeFrame<'_>> {
         (!self.rejection.is_empty()).then_some(OutcomeFrame(&self.rejection))
     }
+
+    /// Leaves only the key of the id's outcome, if there is an id and the stream keeps those.
+    #[inline]
+    fn begin_keys(&mut self, outcomes: Option<Outcomes>, access: Access) -> Result<(), Rejection> {
+        self.keys.clear();
+        let Some(outcomes) = outcomes.filter(|_| self.has_id) else { return Ok(()) };
+        self.keys.push(outcomes.0, access, |key| outcomes.append_key(&self.id, key))
+    }
 }
 
 /// What applying an event did.
@@ -72,6 +89,8 @@ pub struct StreamSchema {
     pub partitions: u32,
     /// Whether an overflow in its handler rejects the event.
     pub(crate) catches_overflow: bool,
+    pub(crate) can_have_ids: bool,
+    pub(crate) outcomes: Option<Outcomes>,
     logic: Box<dyn Logic>,
 }
 
@@ -82,8 +101,15 @@ impl StreamSchema {
             name: name.to_owned(),
             partitions,
             catches_overflow: overflow::is_caught::<E>(),
+            can_have_ids: event::can_have_id(E::id),
+            outcomes: None,
             logic,
         }
+    }
+
+    /// Its table of outcomes, if it runs each id [once](crate::ApplicationBuilder::once_per_id).
+    pub fn outcomes(&self) -> Option<Outcomes> {
+        self.outcomes
     }
 
     pub(crate) fn declare(
@@ -98,7 +124,8 @@ impl StreamSchema {
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
         let declared = match event {
             EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => {
-                panics::contain(|| self.logic.declare(tables, value, out)).flatten()
+                panics::contain(|| self.logic.declare((tables, self.outcomes), value, out))
+                    .flatten()
             }
             EventPayload::Value(value) => Err(too_large(value.len() as u64)),
             EventPayload::Oversized { bytes } => Err(too_large(bytes)),
@@ -109,9 +136,12 @@ impl StreamSchema {
             }
         };
         if let Err(rejection) = declared {
-            out.keys.clear();
             out.packed.clear();
             outcome::write_rejected(&rejection, &mut out.rejection);
+            if out.begin_keys(self.outcomes, REJECTED).is_ok() && out.keys.len() > 0 {
+                out.keys.pack(&mut out.packed);
+                out.packed.append(&mut out.rejection);
+            }
         }
     }
 
@@ -124,9 +154,38 @@ impl StreamSchema {
         out: &mut Effects,
     ) {
         out.writes.clear();
-        let mut fault = None;
-        let applied =
-            panics::contain(|| self.logic.apply(tables, packed, keys, row, out, &mut fault));
+        let Some(event) = out.keys.unpack(packed) else {
+            return outcome::write_rejected(&not_unpacked(), &mut out.outcome);
+        };
+        if out.keys.len() != keys {
+            let detail = "the event has been given another number of rows than it has keys";
+            let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
+            return outcome::write_rejected(&rejection, &mut out.outcome);
+        }
+        let Some(index) = self.outcomes.and_then(|outcomes| out.keys.first_of(outcomes.0)) else {
+            return self.run(tables, event, row, out);
+        };
+        if let Some(first) = row(index) {
+            return once::write_repeat(event, first, &mut out.outcome);
+        }
+        match out.keys.access(index) {
+            REJECTED => event.clone_into(&mut out.outcome),
+            _ => self.run(tables, event, row, out),
+        }
+        let frame = OutcomeFrame(&out.outcome);
+        out.writes.put((index, keys), |row| once::append_row(event, frame, row));
+    }
+
+    #[inline]
+    fn run<'r>(
+        &self,
+        tables: &[TableSchema],
+        event: &[u8],
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+    ) {
+        let (schema, mut fault) = ((tables, self.outcomes), None);
+        let applied = panics::contain(|| self.logic.apply(schema, event, row, out, &mut fault));
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
             if !rejection.keeps_writes {
@@ -137,20 +196,22 @@ impl StreamSchema {
     }
 }
 
+fn not_unpacked() -> Rejection {
+    Rejection::encoding_failed("the event can't be unpacked")
+}
+
+/// The application's tables, and the stream's table of outcomes if it has one.
+type Schema<'a> = (&'a [TableSchema], Option<Outcomes>);
+
 /// Hides a stream's event type.
 trait Logic: Send + Sync {
-    fn declare(
-        &self,
-        tables: &[TableSchema],
-        value: &[u8],
-        out: &mut Declaration,
-    ) -> Result<(), Rejection>;
+    fn declare(&self, schema: Schema, value: &[u8], out: &mut Declaration)
+    -> Result<(), Rejection>;
 
     fn apply<'r>(
         &self,
-        tables: &[TableSchema],
-        packed: &[u8],
-        keys: usize,
+        schema: Schema,
+        event: &[u8],
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
@@ -165,7 +226,7 @@ struct TypedLogic<E, C> {
 impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn declare(
         &self,
-        tables: &[TableSchema],
+        (tables, outcomes): Schema,
         value: &[u8],
         out: &mut Declaration,
     ) -> Result<(), Rejection> {
@@ -179,6 +240,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
+        out.begin_keys(outcomes, RUNNABLE)?;
         Keys::collect(tables, &event, &mut out.keys)?;
         out.keys.pack(&mut out.packed);
         let start = out.packed.len();
@@ -192,23 +254,16 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
 
     fn apply<'r>(
         &self,
-        tables: &[TableSchema],
-        packed: &[u8],
-        keys: usize,
+        (tables, outcomes): Schema,
+        event: &[u8],
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let Some(event) = &out.keys.unpack(packed).and_then(|event| self.codec.unpack(event))
-        else {
-            return Err(Rejection::encoding_failed("the event can't be unpacked"));
-        };
-        if out.keys.len() != keys {
-            let detail = "the event has been given another number of rows than it has keys";
-            return Err(Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail));
-        }
+        let Some(event) = &self.codec.unpack(event) else { return Err(not_unpacked()) };
+        let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| row(index);
         let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);
-        outcome::write_applied(&event.apply(&mut transaction)?, &mut out.outcome)
+        outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
     }
 }

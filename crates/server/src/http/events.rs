@@ -157,7 +157,7 @@ async fn receive(api: &Api, body: Unread, place: &mut Permit) -> Result<(Bytes, 
     receiving.await
 }
 
-async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
+pub(super) async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
     let application = api.gateway.application().await?;
     application.stream_named(name).ok_or_else(|| {
         let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();

@@ -13,6 +13,7 @@ mod events;
 mod floods;
 mod idempotency;
 mod operations;
+mod outcomes;
 mod pauses;
 pub(crate) mod probe;
 mod rows;
@@ -131,6 +132,7 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
+        .routes(routes!(outcomes::read_outcome))
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(operations::take_checkpoint))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
-use ledgerline_config::identity::{Identity, KafkaIdentity};
+use ledgerline_config::identity::{Configuration, Identity, KafkaIdentity};
 use ledgerline_engine::packed::{PackedRows, key_hash};
 use ledgerline_engine::{EvictedTable, Fetch, Input, ResidentTable};
 use ledgerline_protocol::{Epoch, Layout, ShardId};

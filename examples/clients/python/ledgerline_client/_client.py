@@ -80,6 +80,12 @@ class Client:
         body = json.dumps({"rows": [{"table": table, "key": key} for table, key in rows]}).encode()
         return json.loads(self._gateways.post("/v1/reads", {}, body, time.monotonic() + self._timeout))["rows"]
 
+    def outcome(self, stream: str, id: str) -> Optional[dict]:
+        """The first result of an id, in a stream that runs each id once. None if no event has run under it."""
+        path = f"/v1/streams/{quote(stream, safe='')}/outcomes/{quote(id, safe='')}"
+        answer = self._gateways.post(path, {}, None, time.monotonic() + self._timeout)
+        return json.loads(answer) if answer else None
+
     def close(self) -> None:
         """Takes no more events, and waits until every future is done."""
         with self._changed:

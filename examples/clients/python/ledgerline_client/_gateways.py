@@ -78,7 +78,10 @@ class Gateways:
         self._lock = threading.Lock()
 
     def post(self, path, headers, body, deadline):
-        """Returns the body of the first 200. It must be safe for the request to arrive several times."""
+        """Returns the body of the first 200. It must be safe for the request to arrive several times.
+
+        One without a body is a GET. The answer is empty if the ledger knows no such id.
+        """
         replies, asked = queue.SimpleQueue(), []
         began = next_copy = free_at = time.monotonic()
         with self._lock:
@@ -157,7 +160,7 @@ class Gateways:
         except Exception as error:
             return Reply(problem=repr(error), is_lasting=isinstance(error, ssl.SSLCertVerificationError))
         try:
-            connection.request("POST", node.parts.path.rstrip("/") + path, body, headers)
+            connection.request("GET" if body is None else "POST", node.parts.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
             status, answer = response.status, response.read()
         except Exception as error:
@@ -183,6 +186,8 @@ def _judge(status, body):
         error = dict(json.loads(body))
     except (ValueError, TypeError):
         error = {}
+    if error.get("error") == "unknown_id":
+        return Reply(b"")
     if status >= 500:
         # A proxy may say 503 of a request that it has passed on, so only the ledger's own word counts.
         was_refused = status == 503 and error.get("error") == "unavailable"

@@ -36,6 +36,8 @@ pub struct TableSchema {
     key_column_count: usize,
     lifetime: Option<Duration>,
     typed: Box<dyn TypedTable>,
+    /// Whether Ledgerline keeps it for itself, so that no handler may use it.
+    pub(crate) is_system: bool,
     pub(crate) generator: Option<Generator>,
     /// Whether it has a placement of its own, and its [sample keys](Self::sample_keys). A function
     /// can't be compared, and a row that a changed one looks for in another slot seems absent.
@@ -64,6 +66,7 @@ impl TableSchema {
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
             typed: Box::new(table),
+            is_system: false,
             generator: None,
             placement: Default::default(),
         };

@@ -36,7 +36,8 @@ impl TableSchema {
         let count = columns.len() - key_names.len();
         let of_key = (0..key_names.len()).map(StoredForm::of::<K>);
         let forms = of_key.chain((0..count).map(StoredForm::of::<R>));
-        let fits = columns.len() <= self.columns.len()
+        let fits = !self.is_system
+            && columns.len() <= self.columns.len()
             && self.columns.iter().zip(&columns).all(|(own, other)| own.follows(other))
             && self.stored_forms.iter().zip(forms).all(|(own, other)| own.follows(&other));
         fits.then_some(count)

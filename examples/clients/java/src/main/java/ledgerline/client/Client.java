@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +105,17 @@ public final class Client implements AutoCloseable {
      */
     public String read(String request) throws InterruptedException {
         return gateways.post("/v1/reads", Map.of(), request.getBytes(UTF_8), deadline());
+    }
+
+    /**
+     * The first result of an id, in a stream that runs each id once. It is empty if no event has run under that id.
+     *
+     * @throws NotApplied if there is no answer
+     */
+    public Optional<String> outcome(String stream, String id) throws InterruptedException {
+        String path = "/v1/streams/" + URLEncoder.encode(stream, UTF_8) + "/outcomes/"
+            + URLEncoder.encode(id, UTF_8).replace("+", "%20");
+        return Optional.of(gateways.post(path, Map.of(), null, deadline()).strip()).filter(it -> !it.isEmpty());
     }
 
     /** Takes no more events, and waits until every future is done, or this thread is interrupted. */

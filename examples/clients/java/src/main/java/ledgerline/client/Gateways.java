@@ -50,6 +50,7 @@ final class Gateways {
     private static final long FREE_AFTER = 1000 * MILLISECOND;
     private static final Pattern EXPIRED = Pattern.compile("\"expired\"\\s*:\\s*true");
     private static final Pattern UNAVAILABLE = Pattern.compile("\"error\"\\s*:\\s*\"unavailable\"");
+    private static final Pattern UNKNOWN_ID = Pattern.compile("\"error\"\\s*:\\s*\"unknown_id\"");
 
     private static final class Node {
         final String url;
@@ -114,7 +115,11 @@ final class Gateways {
         this.mostCopies = hedgeAfter == null ? 1 : Math.min(MAX_COPIES, nodes.size());
     }
 
-    /** Returns the body of the first 200. It must be safe for the request to arrive several times. */
+    /**
+     * Returns the body of the first 200. It must be safe for the request to arrive several times.
+     *
+     * <p>One whose body is null is a GET. The answer is empty if the ledger knows no such id.
+     */
     String post(String path, Map<String, String> headers, byte[] body, long deadline) throws InterruptedException {
         var request = HttpRequest.newBuilder();
         headers.forEach(request::header);
@@ -196,7 +201,7 @@ final class Gateways {
     }
 
     private void sendCopy(Node node, HttpRequest.Builder request, Body body, Queue<Reply> replies) {
-        var exchange = http.sendAsync(request.POST(body).build(), HttpResponse.BodyHandlers.ofString(UTF_8));
+        var exchange = http.sendAsync((body.bytes == null ? request.GET() : request.POST(body)).build(), HttpResponse.BodyHandlers.ofString(UTF_8));
         // A request's own timeout ends with the answer's headers, and a node may fall silent after those.
         exchange.copy().orTimeout(COPY_TIMEOUT.toNanos(), NANOSECONDS).whenComplete((response, error) -> {
             Reply reply = error == null ? judge(node, response) : judge(node, error);
@@ -219,6 +224,9 @@ final class Gateways {
         String body = response.body();
         if (status == 200) {
             return new Reply(node, body, null, true, false);
+        }
+        if (status == 404 && UNKNOWN_ID.matcher(body).find()) {
+            return new Reply(node, "", null, true, false);
         }
         String problem = status + " " + body.substring(0, Math.min(body.length(), 1000));
         if (status >= 500) {

@@ -1,0 +1,53 @@
+//! Looking up what became of an event by its id. This is a read, of its stream's table of outcomes.
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::response::Response;
+
+use super::error::{Error, Kind};
+use super::events::find_stream;
+use super::{JSON, Shared, answer};
+
+/// The room reserved for an outcome.
+const OUTCOME_BYTES: usize = 1 << 10;
+
+/// Look up an event's outcome by its id
+///
+/// The stream must run each id once. The answer is never older than a result that anyone had seen
+/// when it was asked for.
+#[utoipa::path(
+    get,
+    path = "/v1/streams/{stream}/outcomes/{id}",
+    params(("stream" = String, Path), ("id" = String, Path, description = "The event's id")),
+    responses(
+        (status = 200, body = Object, description = "The first event's result, without its offset, epoch and position"),
+        (status = 404, body = Error, description = "With `unknown_id`, no event has run under this id within the stream's window"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn read_outcome(
+    State(api): Shared,
+    path: Result<Path<(String, String)>, PathRejection>,
+) -> Result<Response, Error> {
+    let Path((name, id)) = path?;
+    let mut room = api.reads.enter()?;
+    let stream = find_stream(&api, &name).await?;
+    let application = api.gateway.application().await?;
+    let outcomes = application.streams()[usize::from(stream.0)].outcomes().ok_or_else(|| {
+        Kind::NotFound.because(format!(
+            "stream `{name}` keeps no outcomes; the application must call `once_per_id` for it"
+        ))
+    })?;
+    let unknown = || {
+        Kind::UnknownId.because(format!(
+            "no event of `{name}` has run under this id, or its outcome has expired. One that is \
+             on its way may still run"
+        ))
+    };
+    let found = api.gateway.read(&[outcomes.key(&id).ok_or_else(unknown)?]).await?;
+    let json = outcomes.to_json(&id, found.rows[0].as_ref().ok_or_else(unknown)?);
+    let json =
+        json.ok_or_else(|| Kind::Internal.because("the stored outcome can't be read"))? + "\n";
+    api.reads.check(&api.reads.allow(&mut room, OUTCOME_BYTES), json.len())?;
+    Ok(answer(JSON, room, json.into()))
+}

@@ -101,6 +101,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
 - [safe-versions](safe-versions.md): a new column took a stream down; old row types, kept events, and finding out that a build wraps.
+- [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.

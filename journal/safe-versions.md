@@ -10,7 +10,7 @@ user's profile, a balance wraps in silence.
 | --- | --- |
 | Refuse the version in `build` | `build` cannot see which tables a handler names. |
 | Accept the types of the versions passed to `upgrades` | This was the first plan. But a later release may leave version 1 out, and the same version number would then reject those events again. |
-| **Accept any type whose key and columns are the table's first ones** | Chosen. It depends on the types alone. Names, widths, variants and stored forms are compared once for each type. |
+| **Accept any row type whose columns are the table's first ones** | Chosen. It depends on the types alone. Names, widths, variants and stored forms are compared once for each type. |
 
 A `put` through such a type takes the later columns from the row's current bytes. The engine lends a row for every declared key, so that works for a key that is only written. The joined row then goes
 through the table's own type, or an old handler could store what the new type refuses to read. This path allocates and parses the row twice more; handlers with the table's own type only compare a type id.

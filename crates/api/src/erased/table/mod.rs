@@ -29,6 +29,7 @@ pub struct TableSchema {
     name_hash: u64,
     /// That of its [`Table`].
     types: TypeId,
+    key_type: TypeId,
     known_types: KnownTypes,
     columns: Vec<Column>,
     /// One for each column.
@@ -60,6 +61,7 @@ impl TableSchema {
             name: table.name,
             name_hash: table.name_hash,
             types: TypeId::of::<Table<K, R>>(),
+            key_type: TypeId::of::<K>(),
             known_types: KnownTypes::default(),
             columns,
             stored_forms: of_key.chain(of_row).collect(),

@@ -16,8 +16,8 @@ use crate::{Record, Table};
 pub(super) struct KnownTypes(OnceLock<Box<(TypeId, Option<usize>, KnownTypes)>>);
 
 impl TableSchema {
-    /// How many columns the row type `R` has, if `K` is stored as this table's key is, and `R` as its
-    /// first columns are.
+    /// How many columns the row type `R` has, if `K` is this table's key type, and `R` is stored as
+    /// its first columns are.
     #[inline(never)]
     pub(crate) fn columns_known_to<K: Record, R: Record>(&self) -> Option<usize> {
         let (types, mut list) = (TypeId::of::<Table<K, R>>(), &self.known_types);
@@ -37,6 +37,7 @@ impl TableSchema {
         let of_key = (0..key_names.len()).map(StoredForm::of::<K>);
         let forms = of_key.chain((0..count).map(StoredForm::of::<R>));
         let fits = !self.is_system
+            && self.key_type == TypeId::of::<K>()
             && columns.len() <= self.columns.len()
             && self.columns.iter().zip(&columns).all(|(own, other)| own.follows(other))
             && self.stored_forms.iter().zip(forms).all(|(own, other)| own.follows(&other));

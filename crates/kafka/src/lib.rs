@@ -63,7 +63,8 @@ mod transport;
 
 pub use admin::{NewTopic, TRANSACTION_STATE_TOPIC};
 pub use batch::{
-    Batch, BatchWriter, Batches, Compression, Ending, ProducerSequence, Record, Scratch,
+    Batch, BatchWriter, Batches, Compression, Ending, Produced, ProducedLimits, ProducerSequence,
+    Record, Refusal, Scratch, number_batch,
 };
 pub use client::Client;
 pub use connection::Connection;
@@ -71,6 +72,7 @@ pub use consumer::{Consumer, ConsumerOptions, Content, Deliveries, Delivery};
 pub use ends::Ends;
 pub use error::{Error, Result};
 pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
+pub use guarded::Guarded;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use landmark::Landmark;
 pub use leaders::{LeaderChanges, ReplicaOrders, swap_others};

@@ -167,7 +167,7 @@ impl<'a> Batch<'a> {
         self.modern(at::LAST_OFFSET_DELTA).map_or(0, i32::from_be_bytes)
     }
 
-    fn attributes(&self) -> i16 {
+    pub(super) fn attributes(&self) -> i16 {
         self.modern(at::ATTRIBUTES).map_or(0, i16::from_be_bytes)
     }
 

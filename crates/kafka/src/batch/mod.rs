@@ -8,6 +8,7 @@ mod codecs;
 mod compression;
 mod header;
 mod legacy;
+mod produced;
 mod reader;
 mod record;
 mod varint;
@@ -15,6 +16,7 @@ mod writer;
 
 pub use compression::Compression;
 pub use header::{Batch, Batches};
+pub use produced::{Produced, ProducedLimits, Refusal, number_batch};
 pub use reader::{Ending, Scratch};
 pub use record::Record;
 pub use writer::{BatchWriter, ProducerSequence};
@@ -52,6 +54,7 @@ mod at {
 
 mod attribute {
     pub const COMPRESSION: i16 = 0b111;
+    pub const LOG_APPEND_TIME: i16 = 1 << 3;
     pub const TRANSACTIONAL: i16 = 1 << 4;
     pub const CONTROL: i16 = 1 << 5;
     pub const DELETE_HORIZON: i16 = 1 << 6;

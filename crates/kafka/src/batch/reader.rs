@@ -33,6 +33,8 @@ pub struct Scratch {
     /// decompress it from its start for every piece.
     unfinished: VecDeque<Unfinished>,
     met_unusual: bool,
+    /// Whether the last reading met a record with an odd number or a wrong offset delta.
+    pub(super) met_unusual_record: bool,
 }
 
 struct Unfinished {
@@ -49,6 +51,7 @@ struct Cursor {
     /// The size of the next record, if that has been read and the record has not.
     next_size_bytes: Option<usize>,
     is_unusual: bool,
+    has_unusual_framing: bool,
 }
 
 /// How the reading of a batch ended.
@@ -130,6 +133,7 @@ impl Batch<'_> {
             next_offset: self.first_offset().unwrap_or(0),
             next_size_bytes: None,
             is_unusual: false,
+            has_unusual_framing: false,
         };
         let visit = |record: Record<'_>| match record.offset >= from_offset {
             true => visit(record),
@@ -154,7 +158,8 @@ impl Batch<'_> {
         if !scratch.may_keep_decoder() {
             scratch.decoder = Decoder::default();
         }
-        scratch.met_unusual |= cursor.is_unusual || flow.is_err();
+        scratch.met_unusual |= cursor.is_unusual || cursor.has_unusual_framing || flow.is_err();
+        scratch.met_unusual_record = cursor.is_unusual;
         match flow {
             Ok(Continue(())) => Ok(Ending::Complete),
             Ok(Break(())) => Ok(Ending::Paused),
@@ -240,7 +245,7 @@ impl Batch<'_> {
                 if is_last && decoder.byte(input)?.is_some() {
                     return Err(SURPLUS);
                 }
-                cursor.is_unusual |= is_last && decoder.was_unusual(input);
+                cursor.has_unusual_framing |= is_last && decoder.was_unusual(input);
                 parsed
             };
             if self.number(parsed, cursor)?.is_some_and(|record| visit(record).is_break()) {

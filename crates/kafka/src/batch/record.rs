@@ -26,6 +26,9 @@ pub struct Record<'a> {
     pub offset: i64,
     /// The epoch of the leader that appended it, or -1.
     pub leader_epoch: i32,
+    /// Its timestamp less its batch's [first](super::Batch::first_timestamp_ms). It is 0 in the
+    /// formats 0 and 1.
+    pub timestamp_delta_ms: i64,
     /// Its key, unless that is null.
     pub key: Option<&'a [u8]>,
     /// Its value, unless that is null.
@@ -60,11 +63,12 @@ pub(super) type Parsed<'a> = (Record<'a>, bool);
 #[inline]
 pub(super) fn parse(body: &[u8]) -> Result<Parsed<'_>, Flaw> {
     let mut fields = Fields { source: body, is_unusual: false };
-    let offset = fields.offset_delta()?.into();
+    let (timestamp_delta_ms, offset) = fields.deltas()?;
     let (key, value, headers) = (fields.string()?, fields.string()?, fields.source);
     fields.skip_headers()?;
     let size_bytes = body.len() as u64;
-    let record = Record { offset, key, value, size_bytes, headers, ..Record::default() };
+    let record =
+        Record { offset, timestamp_delta_ms, key, value, size_bytes, headers, ..Record::default() };
     Ok((record, fields.is_unusual))
 }
 
@@ -78,7 +82,7 @@ pub(super) fn parse_giant<'a>(
     kept.clear();
     let source = Giant { decoder, input, piece: Vec::new(), at: 0, unread_bytes: size_bytes };
     let mut fields = Fields { source, is_unusual: false };
-    let offset = fields.offset_delta()?.into();
+    let (timestamp_delta_ms, offset) = fields.deltas()?;
     let mut string = || {
         let Ok(length) = usize::try_from(fields.number()?) else { return Ok((None, None)) };
         if length > IN_MEMORY_BYTES {
@@ -91,8 +95,15 @@ pub(super) fn parse_giant<'a>(
     fields.skip_headers()?;
     let (key, value) = (key.map(|range| &kept[range]), value.map(|range| &kept[range]));
     let size_bytes = size_bytes as u64;
-    let record =
-        Record { offset, key, value, skipped_value_bytes, size_bytes, ..Record::default() };
+    let record = Record {
+        offset,
+        timestamp_delta_ms,
+        key,
+        value,
+        skipped_value_bytes,
+        size_bytes,
+        ..Record::default()
+    };
     Ok((record, fields.is_unusual))
 }
 
@@ -121,13 +132,16 @@ impl<S: Source> Fields<S> {
         number.ok_or(INVALID)
     }
 
-    /// Passes the attributes and the timestamp, which the ledger has no use for.
+    /// Passes the attributes, and reads the deltas of the timestamp and the offset.
     #[inline]
-    fn offset_delta(&mut self) -> Result<i32, Flaw> {
+    fn deltas(&mut self) -> Result<(i64, i64), Flaw> {
         self.source.byte()?;
-        for _ in 0..TIMESTAMP_BYTES {
-            if self.source.byte()? < 0x80 {
-                return self.number();
+        let mut zigzag = 0;
+        for index in 0..TIMESTAMP_BYTES {
+            let byte = self.source.byte()?;
+            zigzag |= u64::from(byte & 0x7f) << (7 * index);
+            if byte < 0x80 {
+                return Ok(((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64), self.number()?.into()));
             }
         }
         Err(INVALID)

@@ -84,6 +84,17 @@ impl BatchWriter {
         sequence: Option<ProducerSequence>,
         compression: Compression,
     ) -> Bytes {
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+        self.finish_at(now_ms as i64 + self.clock_error_ms, sequence, compression)
+    }
+
+    /// Like [`finish`](Self::finish) with a given timestamp, so that the bytes depend on no clock.
+    pub fn finish_at(
+        &mut self,
+        timestamp_ms: i64,
+        sequence: Option<ProducerSequence>,
+        compression: Compression,
+    ) -> Bytes {
         assert!(self.count > 0, "a batch needs a record");
         let mut batch = match compression {
             Compression::None => self.buffer.split(),
@@ -96,7 +107,7 @@ impl BatchWriter {
             }
         };
         let count = std::mem::take(&mut self.count);
-        write_header(&mut batch, count, sequence, compression, self.clock_error_ms);
+        write_header(&mut batch, count, sequence, compression, timestamp_ms);
         batch.freeze()
     }
 }
@@ -106,11 +117,10 @@ fn write_header(
     count: i32,
     sequence: Option<ProducerSequence>,
     compression: Compression,
-    clock_error_ms: i64,
+    timestamp_ms: i64,
 ) {
     let anonymous = ProducerSequence { producer_id: -1, producer_epoch: -1, base_sequence: -1 };
     let sequence = sequence.unwrap_or(anonymous);
-    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
     let length = i32::try_from(batch.len() - at::LEADER_EPOCH).expect("a batch is under 2 GiB");
 
     let mut header = &mut batch[at::LENGTH..HEADER_BYTES];
@@ -120,8 +130,8 @@ fn write_header(
     header.put_u32(0); // The checksum covers what follows, so it is written last.
     header.put_i16(compression as i16);
     header.put_i32(count - 1);
-    header.put_i64(now_ms as i64 + clock_error_ms);
-    header.put_i64(now_ms as i64 + clock_error_ms);
+    header.put_i64(timestamp_ms);
+    header.put_i64(timestamp_ms);
     header.put_i64(sequence.producer_id);
     header.put_i16(sequence.producer_epoch);
     header.put_i32(sequence.base_sequence);

@@ -27,6 +27,7 @@ pub mod results;
 pub mod settings;
 pub mod source;
 pub mod spilled;
+pub mod topics;
 pub mod trail;
 
 pub use chain::{Chain, LogPosition};

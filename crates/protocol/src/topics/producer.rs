@@ -1,0 +1,121 @@
+//! Who sent a batch, where it belongs in that producer's sequence, and what became of it.
+
+use crate::Epoch;
+use crate::codec::{Malformed, Put, Reader};
+
+/// Kafka's 63 bits hold a serial number of this many, and above it an epoch: 87 years of them, at a
+/// hundred a second.
+const SERIAL_BITS: u32 = 25;
+/// Sequence numbers wrap from this to 0.
+pub(super) const LAST_SEQUENCE: u32 = i32::MAX as u32;
+
+/// A producer. Its birth shows whether a table may have forgotten it, or has just never met it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ProducerId {
+    /// No later than the epoch of any of its batches.
+    pub birth: Epoch,
+    /// Tells apart the producers of one birth.
+    pub serial: u64,
+}
+
+impl ProducerId {
+    /// The producer that a client means by this id, which is not negative.
+    pub fn from_kafka(id: u64) -> ProducerId {
+        ProducerId { birth: Epoch(id >> SERIAL_BITS), serial: id % (1 << SERIAL_BITS) }
+    }
+
+    /// The id for a client, if it fits into one.
+    pub fn to_kafka(self) -> Option<i64> {
+        let fits = self.serial >> SERIAL_BITS == 0 && self.birth.0 >> (63 - SERIAL_BITS) == 0;
+        fits.then_some((self.birth.0 << SERIAL_BITS | self.serial) as i64)
+    }
+
+    /// A connection whose batches its node numbers. No client can name it.
+    pub fn of_connection(birth: Epoch, random: u64) -> ProducerId {
+        ProducerId { birth, serial: random | 1 << 63 }
+    }
+
+    pub(super) fn encode(self, out: &mut Vec<u8>) {
+        out.put_number(self.birth.0);
+        out.put_number(self.serial);
+    }
+
+    pub(super) fn read(reader: &mut Reader) -> Result<ProducerId, Malformed> {
+        Ok(ProducerId { birth: Epoch(reader.number()?), serial: reader.number()? })
+    }
+}
+
+/// A batch's place in its producer's sequence for one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// Who sent it.
+    pub producer: ProducerId,
+    /// A producer begins a higher epoch, at sequence 0, when it gives up on some batch.
+    pub producer_epoch: u16,
+    /// The sequence number of the first record, below 2^31.
+    pub sequence: u32,
+    /// How many records there are; at least one.
+    pub count: u32,
+    /// How many batches before it may yet be sent again, if more than Kafka's usual four.
+    pub unanswered: u8,
+    /// Whether the node is sure that the producer has no earlier batch left to send. Only such a
+    /// batch can resume a sequence that the partition may have forgotten.
+    pub is_oldest: bool,
+}
+
+impl Stamp {
+    /// The sequence number of the batch after it.
+    pub fn next_sequence(&self) -> u32 {
+        self.sequence.wrapping_add(self.count) & LAST_SEQUENCE
+    }
+
+    /// Whether `sequence` comes before this batch. Sequences wrap, so the nearer way round counts.
+    pub fn follows(&self, sequence: u32) -> bool {
+        (1..=LAST_SEQUENCE / 2).contains(&distance(sequence, self.sequence))
+    }
+
+    /// Appends what [`Stamp::read`] reads. The enclosing format has the version and the checksum.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.producer.encode(out);
+        out.put_number(self.producer_epoch.into());
+        out.put_number(self.sequence.into());
+        out.put_number(self.count.into());
+        out.extend([self.unanswered, self.is_oldest.into()]);
+    }
+
+    /// Decodes one from the front of `reader`.
+    pub fn read(reader: &mut Reader) -> Result<Stamp, Malformed> {
+        let stamp = Stamp {
+            producer: ProducerId::read(reader)?,
+            producer_epoch: reader.number()?,
+            sequence: reader.number()?,
+            count: reader.number()?,
+            unanswered: reader.byte()?,
+            is_oldest: reader.flag()?,
+        };
+        let is_valid = stamp.sequence <= LAST_SEQUENCE && stamp.count > 0;
+        is_valid.then_some(stamp).ok_or(Malformed("a producer's sequence is out of range"))
+    }
+}
+
+/// How many steps lead from one sequence number to another.
+pub(super) fn distance(from: u32, to: u32) -> u32 {
+    to.wrapping_sub(from) & LAST_SEQUENCE
+}
+
+/// What became of a produced batch. Only the first of these adds records to the partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its records have the offsets from this one on.
+    Taken(u64),
+    /// It was taken before, at this offset if that is still known.
+    Repeat(Option<u64>),
+    /// A batch before it is missing, or may be. It can be taken once that has come.
+    Gap,
+    /// It overlaps what was taken, and is no repeat of it. No correct producer sends one.
+    OutOfOrder,
+    /// Its producer has begun a later epoch.
+    Fenced,
+    /// Its producer is new, and the partition has no room for it until others have been idle.
+    Crowded,
+}

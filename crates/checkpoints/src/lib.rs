@@ -87,6 +87,7 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
+pub mod topics;
 mod uploads;
 mod vacancy;
 
@@ -140,6 +141,7 @@ const MANIFESTS: &str = "manifests";
 const PARTS: &str = "parts";
 const LAYERS: &str = "layers";
 const DATA: &str = "data";
+const TOPICS: &str = "topics";
 const PINS: &str = "pins";
 const STAGED: &str = "staged";
 const CONFIGURATIONS: &str = "configurations";

@@ -69,7 +69,7 @@ impl Location {
 
 /// The locations that can hold something under `prefix`.
 pub(super) fn sharing<'a>(all: &'a [Location], prefix: &str) -> &'a [Location] {
-    if prefix.split('/').next() == Some(DATA) { all } else { &all[..1] }
+    if matches!(prefix.split('/').next(), Some(DATA | super::TOPICS)) { all } else { &all[..1] }
 }
 
 /// The location of an object.

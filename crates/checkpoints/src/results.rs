@@ -272,13 +272,18 @@ fn take_segment(
         results.encode(encoded);
         (counts.end, *rest) = (results.end(), later);
     }
+    let (start, raw_bytes) = (file.len(), encoded.len());
+    file.extend_from_slice(&compressor()?.compress(encoded)?);
+    let (range, checksum) = (start as u64..file.len() as u64, xxh3_64(&file[start..]));
+    Ok(ResultsSegment { partition, counts, path: String::new(), range, raw_bytes, checksum })
+}
+
+/// A compressor that suits events and results.
+pub(super) fn compressor() -> io::Result<zstd::bulk::Compressor<'static>> {
     let mut compressor = zstd::bulk::Compressor::new(1)?;
     // Short matches in random ids are accidental, and cost both time and bytes. Real repeats lie
     // close together.
     compressor.set_parameter(CParameter::MinMatch(7))?;
     compressor.set_parameter(CParameter::HashLog(12))?;
-    let (start, raw_bytes) = (file.len(), encoded.len());
-    file.extend_from_slice(&compressor.compress(encoded)?);
-    let (range, checksum) = (start as u64..file.len() as u64, xxh3_64(&file[start..]));
-    Ok(ResultsSegment { partition, counts, path: String::new(), range, raw_bytes, checksum })
+    Ok(compressor)
 }

@@ -1,0 +1,196 @@
+//! The records of the topics that a ledger serves itself: recent ones in memory, and all of them in
+//! *segments* in the checkpoint store.
+//!
+//! ```text
+//! topics/SHELF/EPOCH-TIME-DIGEST.segment
+//! ```
+//!
+//! At each checkpoint a sequencer [saves](Shelf::save) the new batches of all its partitions
+//! together, in *blocks* of about a MiB. Each partition has a [`Catalog`] of a few dozen links,
+//! which belongs in the checkpoint. When it has sixteen links of one height, they become an *index*
+//! in the same segment, and one link of the next height. So any offset or time of a week is a few
+//! range reads away, and a reader never lists.
+//!
+//! Segments follow from the catalogs and the batches alone, and are named by their content. Replicas
+//! therefore write the same objects, and any of them may do so, even late or twice.
+//!
+//! A [`Shelf`] is a folder of segments with one retention. It never looks inside a batch, so one can
+//! hold topics, and another the order log's records. [`TopicLog`] is one partition as a node sees it.
+
+mod cache;
+mod catalog;
+mod log;
+mod retention;
+mod segment;
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::TopicBatch;
+use parking_lot::Mutex;
+
+use self::cache::Cache;
+pub use self::catalog::Catalog;
+use self::catalog::Link;
+pub use self::log::TopicLog;
+pub use self::retention::TopicRetention;
+use self::segment::SegmentWriter;
+use crate::objects::{Objects, REQUESTS_AT_ONCE, spawn_blocking};
+use crate::uploads::Uploads;
+use crate::{CheckpointStore, Result, TOPICS};
+
+/// A folder of segments. Cloning is cheap.
+#[derive(Clone)]
+pub struct Shelf {
+    objects: Objects,
+    folder: Arc<str>,
+    indexes: Arc<Mutex<Cache<Link>>>,
+    blocks: Arc<Mutex<Cache<TopicBatch>>>,
+}
+
+impl CheckpointStore {
+    /// The shelf of this name, which keeps up to `cache_bytes` of what it has read.
+    pub fn shelf(&self, name: &str, cache_bytes: usize) -> Shelf {
+        Shelf {
+            objects: self.objects.clone(),
+            folder: format!("{TOPICS}/{name}").into(),
+            // Apart, so that a reader's blocks do not push out the indexes that lead to its next ones.
+            indexes: Arc::new(Mutex::new(Cache::new(cache_bytes / 8))),
+            blocks: Arc::new(Mutex::new(Cache::new(cache_bytes - cache_bytes / 8))),
+        }
+    }
+}
+
+impl Shelf {
+    /// Durably adds batches to partitions, for the checkpoint at `epoch`, whose calendar time is
+    /// `time_ms`. Returns the partitions' new catalogs, in the same order.
+    ///
+    /// # Panics
+    /// If a partition's batches do not continue its catalog.
+    pub async fn save(
+        &self,
+        epoch: Epoch,
+        time_ms: u64,
+        mut additions: Vec<(Catalog, Vec<TopicBatch>)>,
+    ) -> Result<Vec<Catalog>> {
+        let (mut uploads, folder) = (Uploads::new(&self.objects), self.folder.clone());
+        let save = move || {
+            let mut writer = SegmentWriter::new(epoch, time_ms);
+            let mut upload = |writer: &mut SegmentWriter, all: &mut [(Catalog, _)]| {
+                let Some((name, bytes)) = writer.finish() else { return Ok(()) };
+                all.iter_mut().for_each(|(catalog, _)| catalog.name_newest_segment(name));
+                uploads.send(name.path(&folder), bytes)
+            };
+            for index in 0..additions.len() {
+                let batches = std::mem::take(&mut additions[index].1);
+                for block in segment::blocks(&batches) {
+                    additions[index].0.add(block, &mut writer);
+                    if writer.is_full() {
+                        upload(&mut writer, &mut additions)?;
+                    }
+                }
+            }
+            upload(&mut writer, &mut additions)?;
+            uploads.finish()?;
+            Ok(additions.into_iter().map(|(catalog, _)| catalog).collect())
+        };
+        spawn_blocking(save).await
+    }
+
+    /// Consecutive batches, from the one that holds `offset`. They take at most `most_bytes`, unless
+    /// the first does. Empty if the catalog does not hold that offset.
+    pub async fn read(
+        &self,
+        catalog: &Catalog,
+        offset: u64,
+        most_bytes: usize,
+    ) -> Result<Vec<TopicBatch>> {
+        if !catalog.offsets().contains(&offset) {
+            return Ok(Vec::new());
+        }
+        let (mut unvisited, mut blocks, mut bytes) = (catalog.newest_first(), Vec::new(), 0);
+        // A quiet partition has a small block for each checkpoint.
+        while (blocks.is_empty() || bytes < most_bytes as u64)
+            && blocks.len() < REQUESTS_AT_ONCE
+            && let Some(block) = self.next_block(&mut unvisited, |it| it.end > offset).await?
+        {
+            let wanted = block.end - offset.max(block.first);
+            bytes += block.raw_bytes.saturating_mul(wanted) / (block.end - block.first);
+            blocks.push(block);
+        }
+        let blocks = try_join_all(blocks.iter().map(|link| self.block(catalog, link))).await?;
+        let batches = blocks.iter().flat_map(|block| block.iter());
+        Ok(take_within(batches.skip_while(|batch| batch.end() <= offset), most_bytes))
+    }
+
+    /// The first batch that has a record of this timestamp or a later one.
+    pub async fn first_since(
+        &self,
+        catalog: &Catalog,
+        timestamp_ms: i64,
+    ) -> Result<Option<TopicBatch>> {
+        let start = catalog.offsets().start;
+        let is_wanted = |it: &Link| it.end > start && it.newest_timestamp_ms >= timestamp_ms;
+        let Some(link) = self.next_block(&mut catalog.newest_first(), is_wanted).await? else {
+            return Ok(None);
+        };
+        let block = self.block(catalog, &link).await?;
+        Ok(block.iter().find(|batch| batch.newest_timestamp_ms >= timestamp_ms).cloned())
+    }
+
+    /// Walks on to the next block, and enters only links that are wanted.
+    async fn next_block(
+        &self,
+        unvisited: &mut Vec<Link>,
+        is_wanted: impl Fn(&Link) -> bool,
+    ) -> Result<Option<Link>> {
+        while let Some(link) = unvisited.pop() {
+            match link.height {
+                _ if !is_wanted(&link) => {}
+                0 => return Ok(Some(link)),
+                _ => {
+                    let index = self.load(&self.indexes, link, segment::read_index).await?;
+                    unvisited.extend(index.iter().rev());
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn block(&self, catalog: &Catalog, link: &Link) -> Result<Arc<[TopicBatch]>> {
+        let partition = catalog.partition();
+        let decode = move |link: &Link, stored: &[u8]| segment::read_block(partition, link, stored);
+        self.load(&self.blocks, *link, decode).await
+    }
+
+    async fn load<T: Send + Sync + 'static>(
+        &self,
+        cache: &Mutex<Cache<T>>,
+        link: Link,
+        decode: impl FnOnce(&Link, &[u8]) -> Result<Vec<T>, String> + Send + 'static,
+    ) -> Result<Arc<[T]>> {
+        if let Some(items) = cache.lock().get(&link) {
+            return Ok(items);
+        }
+        let path = link.segment.path(&self.folder);
+        let stored = self.objects.get_range(&path, link.range()).await?;
+        let decoded = spawn_blocking(move || decode(&link, &stored)).await;
+        let items: Arc<[T]> = decoded.map_err(|why| self.objects.corrupt(&path, why))?.into();
+        cache.lock().insert(&link, items.clone());
+        Ok(items)
+    }
+}
+
+/// The first batch, and as many more as fit into `most_bytes` with it.
+fn take_within<'a>(
+    batches: impl Iterator<Item = &'a TopicBatch>,
+    most_bytes: usize,
+) -> Vec<TopicBatch> {
+    let mut bytes = 0;
+    let fits = |(index, batch): &(usize, &TopicBatch)| {
+        bytes += batch.bytes.len();
+        *index == 0 || bytes <= most_bytes
+    };
+    batches.enumerate().take_while(fits).map(|(_, batch)| batch.clone()).collect()
+}

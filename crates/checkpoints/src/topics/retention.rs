@@ -1,0 +1,75 @@
+//! Dropping a shelf's oldest records. A segment holds many partitions, so all are cut at one epoch.
+//!
+//! It takes three steps, so that no catalog ever links to a deleted segment: somebody finds the
+//! cut, every catalog is trimmed to it, and the segments go once no kept checkpoint has an
+//! untrimmed catalog. Only the first and the last list the shelf.
+
+use std::time::Duration;
+
+use ledgerline_protocol::Epoch;
+
+use super::segment::SegmentName;
+use super::{Catalog, Shelf};
+use crate::Result;
+
+/// How much of a shelf is kept. Whichever limit is reached first applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TopicRetention {
+    /// Counted from the checkpoint that saved a record. Producers' clocks have no say.
+    pub age: Duration,
+    /// What all the shelf's segments may take in the checkpoint store.
+    pub bytes: u64,
+}
+
+impl Default for TopicRetention {
+    fn default() -> Self {
+        TopicRetention { age: Duration::from_secs(7 * 24 * 60 * 60), bytes: u64::MAX }
+    }
+}
+
+impl Shelf {
+    /// The oldest epoch whose segments `retention` keeps at the calendar time `now_ms`. It is no
+    /// later than `needed`, the oldest checkpoint whose records the ledger itself may want.
+    pub async fn find_cut(
+        &self,
+        retention: TopicRetention,
+        now_ms: u64,
+        needed: Epoch,
+    ) -> Result<Epoch> {
+        let mut kept_bytes = 0u64;
+        let is_surplus = |(name, bytes): &(SegmentName, u64)| {
+            kept_bytes = kept_bytes.saturating_add(*bytes);
+            let age = Duration::from_millis(now_ms.saturating_sub(name.time_ms));
+            age > retention.age || kept_bytes > retention.bytes
+        };
+        let newest_surplus = self.segments().await?.into_iter().rev().find(is_surplus);
+        let cut = newest_surplus.map_or(0, |(name, _)| name.epoch.0.saturating_add(1));
+        Ok(Epoch(cut).min(needed))
+    }
+
+    /// The catalog without the records that were saved before the epoch `cut`.
+    pub async fn trim(&self, catalog: &Catalog, cut: Epoch) -> Result<Catalog> {
+        let (offsets, mut links) = (catalog.offsets(), catalog.newest_first());
+        let kept =
+            self.next_block(&mut links, |it| it.end > offsets.start && it.segment.epoch >= cut);
+        Ok(catalog.starting_at(kept.await?.map_or(offsets.end, |block| block.first)))
+    }
+
+    /// Deletes the segments that were saved before the epoch `cut`, and returns their size.
+    pub async fn delete_before(&self, cut: Epoch) -> Result<u64> {
+        let mut doomed = self.segments().await?;
+        doomed.retain(|(name, _)| name.epoch < cut);
+        self.objects
+            .delete(doomed.iter().map(|(name, _)| name.path(&self.folder)).collect())
+            .await?;
+        Ok(doomed.iter().map(|(_, bytes)| bytes).sum())
+    }
+
+    /// Each with its size, oldest first.
+    async fn segments(&self) -> Result<Vec<(SegmentName, u64)>> {
+        let listed = self.objects.list(&self.folder).await?.into_iter();
+        Ok(listed
+            .filter_map(|it| Some((SegmentName::parse(&it.path, &self.folder)?, it.bytes)))
+            .collect())
+    }
+}

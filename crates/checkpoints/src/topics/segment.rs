@@ -1,0 +1,190 @@
+//! The format of a segment: blocks and indexes, one after another. Each is read alone, by a link
+//! that holds its checksum. Each also has its own length, so that a segment can be read without links.
+//!
+//! ```text
+//! piece = "LLT" version | height | length | Zstandard(block or index)
+//! block = topic index | first offset | (count epoch history timestamp bytes)*
+//! index = link*
+//! ```
+
+use bytes::Bytes;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::topics::{PartitionId, TopicBatch};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::catalog::{Link, offset};
+use crate::objects::is_number;
+use crate::results::compressor;
+
+pub(super) const VERSION: u8 = 1;
+const MAGIC: &[u8] = b"LLT";
+/// What a stock consumer fetches of a partition at once.
+const BLOCK_BYTES: usize = 1 << 20;
+const SEGMENT_BYTES: usize = 16 << 20;
+/// A segment cannot hold its own digest, so links within it have this one.
+const THIS_SEGMENT: u64 = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SegmentName {
+    /// The checkpoint that saved it.
+    pub epoch: Epoch,
+    /// That checkpoint's calendar time.
+    pub time_ms: u64,
+    pub digest: u64,
+}
+
+impl SegmentName {
+    pub fn path(&self, folder: &str) -> String {
+        format!("{folder}/{:020}-{:020}-{:016x}.segment", self.epoch.0, self.time_ms, self.digest)
+    }
+
+    pub fn parse(path: &str, folder: &str) -> Option<SegmentName> {
+        let stem = path.strip_prefix(folder)?.strip_prefix('/')?.strip_suffix(".segment")?;
+        let mut parts = stem.splitn(3, '-');
+        let mut next = |digits, radix| {
+            u64::from_str_radix(parts.next().filter(|it| is_number(it, digits, radix))?, radix).ok()
+        };
+        let (epoch, time_ms) = (Epoch(next(20, 10)?), next(20, 10)?);
+        Some(SegmentName { epoch, time_ms, digest: next(16, 16)? })
+    }
+
+    /// Becomes `name`, if it stands for the segment that it is in.
+    pub fn complete(&mut self, name: SegmentName) {
+        if self.digest == THIS_SEGMENT {
+            *self = name;
+        }
+    }
+}
+
+/// Cuts consecutive batches into blocks.
+pub(super) fn blocks(batches: &[TopicBatch]) -> impl Iterator<Item = &[TopicBatch]> {
+    let mut bytes = 0;
+    batches.chunk_by(move |last, next| {
+        bytes += last.bytes.len();
+        let fits = bytes + next.bytes.len() <= BLOCK_BYTES;
+        bytes = if fits { bytes } else { 0 };
+        fits
+    })
+}
+
+/// Makes one checkpoint's segments, one after another.
+pub(super) struct SegmentWriter {
+    name: SegmentName,
+    segment: Vec<u8>,
+    raw: Vec<u8>,
+    compressor: zstd::bulk::Compressor<'static>,
+}
+
+impl SegmentWriter {
+    pub fn new(epoch: Epoch, time_ms: u64) -> SegmentWriter {
+        SegmentWriter {
+            name: SegmentName { epoch, time_ms, digest: THIS_SEGMENT },
+            segment: Vec::new(),
+            raw: Vec::new(),
+            compressor: compressor().expect("the compressor's parameters are valid"),
+        }
+    }
+
+    pub fn write_block(&mut self, partition: PartitionId, batches: &[TopicBatch]) -> Link {
+        self.raw.put_number(partition.topic.into());
+        self.raw.put_number(partition.index.into());
+        self.raw.put_number(batches[0].first);
+        self.raw.put_list(batches, |out, batch| {
+            out.put_number(batch.count.into());
+            out.put_number(batch.epoch.0);
+            out.put_number(batch.history.into());
+            out.put_fixed(batch.newest_timestamp_ms.cast_unsigned());
+            out.put_bytes(&batch.bytes);
+        });
+        self.write_piece(0, batches.iter().map(|it| (it.first, it.end(), it.newest_timestamp_ms)))
+    }
+
+    pub fn write_index(&mut self, links: &[Link]) -> Link {
+        self.raw.put_list(links, |out, link| link.encode(out));
+        let spans = links.iter().map(|it| (it.first, it.end, it.newest_timestamp_ms));
+        self.write_piece(links[0].height + 1, spans)
+    }
+
+    fn write_piece(&mut self, height: u8, spans: impl Iterator<Item = (u64, u64, i64)>) -> Link {
+        let whole = spans.reduce(|(first, _, newest), (_, end, it)| (first, end, it.max(newest)));
+        let (first, end, newest_timestamp_ms) = whole.expect("a piece is not empty");
+        let position = self.segment.len();
+        self.segment.extend([MAGIC, &[VERSION, height]].concat());
+        self.segment.put_bytes(&self.compressor.compress(&self.raw).expect("any bytes compress"));
+        let (stored, raw_bytes) = (&self.segment[position..], self.raw.len() as u64);
+        self.raw.clear();
+        Link {
+            height,
+            first,
+            end,
+            newest_timestamp_ms,
+            segment: self.name,
+            position: position as u64,
+            stored_bytes: stored.len() as u64,
+            raw_bytes,
+            checksum: xxh3_64(stored),
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.segment.len() >= SEGMENT_BYTES
+    }
+
+    /// The segment so far, unless it is empty. The next piece begins another.
+    pub fn finish(&mut self) -> Option<(SegmentName, Bytes)> {
+        let bytes = Bytes::from(std::mem::take(&mut self.segment));
+        let digest = xxh3_64(&bytes).max(THIS_SEGMENT + 1);
+        (!bytes.is_empty()).then_some((SegmentName { digest, ..self.name }, bytes))
+    }
+}
+
+pub(super) fn read_block(
+    partition: PartitionId,
+    link: &Link,
+    stored: &[u8],
+) -> Result<Vec<TopicBatch>, String> {
+    let raw = Bytes::from(unpack(link, stored)?);
+    let read = |reader: &mut Reader| {
+        let found = PartitionId { topic: reader.number()?, index: reader.number()? };
+        let first = offset(reader)?;
+        let mut end = first;
+        let batches = reader.list(|reader| {
+            let batch = TopicBatch {
+                first: end,
+                count: reader.number()?,
+                epoch: Epoch(reader.number()?),
+                history: reader.number()?,
+                newest_timestamp_ms: reader.fixed()?.cast_signed(),
+                bytes: raw.slice_ref(reader.bytes()?),
+            };
+            end = batch.end();
+            Ok(batch)
+        })?;
+        let is_meant = (found, first, end) == (partition, link.first, link.end);
+        is_meant.then_some(batches).ok_or(Malformed("a block holds other records than its link"))
+    };
+    read(&mut Reader(&raw)).map_err(|error| error.to_string())
+}
+
+pub(super) fn read_index(link: &Link, stored: &[u8]) -> Result<Vec<Link>, String> {
+    let raw = unpack(link, stored)?;
+    let mut links = Link::read_all(&mut Reader(&raw)).map_err(|error| error.to_string())?;
+    links.iter_mut().for_each(|it| it.segment.complete(link.segment));
+    let span = links.first().zip(links.last()).map(|(first, last)| (first.first, last.end));
+    if span != Some((link.first, link.end)) || links.iter().any(|it| it.height >= link.height) {
+        return Err("an index holds other records than its link".into());
+    }
+    Ok(links)
+}
+
+fn unpack(link: &Link, stored: &[u8]) -> Result<Vec<u8>, String> {
+    if xxh3_64(stored) != link.checksum {
+        return Err("a piece of it fails its checksum".into());
+    }
+    let Some(rest) = stored.strip_prefix(&*[MAGIC, &[VERSION, link.height]].concat()) else {
+        return Err("a piece of it is in a format that this binary does not read".into());
+    };
+    let compressed = Reader(rest).bytes().map_err(|error| error.to_string())?;
+    zstd::bulk::decompress(compressed, link.raw_bytes as usize).map_err(|error| error.to_string())
+}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what building and testing Ledgerline needs, or says exactly how.
 #
-#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and curl, strace and unzip
+#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and curl, kcat, strace and unzip
 #
 # checks/operations/run.sh installs its own tools, such as Chromium.
 set -euo pipefail
@@ -28,6 +28,7 @@ command -v pkg-config >/dev/null || missing+=(pkg-config)
 if [ "${1:-}" != --build-only ]; then
   command -v java >/dev/null || missing+=(default-jre-headless)
   command -v curl >/dev/null || missing+=(curl)
+  command -v kcat >/dev/null || missing+=(kcat)
   command -v mvn >/dev/null || missing+=(maven)
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)
@@ -46,6 +47,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl strace unzip
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl kcat strace unzip
 TEXT
 exit 1

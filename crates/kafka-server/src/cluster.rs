@@ -1,0 +1,119 @@
+//! A ledger's nodes and topics, and the brokers and leaders that clients take them for.
+//!
+//! A leader is only advice here: any node takes any batch, and every replica serves the same bytes.
+//! So nodes need not agree on leaders, and a change of leader leaves the leader epoch as it is.
+
+use std::time::Duration;
+
+use kafka_protocol::messages::BrokerId;
+use ledgerline_protocol::topics::PartitionId;
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A node's broker ids begin at its number times this.
+pub(crate) const ID_STRIDE: u8 = 10;
+
+/// One node's view of the ledger.
+#[derive(Clone, Debug, Default)]
+pub struct Cluster {
+    /// The ledger's identity.
+    pub ledger: u64,
+    /// The nodes that serve topics.
+    pub nodes: Vec<Node>,
+    /// Every topic.
+    pub topics: Vec<Topic>,
+    /// How often the ledger has lost its tail. Clients see it as every partition's leader epoch.
+    pub history: u32,
+    /// How long records are kept.
+    pub retention: Duration,
+}
+
+/// A node that serves topics.
+#[derive(Clone, Debug)]
+pub struct Node {
+    /// It stays the same for as long as the node's address does.
+    pub number: u16,
+    /// Where clients reach it.
+    pub host: String,
+    /// Its port there.
+    pub port: u16,
+    /// Its zone, which clients see as its rack.
+    pub zone: Option<String>,
+    /// False as soon as it may be dead. Metadata then leaves it out.
+    pub is_up: bool,
+}
+
+/// A topic that the ledger serves.
+#[derive(Clone, Debug)]
+pub struct Topic {
+    /// Its number in a [`PartitionId`].
+    pub number: u32,
+    /// Its name.
+    pub name: String,
+    /// The stream that it belongs to, by which tokens are limited.
+    pub stream: String,
+    /// Whether clients may produce to it.
+    pub is_source: bool,
+    /// For each partition, the numbers of the nodes that hold it. The first that is up leads.
+    pub replicas: Vec<Vec<u16>>,
+    /// For each earlier history, where each partition ended in it. Later offsets were used again.
+    pub earlier_ends: Vec<Vec<u64>>,
+}
+
+impl Cluster {
+    pub(crate) fn name(&self) -> String {
+        format!("ledgerline-{:016x}", self.ledger)
+    }
+
+    pub(crate) fn leader_epoch(&self) -> i32 {
+        self.history.cast_signed()
+    }
+
+    pub(crate) fn topic(&self, name: &str) -> Option<&Topic> {
+        self.topics.iter().find(|topic| topic.name == name)
+    }
+
+    pub(crate) fn topic_id(&self, topic: &Topic) -> Uuid {
+        // Kafka reserves the ids 0 and 1.
+        Uuid::from_u64_pair(self.ledger, u64::from(topic.number) + 2)
+    }
+
+    pub(crate) fn node(&self, number: u16) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.number == number)
+    }
+
+    /// Every node that is up, under each of its `ids`.
+    pub(crate) fn brokers(&self, ids: u8) -> impl Iterator<Item = (BrokerId, &Node)> {
+        let nodes = self.nodes.iter().filter(|node| node.is_up);
+        nodes.flat_map(move |node| (0..ids).map(move |alias| (node.broker_id(alias), node)))
+    }
+
+    /// A partition's replicas, up or not, in their order of preference.
+    pub(crate) fn replicas(&self, topic: &Topic, index: usize, ids: u8) -> Vec<(BrokerId, &Node)> {
+        // A node's partitions take turns at its ids, and keep theirs when another node leads them.
+        let replicas = &topic.replicas[index];
+        let turn = topic.replicas[..index].iter().filter(|it| it.first() == replicas.first());
+        let alias = (turn.count() + topic.number as usize) % usize::from(ids);
+        let nodes = replicas.iter().filter_map(|&number| self.node(number));
+        nodes.map(|node| (node.broker_id(alias as u8), node)).collect()
+    }
+
+    /// By rendezvous hashing, so that a node's coming or going moves no other node's groups.
+    pub(crate) fn coordinator(&self, group: &str) -> Option<&Node> {
+        let nodes = self.nodes.iter().filter(|node| node.is_up);
+        nodes.max_by_key(|node| xxh3_64_with_seed(group.as_bytes(), node.number.into()))
+    }
+}
+
+impl Node {
+    pub(crate) fn broker_id(&self, alias: u8) -> BrokerId {
+        BrokerId(i32::from(self.number) * i32::from(ID_STRIDE) + i32::from(alias))
+    }
+}
+
+impl Topic {
+    pub(crate) fn partition(&self, index: i32) -> Option<PartitionId> {
+        let index = u32::try_from(index).ok().filter(|&it| (it as usize) < self.replicas.len())?;
+        Some(PartitionId { topic: self.number, index })
+    }
+}

@@ -1,0 +1,249 @@
+//! One client's requests in, and its responses out, in the same order.
+//!
+//! Kafka takes a connection's next request only when the last is answered, which caps a producer at
+//! one request for each commit. Here batches and group requests take effect as they arrive, and only
+//! their answers queue. Requests that read begin when all before them are answered, so they see those.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
+use kafka_protocol::messages::{
+    ApiKey, ApiVersionsRequest, SaslAuthenticateRequest, SaslHandshakeRequest,
+};
+use kafka_protocol::protocol::Encodable;
+
+use crate::access::Login;
+use crate::memory::Share;
+use crate::produce::{Flows, Producing};
+use crate::wire::{Body, Call, request_memory_bytes};
+use crate::{
+    Broker, Close, Grant, Response, Room, admin, fetch, groups, metadata, offsets, produce,
+};
+
+/// librdkafka sends each partition's batch in a request of its own, every 5 ms.
+const MOST_UNANSWERED: usize = 1024;
+/// A connection's own room for requests, so that no other client can hold up its heartbeats.
+pub(crate) const ALLOWANCE_BYTES: usize = 64 << 10;
+const MOST_LOGIN_BYTES: usize = 4 << 10;
+/// Kafka's own limit.
+const MOST_PRODUCE_BYTES: usize = 100 << 20;
+const MOST_OTHER_BYTES: usize = 4 << 20;
+
+/// One client's connection, without its socket.
+pub struct Connection {
+    broker: Arc<Broker>,
+    from: IpAddr,
+    login: Login,
+    allowance: Share,
+    flows: Flows,
+    /// Oldest first.
+    unanswered: VecDeque<(Pending, Room)>,
+    is_closing: bool,
+    is_librdkafka: bool,
+}
+
+enum Pending {
+    Produce(Producing),
+    Other(BoxFuture<'static, Result<Response, Close>>),
+}
+
+/// Who asks, for the handlers of requests.
+#[derive(Clone)]
+pub(crate) struct Asker {
+    pub broker: Arc<Broker>,
+    pub grant: Arc<Grant>,
+    pub version: i16,
+    pub is_librdkafka: bool,
+}
+
+impl Connection {
+    /// A connection from this address.
+    pub fn new(broker: Arc<Broker>, from: IpAddr) -> Connection {
+        Connection {
+            from,
+            login: Login::new(&broker.settings.tokens),
+            allowance: Share::new(ALLOWANCE_BYTES),
+            flows: Flows::new(&broker),
+            unanswered: VecDeque::new(),
+            is_closing: false,
+            is_librdkafka: false,
+            broker,
+        }
+    }
+
+    /// What the client may do, once it has logged in.
+    pub fn grant(&self) -> Option<&Arc<Grant>> {
+        if let Login::Granted(grant) = &self.login { Some(grant) } else { None }
+    }
+
+    /// Whether to read another request now.
+    pub fn wants_request(&self) -> bool {
+        !self.is_closing && self.unanswered.len() < MOST_UNANSWERED && self.flows.have_room()
+    }
+
+    /// Whether every request has had its response.
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    /// Gives a function that waits for room for a request, from its size and its first two bytes.
+    /// The rest of a request is read only then. It holds until the client's login next changes.
+    pub fn admission(
+        &self,
+    ) -> impl Fn(usize, [u8; 2]) -> BoxFuture<'static, Result<Room, Close>> + use<> {
+        let (broker, allowance, grant) =
+            (self.broker.clone(), self.allowance.clone(), self.grant().cloned());
+        move |size_bytes, key| {
+            let may_produce = grant.as_deref().is_some_and(produce::may_produce);
+            let is_produce = may_produce && i16::from_be_bytes(key) == ApiKey::Produce as i16;
+            let (share, most_bytes) = match (&grant, &broker.memory) {
+                (None, _) => return future::ready(admit_stranger(size_bytes)).boxed(),
+                (_, memory) if is_produce => (memory.produce.clone(), MOST_PRODUCE_BYTES),
+                (_, memory) => (memory.requests.clone(), MOST_OTHER_BYTES),
+            };
+            let bytes = request_memory_bytes(is_produce, size_bytes);
+            if size_bytes > most_bytes.min(share.bytes()) {
+                future::err(Close::TooLarge(size_bytes)).boxed()
+            } else if !is_produce && let Some(room) = allowance.try_take(bytes) {
+                future::ok(room).boxed()
+            } else {
+                async move { Ok(share.take(bytes).await) }.boxed()
+            }
+        }
+    }
+
+    /// Takes a request without its length, while one [is wanted](Self::wants_request).
+    pub fn handle_request(&mut self, frame: Bytes, room: Room) {
+        assert!(self.wants_request(), "the connection has no room for a request");
+        match self.begin(frame) {
+            Ok(pending) => self.unanswered.push_back((pending, room)),
+            Err(close) => self.close(close),
+        }
+        if matches!(self.login, Login::Refused) {
+            self.close(Close::Unauthenticated);
+        }
+    }
+
+    /// Takes no more requests, and ends the connection once the earlier ones are answered.
+    pub fn close(&mut self, why: Close) {
+        self.is_closing = true;
+        self.unanswered.push_back((Pending::Other(future::err(why).boxed()), Room::default()));
+    }
+
+    /// The oldest request's response. Poll again after each new request. After an error, close the
+    /// socket and call [`Connection::finish`].
+    pub fn poll_response(&mut self, context: &mut Context) -> Poll<Result<Response, Close>> {
+        let response = match self.unanswered.front_mut() {
+            None => return Poll::Pending,
+            Some((Pending::Other(response), _)) => ready!(response.poll_unpin(context)),
+            Some((Pending::Produce(producing), _)) => {
+                ready!(producing.poll_verdicts(context));
+                producing.answer(&mut self.flows, self.broker.clock.now())
+            }
+        };
+        self.unanswered.pop_front();
+        self.is_closing |= response.is_err();
+        Poll::Ready(response)
+    }
+
+    /// Waits for the batches that the ledger still holds, and keeps their room until then. Otherwise
+    /// clients that reconnect to a stalled ledger would fill its memory.
+    pub async fn finish(mut self) {
+        self.unanswered.retain(|(pending, _)| matches!(pending, Pending::Produce(_)));
+        while !self.is_idle() {
+            drop(future::poll_fn(|context| self.poll_response(context)).await);
+        }
+    }
+
+    fn begin(&mut self, frame: Bytes) -> Result<Pending, Close> {
+        let tokens = &self.broker.settings.tokens;
+        if let Login::Greeted { is_bare: true } = self.login {
+            self.login.authenticate(&frame, tokens);
+            let empty_frame = Response { bytes: BytesMut::zeroed(4), room: Room::default() };
+            return self.grant().map(|_| at_once(Ok(empty_frame))).ok_or(Close::Unauthenticated);
+        }
+        let call = Call::of(&frame)?;
+        if call.key == ApiKey::ApiVersions && !call.is_served() {
+            return Ok(at_once(call.answer_api_versions()));
+        } else if !call.is_served() {
+            return Err(Close::Unsupported(call.key as i16, call.version));
+        }
+        let mut body = call.body(frame)?;
+        match call.key {
+            ApiKey::ApiVersions => {
+                let ApiVersionsRequest { client_software_name, .. } = body.decode()?;
+                self.is_librdkafka = metadata::is_librdkafka(&client_software_name);
+                Ok(at_once(call.answer_api_versions()))
+            }
+            ApiKey::SaslHandshake => {
+                let SaslHandshakeRequest { mechanism, .. } = body.decode()?;
+                Ok(at_once(call.answer(&self.login.handshake(&mechanism, call.version))))
+            }
+            ApiKey::SaslAuthenticate => {
+                let SaslAuthenticateRequest { auth_bytes, .. } = body.decode()?;
+                Ok(at_once(call.answer(&self.login.authenticate(&auth_bytes, tokens))))
+            }
+            _ => self.dispatch(call, body),
+        }
+    }
+
+    fn dispatch(&mut self, call: Call, mut body: Body) -> Result<Pending, Close> {
+        let grant = self.grant().ok_or(Close::Unauthenticated)?.clone();
+        let asker = Asker {
+            broker: self.broker.clone(),
+            grant,
+            version: call.version,
+            is_librdkafka: self.is_librdkafka,
+        };
+        macro_rules! soon {
+            ($handler:path) => {
+                later(call, $handler(asker, body.decode()?))
+            };
+        }
+        Ok(match call.key {
+            ApiKey::Produce => {
+                Pending::Produce(Producing::begin(&asker, call, body.decode()?, &mut self.flows))
+            }
+            ApiKey::Fetch => Pending::Other(fetch::fetch(asker, call, body.decode()?).boxed()),
+            ApiKey::InitProducerId => soon!(produce::init_producer_id),
+            ApiKey::ListOffsets => soon!(offsets::list_offsets),
+            ApiKey::OffsetForLeaderEpoch => soon!(offsets::offset_for_leader_epoch),
+            ApiKey::Metadata => soon!(metadata::metadata),
+            ApiKey::DescribeCluster => soon!(metadata::describe_cluster),
+            ApiKey::FindCoordinator => soon!(metadata::find_coordinator),
+            ApiKey::DescribeConfigs => soon!(admin::describe_configs),
+            ApiKey::CreateTopics => soon!(admin::create_topics),
+            ApiKey::CreatePartitions => soon!(admin::create_partitions),
+            ApiKey::JoinGroup => {
+                let request = body.decode()?;
+                later(call, groups::join(&asker, request, &body.client_id, self.from))
+            }
+            ApiKey::SyncGroup => soon!(groups::sync),
+            ApiKey::Heartbeat => soon!(groups::heartbeat),
+            ApiKey::LeaveGroup => soon!(groups::leave),
+            ApiKey::OffsetCommit => soon!(groups::commit_offsets),
+            ApiKey::OffsetFetch => soon!(groups::fetch_offsets),
+            ApiKey::DescribeGroups => soon!(groups::describe),
+            ApiKey::ListGroups => soon!(groups::list),
+            key => return Err(Close::Unsupported(key as i16, call.version)),
+        })
+    }
+}
+
+/// A stranger's room comes with its seat.
+fn admit_stranger(size_bytes: usize) -> Result<Room, Close> {
+    (size_bytes <= MOST_LOGIN_BYTES).then(Room::default).ok_or(Close::TooLarge(size_bytes))
+}
+
+fn at_once(response: Result<Response, Close>) -> Pending {
+    Pending::Other(future::ready(response).boxed())
+}
+
+fn later(call: Call, body: impl Future<Output: Encodable> + Send + 'static) -> Pending {
+    Pending::Other(body.map(move |body| call.answer(&body)).boxed())
+}

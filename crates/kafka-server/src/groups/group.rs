@@ -1,0 +1,382 @@
+//! One consumer group, as a state machine. It speaks Kafka's classic protocol.
+//!
+//! ```text
+//! Loading → Empty ⇄ Joining → Advancing → Syncing → Stable → Joining …
+//! ```
+//!
+//! Each generation is written to the ledger before any member hears of it, and every write names
+//! the generation before. So of two nodes that both think they coordinate a group, only one gets on.
+//! One write is under way at a time, and the commits that come meanwhile share the next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use ledgerline_protocol::topics::PartitionId;
+
+use super::member::{
+    Answer, Caller, Description, Joined, Joiner, Member, MemberDescription, Request, refuse,
+};
+use crate::{Committed, GroupWrite, Membership};
+
+/// Consumers that start together then need only one rebalance.
+const FIRST_REBALANCE_DELAY: Duration = Duration::from_millis(300);
+/// An empty group stays in memory this long, for consumers that commit without joining.
+const LINGER: Duration = Duration::from_secs(60);
+/// What a group takes with no members, and a request that waits in one.
+pub(super) const OVERHEAD_BYTES: usize = 512;
+
+/// What the group wants of the ledger.
+pub(super) enum LedgerCall {
+    Read,
+    Write(GroupWrite),
+}
+
+#[derive(Default)]
+enum Phase {
+    /// The ledger's record has not come yet.
+    #[default]
+    Loading,
+    Empty,
+    /// Members are joining the next generation.
+    Joining {
+        not_before: Duration,
+        deadline: Duration,
+    },
+    /// They all have, and it is being written.
+    Advancing,
+    /// They wait for their leader's assignments.
+    Syncing {
+        deadline: Duration,
+    },
+    Stable,
+}
+
+#[derive(Default)]
+pub(super) struct Group {
+    phase: Phase,
+    generation: i32,
+    protocol_type: String,
+    protocol: String,
+    leader: String,
+    members: BTreeMap<String, Member>,
+    last_used: Duration,
+    /// Requests that came while it was loading, or while a generation was being written.
+    deferred: Vec<Request>,
+    /// The commits for the next write.
+    offsets: BTreeMap<PartitionId, Committed>,
+    committers: Vec<Answer<()>>,
+    call: Option<CallUnderWay>,
+}
+
+#[derive(Default)]
+struct CallUnderWay {
+    committers: Vec<Answer<()>>,
+    advances: bool,
+}
+
+impl Group {
+    pub fn handle_request(&mut self, request: Request, now: Duration) {
+        self.last_used = now;
+        let changes_members = matches!(request, Request::Join(..) | Request::Leave(..));
+        match (&self.phase, request) {
+            (Phase::Loading, request) => self.deferred.push(request),
+            (Phase::Advancing, request) if changes_members => self.deferred.push(request),
+            (_, Request::Join(joiner, answer)) => self.join(joiner, answer, now),
+            (_, Request::Sync(caller, assignments, answer)) => {
+                self.sync(&caller, assignments, answer, now)
+            }
+            (_, Request::Heartbeat(caller, answer)) => {
+                _ = answer.send(self.heartbeat(&caller, now))
+            }
+            (_, Request::Leave(caller, answer)) => _ = answer.send(self.leave(&caller, now)),
+            (_, Request::Commit(caller, offsets, answer)) => match self.may_commit(&caller, now) {
+                Ok(()) => {
+                    self.offsets.extend(offsets);
+                    self.committers.push(answer);
+                }
+                Err(error) => refuse(answer, error),
+            },
+            (_, Request::Describe(answer)) => _ = answer.send(Ok(self.describe())),
+        }
+        self.advance_if_ready(now);
+    }
+
+    /// The members of the ledger's newest generation keep it until they have joined the next.
+    pub fn handle_loaded(&mut self, membership: Membership, now: Duration) {
+        let members = membership.members.into_iter();
+        self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
+        (self.generation, self.protocol_type) = (membership.generation, membership.protocol_type);
+        (self.phase, self.call) = (Phase::Empty, None);
+        if !self.members.is_empty() {
+            self.rebalance(now);
+        }
+        self.resume(now);
+    }
+
+    pub fn handle_written(&mut self, now: Duration) {
+        let call = self.call.take().expect("a write was under way");
+        call.committers.into_iter().for_each(|answer| _ = answer.send(Ok(())));
+        if call.advances {
+            self.begin_generation(now);
+            self.resume(now);
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.deferred.retain(|request| !request.is_abandoned());
+        self.committers.retain(|answer| !answer.is_canceled());
+        let is_overdue = match self.phase {
+            Phase::Loading | Phase::Advancing => return,
+            Phase::Joining { deadline, .. } | Phase::Syncing { deadline } => now >= deadline,
+            Phase::Empty | Phase::Stable => false,
+        };
+        let before = self.members.len();
+        self.members
+            .retain(|_, member| member.is_waiting(now) || (!is_overdue && now < member.expires));
+        if self.members.len() < before {
+            self.rebalance(now);
+        }
+        self.advance_if_ready(now);
+    }
+
+    pub fn poll_call(&mut self) -> Option<LedgerCall> {
+        let advances = matches!(self.phase, Phase::Advancing);
+        if self.call.is_some() {
+            return None;
+        } else if matches!(self.phase, Phase::Loading) {
+            self.call = Some(CallUnderWay::default());
+            return Some(LedgerCall::Read);
+        } else if !advances && self.committers.is_empty() && self.offsets.is_empty() {
+            return None;
+        }
+        self.call =
+            Some(CallUnderWay { committers: std::mem::take(&mut self.committers), advances });
+        let next = advances.then(|| Membership {
+            generation: self.next_generation(),
+            protocol_type: self.protocol_type.clone(),
+            members: self.members.iter().map(|(id, it)| (id.clone(), it.record.clone())).collect(),
+        });
+        let offsets = std::mem::take(&mut self.offsets);
+        Some(LedgerCall::Write(GroupWrite { generation: self.generation, offsets, next }))
+    }
+
+    pub fn is_unused(&self, now: Duration) -> bool {
+        matches!(self.phase, Phase::Empty) && self.call.is_none() && now - self.last_used >= LINGER
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let members = self.members.values().map(Member::memory_bytes);
+        let offsets = self.offsets.values().map(|it| size_of::<Committed>() + it.metadata.len());
+        let waiting = members.chain(offsets).chain(self.deferred.iter().map(Request::memory_bytes));
+        OVERHEAD_BYTES * (1 + self.committers.len()) + waiting.sum::<usize>()
+    }
+
+    /// Kafka's name for its phase, unless it is still loading.
+    pub fn state(&self) -> Option<&'static str> {
+        Some(match self.phase {
+            Phase::Loading => return None,
+            Phase::Empty => "Empty",
+            Phase::Joining { .. } | Phase::Advancing => "PreparingRebalance",
+            Phase::Syncing { .. } => "CompletingRebalance",
+            Phase::Stable => "Stable",
+        })
+    }
+
+    fn resume(&mut self, now: Duration) {
+        std::mem::take(&mut self.deferred).into_iter().for_each(|it| self.handle_request(it, now));
+    }
+
+    fn next_generation(&self) -> i32 {
+        self.generation.checked_add(1).unwrap_or(1)
+    }
+
+    fn join(&mut self, joiner: Joiner, answer: Answer<Joined>, now: Duration) {
+        let Joiner { id, is_new, protocol_type, mut member } = joiner;
+        let instance = member.record.instance.clone();
+        let earlier = match is_new {
+            true => self.member_of(instance.as_deref()).cloned(),
+            false => match self.member(&id, instance.as_deref()) {
+                Ok(_) => Some(id.clone()),
+                Err(error) => return refuse(answer, error),
+            },
+        };
+        let others = || self.members.iter().filter(|(id, _)| Some(*id) != earlier.as_ref());
+        let is_shared = |name: &str| others().all(|(_, other)| other.supports(name));
+        let is_same_kind = others().next().is_none() || protocol_type == self.protocol_type;
+        if !is_same_kind || !member.protocols.iter().any(|(name, _)| is_shared(name)) {
+            return refuse(answer, ResponseError::InconsistentGroupProtocol);
+        }
+        let mut replaced = earlier.and_then(|id| self.members.remove(&id));
+        let error = if is_new {
+            ResponseError::FencedInstanceId
+        } else {
+            ResponseError::RebalanceInProgress
+        };
+        replaced.iter_mut().for_each(|member| member.turn_away(error));
+        (member.expires, member.is_new) = (now + member.record.session_timeout, is_new);
+        self.protocol_type = protocol_type;
+        // A static member that has restarted gets its partitions back, and disturbs nobody.
+        if let Some(replaced) = replaced.filter(|_| is_new && matches!(self.phase, Phase::Stable))
+            && member.has_same_wishes(&replaced, &self.protocol)
+        {
+            (member.assignment, member.is_new) = (replaced.assignment, false);
+            let _ = answer.send(Ok(self.joined(&id, Vec::new())));
+        } else {
+            member.joining = Some(answer);
+            self.members.insert(id, member);
+            return self.rebalance(now);
+        }
+        self.members.insert(id, member);
+    }
+
+    fn sync(
+        &mut self,
+        caller: &Caller,
+        assignments: Vec<(String, Bytes)>,
+        answer: Answer<Bytes>,
+        now: Duration,
+    ) {
+        if let Err(error) = self.heartbeat(caller, now) {
+            return refuse(answer, error);
+        }
+        self.members.get_mut(&caller.id).expect("it was just heard").syncing = Some(answer);
+        if matches!(self.phase, Phase::Syncing { .. }) && caller.id == self.leader {
+            for (id, assignment) in assignments {
+                self.members.entry(id).and_modify(|member| member.assignment = assignment);
+            }
+            self.phase = Phase::Stable;
+        }
+        if matches!(self.phase, Phase::Stable) {
+            self.members.values_mut().for_each(|member| member.send_assignment(now));
+        }
+    }
+
+    fn heartbeat(&mut self, caller: &Caller, now: Duration) -> Result<(), ResponseError> {
+        self.hear(caller, now)?;
+        match self.phase {
+            Phase::Joining { .. } | Phase::Advancing => Err(ResponseError::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    fn leave(&mut self, caller: &Caller, now: Duration) -> Result<(), ResponseError> {
+        // An operator names a static member by its instance alone.
+        let named = self.member_of(caller.instance.as_deref()).filter(|_| caller.id.is_empty());
+        let id = named.unwrap_or(&caller.id).clone();
+        self.member(&id, caller.instance.as_deref())?.turn_away(ResponseError::UnknownMemberId);
+        self.members.remove(&id);
+        self.rebalance(now);
+        Ok(())
+    }
+
+    /// Members commit while they join, before their partitions go to others.
+    fn may_commit(&mut self, caller: &Caller, now: Duration) -> Result<(), ResponseError> {
+        if caller.generation < 0 && caller.id.is_empty() && self.members.is_empty() {
+            return Ok(());
+        }
+        self.hear(caller, now)?;
+        match self.phase {
+            Phase::Advancing | Phase::Syncing { .. } => Err(ResponseError::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    fn hear(&mut self, caller: &Caller, now: Duration) -> Result<(), ResponseError> {
+        let generation = self.generation;
+        let member = self.member(&caller.id, caller.instance.as_deref())?;
+        if caller.generation != generation {
+            return Err(ResponseError::IllegalGeneration);
+        }
+        member.expires = now + member.record.session_timeout;
+        Ok(())
+    }
+
+    fn member(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, ResponseError> {
+        if self.member_of(instance).is_some_and(|current| current != id) {
+            return Err(ResponseError::FencedInstanceId);
+        }
+        self.members.get_mut(id).ok_or(ResponseError::UnknownMemberId)
+    }
+
+    fn member_of(&self, instance: Option<&str>) -> Option<&String> {
+        let instance = Some(instance?);
+        self.members
+            .iter()
+            .find(|(_, it)| it.record.instance.as_deref() == instance)
+            .map(|(id, _)| id)
+    }
+
+    fn rebalance(&mut self, now: Duration) {
+        let delay = match self.phase {
+            Phase::Joining { .. } => return,
+            Phase::Empty => FIRST_REBALANCE_DELAY,
+            _ => Duration::ZERO,
+        };
+        for answer in self.members.values_mut().filter_map(|member| member.syncing.take()) {
+            refuse(answer, ResponseError::RebalanceInProgress);
+        }
+        self.phase = Phase::Joining { not_before: now + delay, deadline: self.deadline(now) };
+    }
+
+    fn deadline(&self, now: Duration) -> Duration {
+        now + self.members.values().map(|it| it.record.rebalance_timeout).max().unwrap_or_default()
+    }
+
+    fn advance_if_ready(&mut self, now: Duration) {
+        if matches!(self.phase, Phase::Joining { not_before, .. } if now >= not_before)
+            && self.members.values().all(Member::has_joined)
+        {
+            self.phase = Phase::Advancing;
+        }
+    }
+
+    fn begin_generation(&mut self, now: Duration) {
+        self.generation = self.next_generation();
+        let Some((leader, first)) =
+            self.members.get_key_value(&self.leader).or(self.members.first_key_value())
+        else {
+            self.phase = Phase::Empty;
+            return;
+        };
+        let is_shared = |name: &&String| self.members.values().all(|member| member.supports(name));
+        let protocol = first.protocols.iter().map(|(name, _)| name).find(is_shared);
+        self.protocol = protocol.expect("each member joined with a protocol of all others").clone();
+        self.leader = leader.clone();
+        self.phase = Phase::Syncing { deadline: self.deadline(now) };
+        let mut everybody =
+            Vec::from_iter(self.members.iter().map(|(id, it)| it.describe(id, &self.protocol)));
+        let answers = self
+            .members
+            .iter_mut()
+            .filter_map(|(id, it)| Some((id.clone(), it.enter_generation(now)?)));
+        for (id, answer) in Vec::from_iter(answers) {
+            let members =
+                if id == self.leader { std::mem::take(&mut everybody) } else { Vec::new() };
+            let _ = answer.send(Ok(self.joined(&id, members)));
+        }
+    }
+
+    fn joined(&self, id: &str, members: Vec<MemberDescription>) -> Joined {
+        Joined {
+            id: id.into(),
+            generation: self.generation,
+            protocol_type: self.protocol_type.clone(),
+            protocol: self.protocol.clone(),
+            leader: self.leader.clone(),
+            members,
+        }
+    }
+
+    fn describe(&self) -> Description {
+        let protocol = if matches!(self.phase, Phase::Stable) { &self.protocol } else { "" };
+        Description {
+            state: self.state().unwrap_or_default(),
+            is_written: self.generation > 0,
+            protocol_type: self.protocol_type.clone(),
+            protocol: protocol.into(),
+            members: self.members.iter().map(|(id, it)| it.describe(id, protocol)).collect(),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The consumer groups that this node coordinates.
+//!
+//! Offsets, the generation and its members' ids are in the ledger, and the rest is in memory. There
+//! is one way out of any trouble: forget the group. Its waiting clients are told to look for their
+//! coordinator, and their next request loads it again.
+
+mod group;
+mod member;
+mod membership;
+mod positions;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{self, BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kafka_protocol::ResponseError;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use self::group::{Group, LedgerCall};
+use self::member::{Answer, Request};
+pub(crate) use self::membership::{describe, heartbeat, join, leave, list, sync};
+pub(crate) use self::positions::{commit_offsets, fetch_offsets};
+use crate::connection::Asker;
+use crate::{Broker, Membership};
+
+/// How often sessions and deadlines are looked at, while there is a group.
+const TICK: Duration = Duration::from_millis(100);
+
+pub(crate) struct Groups {
+    room_bytes: usize,
+    state: Mutex<State>,
+    touched: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each with a number of its own, by which a reply to a forgotten one is recognised.
+    groups: BTreeMap<String, (u64, Group)>,
+    /// Those that may want something of the ledger.
+    touched: BTreeSet<String>,
+    /// Exact at each tick, and too high between.
+    used_bytes: usize,
+}
+
+enum Replied {
+    Loaded(Membership),
+    Written,
+    /// Another node has written the group, or the ledger cannot say.
+    Failed,
+}
+
+impl Groups {
+    pub fn new(room_bytes: usize) -> Groups {
+        Groups { room_bytes, state: Mutex::default(), touched: Notify::new() }
+    }
+
+    pub async fn run(&self, broker: &Broker) {
+        let (mut calls, mut tick) = (FuturesUnordered::new(), None);
+        loop {
+            calls.extend(self.state.lock().calls(broker));
+            if tick.is_none() && !self.state.lock().groups.is_empty() {
+                tick = Some(broker.clock.sleep_until(broker.clock.now() + TICK));
+            }
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(tick.as_mut()) => {
+                    tick = None;
+                    self.state.lock().tick(broker);
+                }
+                Some((name, number, replied)) = calls.next() => {
+                    self.state.lock().handle_reply(name, number, replied, broker.clock.now());
+                }
+                () = self.touched.notified() => {}
+            }
+        }
+    }
+
+    fn hand_over(
+        &self,
+        broker: &Broker,
+        name: &str,
+        request: Request,
+    ) -> Result<(), ResponseError> {
+        let state = &mut *self.state.lock();
+        // A group that is loaded answers heartbeats at once, so those need no room.
+        let is_loaded = state.groups.get(name).is_some_and(|(_, group)| group.state().is_some());
+        if !(is_loaded && matches!(request, Request::Heartbeat(..) | Request::Describe(_))) {
+            let used_bytes = state.used_bytes + request.memory_bytes();
+            // Joiners leave a quarter to those who are in a group already.
+            let is_newcomer = matches!(&request, Request::Join(joiner, _) if joiner.is_new);
+            if used_bytes > self.room_bytes / 4 * if is_newcomer || !is_loaded { 3 } else { 4 } {
+                return Err(ResponseError::CoordinatorNotAvailable);
+            }
+            state.used_bytes = used_bytes;
+            state.touched.insert(name.into());
+            self.touched.notify_one();
+        }
+        let (_, group) =
+            state.groups.entry(name.into()).or_insert_with(|| (broker.serial(), Group::default()));
+        group.handle_request(request, broker.clock.now());
+        Ok(())
+    }
+
+    fn state_of(&self, name: &str) -> Option<&'static str> {
+        self.state.lock().groups.get(name)?.1.state()
+    }
+}
+
+impl State {
+    fn calls(&mut self, broker: &Broker) -> Vec<BoxFuture<'static, (String, u64, Replied)>> {
+        let call = |name: String| {
+            let (number, group) = self.groups.get_mut(&name)?;
+            let replied = match group.poll_call()? {
+                LedgerCall::Read => (broker.ledger.read_group(&name))
+                    .map(|it| it.map_or(Replied::Failed, |it| Replied::Loaded(it.membership)))
+                    .boxed(),
+                LedgerCall::Write(write) => (broker.ledger.write_group(&name, write))
+                    .map(|it| if it == Ok(true) { Replied::Written } else { Replied::Failed })
+                    .boxed(),
+            };
+            let number = *number;
+            Some(replied.map(move |replied| (name, number, replied)).boxed())
+        };
+        std::mem::take(&mut self.touched).into_iter().filter_map(call).collect()
+    }
+
+    fn handle_reply(&mut self, name: String, number: u64, replied: Replied, now: Duration) {
+        let Some((_, group)) = self.groups.get_mut(&name).filter(|it| it.0 == number) else {
+            return;
+        };
+        match replied {
+            Replied::Loaded(membership) => group.handle_loaded(membership, now),
+            Replied::Written => group.handle_written(now),
+            Replied::Failed => _ = self.groups.remove(&name),
+        }
+        self.touched.insert(name);
+    }
+
+    fn tick(&mut self, broker: &Broker) {
+        let (cluster, now) = (broker.ledger.cluster(), broker.clock.now());
+        self.groups
+            .retain(|name, (_, group)| broker.coordinates(&cluster, name) && !group.is_unused(now));
+        self.used_bytes = 0;
+        for (name, (_, group)) in &mut self.groups {
+            group.handle_tick(now);
+            self.used_bytes += group.memory_bytes();
+            self.touched.insert(name.clone());
+        }
+    }
+}
+
+/// Hands a request to its group at once, and gives the answer later.
+fn ask<T: Send + 'static>(
+    asker: &Asker,
+    group: &str,
+    request: impl FnOnce(Answer<T>) -> Result<Request, ResponseError>,
+) -> BoxFuture<'static, Result<T, ResponseError>> {
+    let (broker, (answer, answered)) = (&asker.broker, oneshot::channel());
+    let handed_over = asker.grant.check_group(group).and_then(|()| {
+        if !broker.coordinates(&broker.ledger.cluster(), group) {
+            return Err(ResponseError::NotCoordinator);
+        }
+        broker.groups.hand_over(broker, group, request(answer)?)
+    });
+    match handed_over {
+        Ok(()) => answered.map(|it| it.unwrap_or(Err(ResponseError::NotCoordinator))).boxed(),
+        Err(error) => future::err(error).boxed(),
+    }
+}

@@ -1,0 +1,162 @@
+//! All that the protocol asks of a ledger, and of a clock.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, select};
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::{Extent, PartitionId, ProducerId, Stamp, TopicBatch, Verdict};
+
+use crate::Cluster;
+
+/// The answer to a call. It may take as long as the ledger stalls, and may be dropped unread.
+pub type Reply<T> = BoxFuture<'static, Result<T, Unavailable>>;
+
+/// This node cannot answer. A write may or may not have taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unavailable;
+
+/// A ledger, as one of its nodes sees it. No method blocks.
+pub trait Ledger: Send + Sync {
+    /// The nodes and topics as they are now. It is asked for every request.
+    fn cluster(&self) -> Arc<Cluster>;
+
+    /// A recent epoch that is final. No batch that is produced from now on gets an earlier one.
+    fn epoch(&self) -> Epoch;
+
+    /// An id that [fits a client](ProducerId::to_kafka), and that no node has given out before.
+    fn new_producer(&self) -> Reply<ProducerId>;
+
+    /// Orders a batch. Any node takes any source partition.
+    ///
+    /// The batch is under way when this returns, whether or not the reply is ever polled. One
+    /// producer's batches for a partition are judged in the order of these calls, and the node sends
+    /// them again itself until they are. The reply comes only once its verdict is final.
+    fn produce(&self, batch: ProducedBatch) -> Reply<Verdict>;
+
+    /// The offsets that this node can serve. `None` if it does not hold the partition.
+    fn extent(&self, partition: PartitionId) -> Option<Extent>;
+
+    /// Ends once one of these partitions no longer ends here where the list says.
+    fn grown(&self, ends: Vec<(PartitionId, u64)>) -> BoxFuture<'static, ()>;
+
+    /// Consecutive batches, from the one that holds `offset`: the first, and more while they fit
+    /// into `most_bytes`. Empty if the offset is outside this node's extent.
+    fn read(
+        &self,
+        partition: PartitionId,
+        offset: u64,
+        most_bytes: usize,
+    ) -> Reply<Vec<TopicBatch>>;
+
+    /// The first batch in this node's extent with a record of this timestamp or a later one.
+    fn first_since(&self, partition: PartitionId, timestamp_ms: i64) -> Reply<Option<TopicBatch>>;
+
+    /// The partition's end in the whole ledger: final, and beyond every offset that any node had
+    /// shown before this call. Results share their events' offsets, so theirs is their source's.
+    fn end(&self, partition: PartitionId) -> Reply<u64>;
+
+    /// A consumer group, with every write that any node had confirmed before this call.
+    fn read_group(&self, group: &str) -> Reply<GroupRecord>;
+
+    /// Changes a group in one transaction. False, with no change, if its generation is another.
+    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<bool>;
+
+    /// Every group that has been written, with its membership.
+    fn groups(&self) -> Reply<BTreeMap<String, Membership>>;
+}
+
+/// A batch that has been checked, and whose every record can be read.
+#[derive(Clone, Debug)]
+pub struct ProducedBatch {
+    /// A partition of a source topic.
+    pub partition: PartitionId,
+    /// Its place in its producer's sequence.
+    pub stamp: Stamp,
+    /// The newest timestamp among its records.
+    pub newest_timestamp_ms: i64,
+    /// The batch as it was sent. It shares its request's buffer, so whoever keeps it beyond the
+    /// reply should copy it.
+    pub bytes: Bytes,
+}
+
+/// What the ledger keeps of a consumer group. One that was never written has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupRecord {
+    /// Its newest generation.
+    pub membership: Membership,
+    /// Where it stands in each partition.
+    pub offsets: BTreeMap<PartitionId, Committed>,
+}
+
+/// Who is in a generation. A node that takes a group over waits for them, so that they can commit
+/// what they have consumed before their partitions go to others.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Membership {
+    /// It rises by one with each rebalance.
+    pub generation: i32,
+    /// What kind of group it is, such as `consumer`.
+    pub protocol_type: String,
+    /// The members, by their ids.
+    pub members: BTreeMap<String, MemberRecord>,
+}
+
+/// What outlives its coordinator of a group's member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberRecord {
+    /// Its `group.instance.id`.
+    pub instance: Option<String>,
+    /// How long it may be silent.
+    pub session_timeout: Duration,
+    /// How long it may take to join again.
+    pub rebalance_timeout: Duration,
+}
+
+/// A group's position in one partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committed {
+    /// The next offset to consume.
+    pub offset: i64,
+    /// The leader epoch of the record before it, or -1.
+    pub leader_epoch: i32,
+    /// The consumer's own note.
+    pub metadata: String,
+}
+
+/// One transaction on a group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupWrite {
+    /// The generation that the group must have. This fences a coordinator that has been replaced.
+    pub generation: i32,
+    /// Offsets to set. The others stay.
+    pub offsets: BTreeMap<PartitionId, Committed>,
+    /// The next generation, if one begins.
+    pub next: Option<Membership>,
+}
+
+/// A monotonic clock.
+pub trait Clock: Send + Sync {
+    /// The time since some fixed moment.
+    fn now(&self) -> Duration;
+
+    /// Ends once [`Clock::now`] has reached `deadline`.
+    fn sleep_until(&self, deadline: Duration) -> BoxFuture<'static, ()>;
+}
+
+impl dyn Clock {
+    /// The outcome of `work`, unless the deadline comes first.
+    pub(crate) async fn before<T>(
+        &self,
+        deadline: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        // The timer is made only if the work has to wait.
+        match select(pin!(work), pin!(async { self.sleep_until(deadline).await })).await {
+            Either::Left((outcome, _)) => Some(outcome),
+            Either::Right(_) => None,
+        }
+    }
+}

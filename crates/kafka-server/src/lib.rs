@@ -1,0 +1,46 @@
+//! The server's side of Kafka's protocol, so that stock clients can talk straight to a ledger.
+//!
+//! It is no general broker. It stores nothing and numbers nothing: it checks requests, and turns
+//! them into calls of a [`Ledger`]. Topics are fixed, and there are no transactions.
+//!
+//! | part | is |
+//! | --- | --- |
+//! | [`Ledger`], [`Clock`] | all that the protocol needs from outside |
+//! | [`Cluster`] | a ledger's nodes and topics, as one node sees them |
+//! | [`Broker`] | what one node's connections share: memory, tokens and its consumer groups |
+//! | [`Connection`] | one client's requests in, and its responses out, in order |
+//! | [`serve`] | the only part with sockets: a tokio shell around those |
+//!
+//! Everything but [`serve`] has no socket, thread, clock or randomness of its own, and runs under
+//! any executor.
+//!
+//! Three rules keep clients from losing or doubling records. Overload delays answers and stops the
+//! reading, and is never an error. A batch whose outcome is unknown ends its connection, and gets no
+//! error code. And a replica that lags makes a consumer wait, and never says "out of range".
+
+mod access;
+mod admin;
+mod broker;
+mod cluster;
+mod connection;
+mod fetch;
+mod groups;
+mod ledger;
+mod listener;
+mod memory;
+mod metadata;
+mod offsets;
+mod produce;
+mod wire;
+
+pub use access::Grant;
+pub use broker::{Broker, Settings};
+pub use cluster::{Cluster, Node, Topic};
+pub use connection::Connection;
+pub use ledger::{
+    Clock, Committed, GroupRecord, GroupWrite, Ledger, MemberRecord, Membership, ProducedBatch,
+    Reply, Unavailable,
+};
+pub use listener::{TokioClock, serve};
+pub use memory::Room;
+pub use wire::{Close, Response};

@@ -1,0 +1,250 @@
+//! The tokio shell: accepts connections, bounds how many there are, and moves their bytes.
+//!
+//! A newcomer is a *stranger* until it has finished TLS and logged in, or sent its first bytes where
+//! there are no tokens. It then needs a *place*. While newcomers wait for one, idle connections give
+//! theirs up, and clients that may only read never hold more than three quarters.
+
+use std::io;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::{BoxFuture, poll_fn};
+use futures::{FutureExt, StreamExt, stream};
+use ledgerline_security::resources::share_of_files;
+use ledgerline_security::{Acceptor, Strangers, split};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::connection::ALLOWANCE_BYTES;
+use crate::produce::may_produce;
+use crate::{Broker, Clock, Close, Connection, Room};
+
+const BUFFER_BYTES: usize = 16 << 10;
+/// A connection's buffers, with those of TLS, and its allowance.
+const CONNECTION_BYTES: usize = 4 * BUFFER_BYTES + ALLOWANCE_BYTES;
+/// What an unfinished TLS handshake can hold.
+const STRANGER_BYTES: usize = 256 << 10;
+const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a request may take to arrive, or a response to leave, while it holds shared room.
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
+/// Kafka's own, which clients expect.
+const IDLE_PATIENCE: Duration = Duration::from_secs(600);
+/// While newcomers wait, a connection that has been idle this long is closed.
+const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// The clock of the current tokio runtime.
+pub struct TokioClock(Instant);
+
+impl Default for TokioClock {
+    fn default() -> Self {
+        TokioClock(Instant::now())
+    }
+}
+
+impl Clock for TokioClock {
+    fn now(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn sleep_until(&self, deadline: Duration) -> BoxFuture<'static, ()> {
+        sleep_until(self.0 + deadline).boxed()
+    }
+}
+
+struct Port {
+    broker: Arc<Broker>,
+    acceptor: Acceptor,
+    places: Arc<Semaphore>,
+    readers_places: Arc<Semaphore>,
+    crowded: Notify,
+    closing: CancellationToken,
+}
+
+/// Serves clients and [runs](Broker::run) the broker. `closing` ends every connection at once.
+pub async fn serve(
+    listener: TcpListener,
+    acceptor: Acceptor,
+    broker: Arc<Broker>,
+    closing: CancellationToken,
+) {
+    let places = (broker.memory.connections_bytes / CONNECTION_BYTES).clamp(1, share_of_files(8));
+    let seats = (broker.memory.strangers_bytes / STRANGER_BYTES).clamp(1, share_of_files(32));
+    let port = Arc::new(Port {
+        broker: broker.clone(),
+        acceptor,
+        places: Arc::new(Semaphore::new(places)),
+        readers_places: Arc::new(Semaphore::new(places - places / 4)),
+        crowded: Notify::new(),
+        closing: closing.clone(),
+    });
+    let accept = async {
+        let mut strangers = Strangers::new(seats);
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => {
+                    let greeting = greet(port.clone(), socket, from.ip());
+                    let greeting = timeout(STRANGER_PATIENCE, greeting);
+                    strangers.seat(from.ip(), || tokio::spawn(greeting).abort_handle()).await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a Kafka client's connection");
+                    sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+    };
+    closing.run_until_cancelled(async { tokio::join!(accept, broker.run()) }).await;
+}
+
+/// A stranger's errors are its own business, so they are not reported.
+async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let (reader, mut writer) = split(port.acceptor.secure(socket).await?);
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
+    let mut connection = Connection::new(port.broker.clone(), from);
+    reader.fill_buf().await?;
+    while connection.grant().is_none() {
+        let (frame, room) = read_request(&mut reader, &connection.admission()).await?;
+        connection.handle_request(frame, room);
+        while !connection.is_idle() {
+            let response = poll_fn(|context| connection.poll_response(context)).await;
+            writer.write_all(&response.map_err(io::Error::other)?.bytes).await?;
+            writer.flush().await?;
+        }
+    }
+    let is_reader = !connection.grant().is_some_and(|grant| may_produce(grant));
+    let readers_place = if is_reader { Some(port.place(&port.readers_places).await) } else { None };
+    let places = (readers_place, port.place(&port.places).await);
+    tokio::spawn(port.closing.clone().run_until_cancelled_owned(async move {
+        if let Err(error) = converse(&port, &mut connection, reader, writer).await {
+            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(Close::Unencodable(_)) => tracing::error!(%from, "{error}"),
+                _ => tracing::debug!(%from, "a Kafka client's connection has ended: {error}"),
+            }
+        }
+        drop(places);
+        connection.finish().await;
+    }));
+    Ok(())
+}
+
+impl Port {
+    async fn place(&self, among: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+        let mut place = pin!(among.clone().acquire_owned());
+        loop {
+            match timeout(IDLE_WHEN_CROWDED / 4, &mut place).await {
+                Ok(place) => return place.expect("the semaphore is never closed"),
+                Err(_) => self.crowded.notify_waiters(),
+            }
+        }
+    }
+}
+
+async fn converse(
+    port: &Port,
+    connection: &mut Connection,
+    reader: impl AsyncRead + Unpin,
+    writer: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    // As a stream, a read that is half done survives the other branches.
+    let admit = &connection.admission();
+    let next = |mut reader| async move { Some((read_request(&mut reader, admit).await, reader)) };
+    let mut requests = pin!(stream::unfold(reader, next));
+    let mut outbox = Outbox { writer, bytes: BytesMut::new(), rooms: Vec::new(), since: None };
+    let mut used = Instant::now();
+    let (mut look, mut crowded) =
+        (pin!(sleep(TRANSFER_PATIENCE)), Box::pin(port.crowded.notified()));
+    loop {
+        let is_idle = connection.is_idle() && outbox.since.is_none();
+        tokio::select! {
+            biased;
+            response = poll_fn(|it| connection.poll_response(it)), if outbox.bytes.len() < BUFFER_BYTES => {
+                used = Instant::now();
+                match response {
+                    Ok(response) => outbox.push(response.bytes, response.room, used),
+                    Err(close) => {
+                        timeout(TRANSFER_PATIENCE, outbox.send()).await??;
+                        return Err(io::Error::other(close));
+                    }
+                }
+            }
+            sent = outbox.send(), if outbox.since.is_some() => sent?,
+            Some(request) = requests.next(), if connection.wants_request() => match request {
+                Ok((frame, room)) => connection.handle_request(frame, room),
+                Err(error) => connection.close(error.downcast()?),
+            },
+            () = &mut crowded => {
+                if is_idle && used.elapsed() >= IDLE_WHEN_CROWDED {
+                    return Ok(());
+                }
+                crowded = Box::pin(port.crowded.notified());
+            }
+            () = &mut look => {
+                let is_stuck = outbox.since.is_some_and(|it| it.elapsed() >= TRANSFER_PATIENCE);
+                if is_stuck || (is_idle && used.elapsed() >= IDLE_PATIENCE) {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                look.as_mut().reset(Instant::now() + TRANSFER_PATIENCE / 4);
+            }
+        }
+    }
+}
+
+async fn read_request(
+    reader: &mut (impl AsyncRead + Unpin),
+    admit: &impl Fn(usize, [u8; 2]) -> BoxFuture<'static, Result<Room, Close>>,
+) -> io::Result<(Bytes, Room)> {
+    let (size_bytes, mut key) = (reader.read_u32().await? as usize, [0; 2]);
+    let key_bytes = size_bytes.min(key.len());
+    reader.read_exact(&mut key[..key_bytes]).await?;
+    let room = admit(size_bytes, key).await.map_err(io::Error::other)?;
+    let mut frame = Vec::with_capacity(size_bytes);
+    frame.extend_from_slice(&key[..key_bytes]);
+    let read_rest = async {
+        while let missing @ 1.. = size_bytes - frame.len() {
+            if reader.read_buf(&mut (&mut frame).limit(missing)).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
+            }
+        }
+        Ok(())
+    };
+    timeout(TRANSFER_PATIENCE, read_rest).await??;
+    Ok((frame.into(), room))
+}
+
+/// Responses on their way out. Small ones that are ready together share a write.
+struct Outbox<W> {
+    writer: W,
+    bytes: BytesMut,
+    rooms: Vec<Room>,
+    /// Since when something has been unsent.
+    since: Option<Instant>,
+}
+
+impl<W: AsyncWrite + Unpin> Outbox<W> {
+    fn push(&mut self, bytes: BytesMut, room: Room, now: Instant) {
+        if self.bytes.is_empty() {
+            self.bytes = bytes;
+        } else {
+            self.bytes.extend_from_slice(&bytes);
+        }
+        self.rooms.push(room);
+        self.since = Some(now);
+    }
+
+    /// It loses nothing if it is cancelled.
+    async fn send(&mut self) -> io::Result<()> {
+        self.writer.write_all_buf(&mut self.bytes).await?;
+        (self.bytes, self.rooms) = Default::default();
+        self.writer.flush().await?;
+        self.since = None;
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Metadata, DescribeCluster and FindCoordinator. None of them names a node that may be dead, as
+//! one stale answer costs some clients seconds.
+
+use std::collections::BTreeSet;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{
+    BrokerId, DescribeClusterRequest, DescribeClusterResponse, FindCoordinatorRequest,
+    FindCoordinatorResponse, MetadataRequest, MetadataResponse,
+};
+
+use crate::cluster::ID_STRIDE;
+use crate::connection::Asker;
+use crate::produce::NO_TRANSACTIONS;
+use crate::wire::text;
+use crate::{Cluster, Topic};
+
+const NOBODY: BrokerId = BrokerId(-1);
+const GROUP_KEY: i8 = 0;
+
+pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> MetadataResponse {
+    let cluster = asker.broker.ledger.cluster();
+    let ids = ids_per_node(&asker);
+    let brokers = cluster.brokers(ids).map(|(id, node)| {
+        let broker = MetadataResponseBroker::default().with_node_id(id).with_host(text(&node.host));
+        broker.with_port(node.port.into()).with_rack(node.zone.as_ref().map(text))
+    });
+    let mut visible = cluster.topics.iter().filter(|topic| asker.grant.covers(topic));
+    // In version 0 an empty list means all topics.
+    let topics = match request.topics.filter(|asks| asker.version > 0 || !asks.is_empty()) {
+        None => visible.by_ref().map(|topic| describe(&cluster, topic, ids)).collect(),
+        Some(asks) => {
+            let mut described = BTreeSet::new();
+            let answer = |ask: MetadataRequestTopic| {
+                // Java sends an empty name beside an id.
+                let found = match &ask.name {
+                    Some(name) if ask.topic_id.is_nil() => asker.grant.topic(&cluster, name),
+                    _ => (visible.clone().find(|it| cluster.topic_id(it) == ask.topic_id))
+                        .ok_or(ResponseError::UnknownTopicId),
+                };
+                let unknown = MetadataResponseTopic::default().with_topic_id(ask.topic_id);
+                match found {
+                    Ok(topic) => {
+                        described.insert(topic.number).then(|| describe(&cluster, topic, ids))
+                    }
+                    Err(error) => Some(
+                        unknown
+                            .with_error_code(error.code())
+                            .with_name(Some(ask.name.unwrap_or_default())),
+                    ),
+                }
+            };
+            asks.into_iter().filter_map(answer).collect()
+        }
+    };
+    MetadataResponse::default()
+        .with_cluster_id(Some(text(cluster.name())))
+        .with_controller_id(controller(&cluster))
+        .with_brokers(brokers.collect())
+        .with_topics(topics)
+}
+
+/// Other clients gain nothing from more ids. And librdkafka before 2.10, which is also when it began
+/// to ask in version 13, takes all ids at one address for one broker, and then never consumes.
+fn ids_per_node(asker: &Asker) -> u8 {
+    let gains = asker.is_librdkafka && asker.version >= 13;
+    if gains { asker.broker.settings.librdkafka_ids.clamp(1, ID_STRIDE) } else { 1 }
+}
+
+/// Whether a client that introduces itself by this name is librdkafka, or one of its bindings.
+pub(crate) fn is_librdkafka(software: &str) -> bool {
+    software.contains("rdkafka") || software.starts_with("confluent-kafka-")
+}
+
+/// There is none, but tools send their requests to it.
+fn controller(cluster: &Cluster) -> BrokerId {
+    cluster.brokers(1).next().map_or(NOBODY, |(id, _)| id)
+}
+
+fn describe(cluster: &Cluster, topic: &Topic, ids: u8) -> MetadataResponseTopic {
+    let partition = |index: usize| {
+        let replicas = cluster.replicas(topic, index, ids);
+        let those =
+            |is_up| Vec::from_iter(replicas.iter().filter(|it| it.1.is_up == is_up).map(|it| it.0));
+        let up = those(true);
+        MetadataResponsePartition::default()
+            .with_partition_index(index as i32)
+            .with_error_code(if up.is_empty() {
+                ResponseError::LeaderNotAvailable.code()
+            } else {
+                0
+            })
+            .with_leader_id(up.first().copied().unwrap_or(NOBODY))
+            .with_leader_epoch(cluster.leader_epoch())
+            .with_replica_nodes(replicas.iter().map(|(id, _)| *id).collect())
+            .with_isr_nodes(up)
+            .with_offline_replicas(those(false))
+    };
+    MetadataResponseTopic::default()
+        .with_name(Some(text(&topic.name).into()))
+        .with_topic_id(cluster.topic_id(topic))
+        .with_partitions((0..topic.replicas.len()).map(partition).collect())
+}
+
+pub(crate) async fn describe_cluster(
+    asker: Asker,
+    _: DescribeClusterRequest,
+) -> DescribeClusterResponse {
+    let cluster = asker.broker.ledger.cluster();
+    let brokers = cluster.brokers(1).map(|(id, node)| {
+        let broker =
+            DescribeClusterBroker::default().with_broker_id(id).with_host(text(&node.host));
+        broker.with_port(node.port.into()).with_rack(node.zone.as_ref().map(text))
+    });
+    DescribeClusterResponse::default()
+        .with_cluster_id(text(cluster.name()))
+        .with_controller_id(controller(&cluster))
+        .with_brokers(brokers.collect())
+}
+
+pub(crate) async fn find_coordinator(
+    asker: Asker,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
+    let cluster = asker.broker.ledger.cluster();
+    let found = match asker.grant.check_group(&request.key) {
+        _ if request.key_type != GROUP_KEY => Err(NO_TRANSACTIONS),
+        Err(error @ ResponseError::InvalidGroupId) => {
+            Err((error, "a group's name has 1 to 255 bytes"))
+        }
+        Err(error) => Err((error, "this token's groups begin with a stream's name and a dot")),
+        Ok(()) => (cluster.coordinator(&request.key))
+            .ok_or((ResponseError::CoordinatorNotAvailable, "no node is up")),
+    };
+    let response = FindCoordinatorResponse::default().with_error_message(None);
+    match found {
+        Ok(node) => response
+            .with_node_id(node.broker_id(0))
+            .with_host(text(&node.host))
+            .with_port(node.port.into()),
+        Err((error, why)) => response
+            .with_error_code(error.code())
+            .with_error_message(Some(text(why)))
+            .with_node_id(NOBODY)
+            .with_port(-1),
+    }
+}

@@ -1,0 +1,209 @@
+//! Produce and InitProducerId. A batch is checked, stamped and handed to the ledger as it arrives,
+//! without being copied. Every `acks` gets the same durability.
+
+mod flows;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::future::{MaybeDone, maybe_done};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::PartitionProduceData;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{
+    InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
+};
+use kafka_protocol::protocol::StrBytes;
+use ledgerline_config::security::Role;
+use ledgerline_kafka::{Produced, Refusal, Scratch};
+use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
+
+pub(crate) use self::flows::Flows;
+use crate::connection::Asker;
+use crate::wire::{Call, code};
+use crate::{Close, Cluster, Grant, ProducedBatch, Reply, Response};
+
+/// Every client gives up at once on this error.
+pub(crate) const NO_TRANSACTIONS: Failure = (
+    ResponseError::TransactionalIdAuthorizationFailed,
+    "a ledger takes no Kafka transactions; remove `transactional.id`, and keep idempotence on",
+);
+
+thread_local! {
+    /// A decoder can take megabytes, so connections share their thread's.
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// An error, and what it means here.
+pub(crate) type Failure = (ResponseError, &'static str);
+
+/// A produce request whose batches are with the ledger.
+pub(crate) struct Producing {
+    call: Call,
+    wants_answer: bool,
+    /// Each with its number of entries in `batches`.
+    topics: Vec<(TopicName, usize)>,
+    batches: Vec<(i32, Result<HandedOver, Failure>)>,
+    /// How many of the first batches need no more waiting.
+    settled: usize,
+}
+
+struct HandedOver {
+    partition: PartitionId,
+    stamp: Stamp,
+    verdict: MaybeDone<Reply<Verdict>>,
+}
+
+pub(crate) fn may_produce(grant: &Grant) -> bool {
+    grant.role >= Role::Write
+}
+
+impl Producing {
+    pub fn begin(asker: &Asker, call: Call, request: ProduceRequest, flows: &mut Flows) -> Self {
+        let (cluster, mut seen) = (asker.broker.ledger.cluster(), BTreeSet::new());
+        let mut hand_over = |name: &TopicName, data: PartitionProduceData| {
+            if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
+                return Err(NO_TRANSACTIONS);
+            } else if !(-1..=1).contains(&request.acks) {
+                return Err((ResponseError::InvalidRequiredAcks, "`acks` must be 0, 1 or all"));
+            }
+            let partition = source_partition(asker, &cluster, name, data.index)?;
+            if !seen.insert(partition) {
+                return Err((ResponseError::InvalidRequest, "the partition is listed twice"));
+            }
+            let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
+            let checked = SCRATCH.with_borrow_mut(|it| Produced::check(&bytes, limits, it));
+            let checked = checked.map_err(explain)?;
+            let (stamp, newest_timestamp_ms) =
+                (flows.stamp(partition, &checked), checked.newest_timestamp_ms);
+            let batch = ProducedBatch { partition, stamp, newest_timestamp_ms, bytes };
+            Ok(HandedOver {
+                partition,
+                stamp,
+                verdict: maybe_done(asker.broker.ledger.produce(batch)),
+            })
+        };
+        let (mut topics, mut batches) = (Vec::new(), Vec::new());
+        for topic in request.topic_data {
+            let (name, all) = (topic.name, topic.partition_data);
+            topics.push((name.clone(), all.len()));
+            batches.extend(all.into_iter().map(|data| (data.index, hand_over(&name, data))));
+        }
+        Producing { call, wants_answer: request.acks != 0, topics, batches, settled: 0 }
+    }
+
+    pub fn poll_verdicts(&mut self, context: &mut Context) -> Poll<()> {
+        while let Some((_, batch)) = self.batches.get_mut(self.settled) {
+            if let Ok(batch) = batch {
+                ready!(Pin::new(&mut batch.verdict).poll(context));
+            }
+            self.settled += 1;
+        }
+        Poll::Ready(())
+    }
+
+    /// Only once all verdicts are in.
+    pub fn answer(&mut self, flows: &mut Flows, now: Duration) -> Result<Response, Close> {
+        let (mut batches, mut response) = (self.batches.drain(..), ProduceResponse::default());
+        for (name, count) in self.topics.drain(..) {
+            let mut topic = TopicProduceResponse::default().with_name(name);
+            for (index, batch) in batches.by_ref().take(count) {
+                let outcome = match batch {
+                    Ok(batch) => batch.outcome(flows, now)?,
+                    Err(failure) => Err(failure),
+                };
+                let answer = PartitionProduceResponse::default().with_index(index);
+                topic.partition_responses.push(match outcome {
+                    Ok(offset) => answer.with_base_offset(offset.cast_signed()),
+                    Err((_, why)) if !self.wants_answer => return Err(Close::Refused(why.into())),
+                    Err((error, why)) => answer
+                        .with_base_offset(-1)
+                        .with_error_code(error.code())
+                        .with_error_message(Some(StrBytes::from_static_str(why))),
+                });
+            }
+            response.responses.push(topic);
+        }
+        if self.wants_answer { self.call.answer(&response) } else { Ok(Response::default()) }
+    }
+}
+
+impl HandedOver {
+    fn outcome(mut self, flows: &mut Flows, now: Duration) -> Result<Result<u64, Failure>, Close> {
+        let verdict = Pin::new(&mut self.verdict).take_output().expect("the verdict is in");
+        let verdict = verdict.map_err(|_| Close::UnknownOutcome)?;
+        let must_wait = matches!(verdict, Verdict::Gap | Verdict::Crowded);
+        let is_hopeless = flows.answered(self.partition, &self.stamp, must_wait, now);
+        // Every client retries this error as it is, without a new epoch or a look at metadata.
+        let retry = ResponseError::NotEnoughReplicas;
+        let out_of_order = ResponseError::OutOfOrderSequenceNumber;
+        Ok(Err(match verdict {
+            Verdict::Taken(offset) | Verdict::Repeat(Some(offset)) => return Ok(Ok(offset)),
+            // The connection's numbering is broken, and the client knows nothing of it.
+            _ if flows.is_own(&self.stamp) => return Err(Close::UnknownOutcome),
+            Verdict::Repeat(None) => {
+                (ResponseError::DuplicateSequenceNumber, "it was taken before")
+            }
+            Verdict::Gap if is_hopeless => (out_of_order, "an earlier batch is missing for good"),
+            Verdict::Gap => (retry, "an earlier batch of this producer has yet to arrive"),
+            Verdict::Crowded => (retry, "the partition has too many producers; reuse them"),
+            Verdict::OutOfOrder => (out_of_order, "it overlaps an earlier batch"),
+            Verdict::Fenced => (ResponseError::InvalidProducerEpoch, "a later epoch has begun"),
+        }))
+    }
+}
+
+fn source_partition(
+    asker: &Asker,
+    cluster: &Cluster,
+    name: &str,
+    index: i32,
+) -> Result<PartitionId, Failure> {
+    match asker.grant.partition(cluster, name, index) {
+        _ if !may_produce(&asker.grant) => {
+            Err((ResponseError::TopicAuthorizationFailed, "this needs a token of the role `write`"))
+        }
+        Err(error) => {
+            Err((error, "this client has no such partition; a ledger's topics are fixed"))
+        }
+        Ok((topic, _)) if !topic.is_source => {
+            Err((ResponseError::InvalidTopicException, "only the ledger writes to this topic"))
+        }
+        Ok((_, partition)) => Ok(partition),
+    }
+}
+
+fn explain(refusal: Refusal) -> Failure {
+    match refusal {
+        Refusal::Corrupt => (ResponseError::CorruptMessage, "the batch fails its checksum"),
+        Refusal::TooLarge => (
+            ResponseError::MessageTooLarge,
+            "the batch has too many bytes, as sent or once decompressed, or too many records",
+        ),
+        Refusal::OldFormat => (ResponseError::InvalidRecord, "only batches of format 2 are taken"),
+        Refusal::Transactional => NO_TRANSACTIONS,
+        Refusal::Invalid(why) => (ResponseError::InvalidRecord, why),
+    }
+}
+
+/// A producer that asks again gets a new id, as it does from Kafka.
+pub(crate) async fn init_producer_id(
+    asker: Asker,
+    request: InitProducerIdRequest,
+) -> InitProducerIdResponse {
+    let id = if request.transactional_id.is_some_and(|id| !id.is_empty()) {
+        Err(NO_TRANSACTIONS.0)
+    } else if !may_produce(&asker.grant) {
+        Err(ResponseError::ClusterAuthorizationFailed)
+    } else {
+        let id = asker.broker.ledger.new_producer().await.ok().and_then(ProducerId::to_kafka);
+        id.ok_or(ResponseError::CoordinatorLoadInProgress)
+    };
+    InitProducerIdResponse::default()
+        .with_error_code(code(&id))
+        .with_producer_id(id.unwrap_or(-1).into())
+        .with_producer_epoch(id.map_or(-1, |_| 0))
+}

@@ -1,0 +1,90 @@
+//! The port's bounds, with plain sockets.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+
+use ledgerline_config::security::Role;
+use ledgerline_kafka_server::Grant;
+use ledgerline_security::Acceptor;
+
+use crate::stage::{PATIENCE, Stage, wait_until};
+
+/// With this much a listener has 8 seats for strangers, and 32 places.
+const MEMORY_BYTES: usize = 16 << 20;
+const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
+
+pub fn connect(stage: &Stage) -> TcpStream {
+    let socket = TcpStream::connect(stage.address()).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+pub fn exchange(mut socket: &TcpStream, request: &[u8]) -> io::Result<Vec<u8>> {
+    socket.write_all(&[&(request.len() as u32).to_be_bytes(), request].concat())?;
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    let mut response = vec![0; u32::from_be_bytes(length) as usize];
+    socket.read_exact(&mut response).map(|()| response)
+}
+
+/// A connection that has logged in and has a place. In a flood it may take some attempts.
+fn log_in(stage: &Stage, token: &str) -> TcpStream {
+    let attempt = || {
+        let socket = connect(stage);
+        exchange(&socket, b"\0\x11\0\0\0\0\0\x01\0\0\0\x05PLAIN")?;
+        exchange(&socket, format!("\0\0{token}").as_bytes())?;
+        exchange(&socket, API_VERSIONS).map(|_| socket)
+    };
+    let mut socket = None;
+    wait_until("a client has logged in", || {
+        socket = attempt().ok();
+        socket.is_some()
+    });
+    socket.unwrap()
+}
+
+fn open_among(sockets: &[TcpStream]) -> usize {
+    let is_open = |socket: &&TcpStream| {
+        socket.set_nonblocking(true).unwrap();
+        let outcome = socket.peek(&mut [0]);
+        socket.set_nonblocking(false).unwrap();
+        outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    };
+    sockets.iter().filter(is_open).count()
+}
+
+fn small_stage() -> Stage {
+    let tokens = [("reader", Role::Read), ("writer", Role::Write)];
+    let tokens = tokens.map(|(token, role)| (token.into(), Grant { role, streams: None }));
+    Stage::with(Acceptor::default(), |it| {
+        (it.tokens, it.memory_bytes) = (tokens.to_vec(), MEMORY_BYTES)
+    })
+}
+
+#[test]
+fn silent_strangers_hold_few_sockets_and_keep_no_client_out() {
+    let stage = small_stage();
+    let strangers = Vec::from_iter((0..100).map(|_| connect(&stage)));
+    // The port has then been through all that came before.
+    let _client = log_in(&stage, "writer");
+    // A few may have lost their seats a moment ago, and not be closed yet.
+    assert!(open_among(&strangers) <= 3 * 8);
+}
+
+#[test]
+fn idle_clients_give_way_and_readers_leave_places_for_writers() {
+    let stage = small_stage();
+    let readers = Vec::from_iter((0..30).map(|_| log_in(&stage, "reader")));
+    wait_until("some readers are gone", || open_among(&readers) <= 24);
+    let writers = Vec::from_iter((0..40).map(|_| log_in(&stage, "writer")));
+    wait_until("the bound holds", || open_among(&readers) + open_among(&writers) <= 32);
+}
+
+#[test]
+fn a_request_past_the_limit_ends_its_connection_before_it_is_sent() {
+    let stage = small_stage();
+    for mut socket in [connect(&stage), log_in(&stage, "writer")] {
+        socket.write_all(b"\x7f\xff\xff\xff\0\0").unwrap();
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    }
+}

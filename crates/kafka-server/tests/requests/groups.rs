@@ -1,0 +1,271 @@
+//! Consumer groups.
+
+use bytes::Bytes;
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::leave_group_request::MemberIdentity;
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+
+use crate::rig::*;
+
+pub const GROUP: &str = "audit";
+/// A subscription of version 0 to the topic `t`.
+const SUBSCRIPTION: &[u8] = b"\0\0\0\0\0\x01\0\x01t\xff\xff\xff\xff";
+
+pub fn find(group: &str) -> FindCoordinatorRequest {
+    FindCoordinatorRequest::default().with_key(text(group))
+}
+
+pub fn join(id: &str) -> JoinGroupRequest {
+    let protocol = JoinGroupRequestProtocol::default().with_name(text("range"));
+    JoinGroupRequest::default()
+        .with_group_id(text(GROUP))
+        .with_member_id(text(id))
+        .with_session_timeout_ms(10_000)
+        .with_rebalance_timeout_ms(60_000)
+        .with_protocol_type(text("consumer"))
+        .with_protocols(vec![protocol.with_metadata(Bytes::from_static(SUBSCRIPTION))])
+}
+
+/// Each member is assigned its own id.
+pub fn sync(joined: &JoinGroupResponse) -> SyncGroupRequest {
+    let assignments = joined.members.iter().map(|member| {
+        let assignment =
+            SyncGroupRequestAssignment::default().with_member_id(member.member_id.clone());
+        assignment.with_assignment(member.member_id.to_string().into())
+    });
+    let request = SyncGroupRequest::default()
+        .with_group_id(text(GROUP))
+        .with_assignments(assignments.collect());
+    request.with_member_id(joined.member_id.clone()).with_generation_id(joined.generation_id)
+}
+
+pub fn commit(group: &str, id: &str, generation: i32, offset: i64) -> OffsetCommitRequest {
+    let partition = OffsetCommitRequestPartition::default().with_committed_offset(offset);
+    let topic = OffsetCommitRequestTopic::default()
+        .with_name(text(RESULTS))
+        .with_partitions(vec![partition]);
+    let request =
+        OffsetCommitRequest::default().with_group_id(text(group)).with_topics(vec![topic]);
+    request.with_member_id(text(id)).with_generation_id_or_member_epoch(generation)
+}
+
+pub fn offsets_of(group: &str) -> OffsetFetchRequest {
+    OffsetFetchRequest::default().with_group_id(text(group)).with_topics(None)
+}
+
+pub fn coordinator(rig: &Rig) -> u16 {
+    (rig.connect(0).ask(3, &find(GROUP)).node_id.0 / 10) as u16
+}
+
+fn committed(rig: &Rig) -> i64 {
+    rig.connect(0).ask(7, &offsets_of(GROUP)).topics[0].partitions[0].committed_offset
+}
+
+fn describe(rig: &Rig) -> (String, usize) {
+    let request = DescribeGroupsRequest::default().with_groups(vec![text(GROUP)]);
+    let group = &rig.connect(coordinator(rig)).ask(5, &request).groups[0];
+    (group.group_state.to_string(), group.members.len())
+}
+
+struct Consumer<'r> {
+    client: Client<'r>,
+    joined: JoinGroupResponse,
+    instance: Option<&'static str>,
+}
+
+impl<'r> Consumer<'r> {
+    fn new(rig: &'r Rig) -> Consumer<'r> {
+        Consumer {
+            client: rig.connect(coordinator(rig)),
+            joined: Default::default(),
+            instance: None,
+        }
+    }
+
+    fn join(&mut self) {
+        let request = join(&self.joined.member_id).with_group_instance_id(self.instance.map(text));
+        self.client.send(9, &request);
+    }
+
+    fn heartbeat(&mut self) -> Result<(), ResponseError> {
+        let request = HeartbeatRequest::default()
+            .with_group_id(text(GROUP))
+            .with_member_id(self.joined.member_id.clone())
+            .with_group_instance_id(self.instance.map(text))
+            .with_generation_id(self.joined.generation_id);
+        outcome(self.client.ask(4, &request).error_code)
+    }
+
+    fn commit(&mut self, offset: i64) -> Result<(), ResponseError> {
+        let request = commit(GROUP, &self.joined.member_id, self.joined.generation_id, offset);
+        outcome(self.client.ask(8, &request).topics[0].partitions[0].error_code)
+    }
+}
+
+/// Takes consumers that have all asked to join through to their assignments. Returns the generation.
+fn settle(rig: &Rig, consumers: &mut [&mut Consumer]) -> i32 {
+    rig.commit();
+    rig.pass(400);
+    consumers.iter_mut().for_each(|it| it.joined = it.client.receive());
+    assert_eq!(consumers.iter().map(|it| it.joined.members.len()).sum::<usize>(), consumers.len());
+    consumers.iter_mut().rev().for_each(|it| it.client.send(5, &sync(&it.joined)));
+    for consumer in consumers.iter_mut() {
+        let assignment = consumer.client.receive::<SyncGroupResponse>().assignment;
+        assert_eq!(assignment, consumer.joined.member_id.as_bytes());
+        assert_eq!(consumer.heartbeat(), Ok(()));
+    }
+    consumers[0].joined.generation_id
+}
+
+fn pair(rig: &Rig) -> (Consumer<'_>, Consumer<'_>) {
+    let (mut first, mut second) = (Consumer::new(rig), Consumer::new(rig));
+    second.instance = Some("second");
+    [&mut first, &mut second].into_iter().for_each(Consumer::join);
+    assert_eq!(settle(rig, &mut [&mut first, &mut second]), 1);
+    (first, second)
+}
+
+#[test]
+fn members_commit_before_a_rebalance_and_are_fenced_after_it() {
+    let rig = Rig::new();
+    assert_eq!(describe(&rig), ("Dead".into(), 0));
+    let ((mut first, mut second), mut third) = (pair(&rig), Consumer::new(&rig));
+    third.join();
+    assert_eq!((first.heartbeat(), first.commit(5)), (Err(RebalanceInProgress), Ok(())));
+    [&mut first, &mut second].into_iter().for_each(Consumer::join);
+    // Nobody hears of a generation before it is durable.
+    rig.pass(400);
+    first.client.assert_waiting();
+    assert_eq!(settle(&rig, &mut [&mut first, &mut second, &mut third]), 2);
+    first.joined.generation_id = 1;
+    assert_eq!(
+        (first.commit(6), Consumer::new(&rig).commit(7)),
+        (Err(IllegalGeneration), Err(UnknownMemberId))
+    );
+    assert_eq!((committed(&rig), describe(&rig)), (5, ("Stable".into(), 3)));
+}
+
+#[test]
+fn pipelined_commits_share_writes_and_the_last_one_counts() {
+    let rig = Rig::new();
+    let mut client = rig.connect(coordinator(&rig));
+    (0..50).for_each(|offset| client.send(8, &commit(GROUP, "", -1, 100 - offset)));
+    rig.commit();
+    client.assert_waiting();
+    for _ in 0..50 {
+        assert_eq!(client.receive::<OffsetCommitResponse>().topics[0].partitions[0].error_code, 0);
+    }
+    assert_eq!(rig.ledger.state.lock().now.epoch.0, 2);
+    assert_eq!((committed(&rig), describe(&rig)), (51, ("Empty".into(), 0)));
+}
+
+#[test]
+fn a_new_coordinator_lets_the_members_commit_so_that_nobody_is_rewound() {
+    let rig = Rig::new();
+    let ((mut first, mut second), old) = (pair(&rig), coordinator(&rig));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
+    assert_eq!(first.heartbeat(), Err(NotCoordinator));
+    [&mut first, &mut second].into_iter().for_each(|it| it.client = rig.connect(coordinator(&rig)));
+    assert_eq!(first.heartbeat(), Err(RebalanceInProgress));
+    first.join();
+    rig.pass(5000);
+    assert_eq!((second.heartbeat(), second.commit(9)), (Err(RebalanceInProgress), Ok(())));
+    first.client.assert_waiting();
+    second.join();
+    assert_eq!((settle(&rig, &mut [&mut first, &mut second]), committed(&rig)), (2, 9));
+}
+
+#[test]
+fn a_coordinator_that_was_replaced_unawares_confirms_no_commit() {
+    let rig = Rig::new();
+    let (mut first, _second) = pair(&rig);
+    assert_eq!(first.commit(3), Ok(()));
+    let elsewhere = Membership { generation: 2, ..Membership::default() };
+    rig.ledger.state.lock().groups.get_mut(GROUP).unwrap().membership = elsewhere;
+    assert_eq!([first.commit(4), first.commit(4)], [Err(NotCoordinator), Err(UnknownMemberId)]);
+    assert_eq!(committed(&rig), 3);
+}
+
+#[test]
+fn a_member_that_is_silent_or_will_not_join_or_has_hung_up_is_dropped() {
+    let rig = Rig::new();
+    let (mut first, mut second) = pair(&rig);
+    rig.pass(9000);
+    assert_eq!(first.heartbeat(), Ok(()));
+    rig.pass(1000);
+    assert_eq!(
+        (first.heartbeat(), second.heartbeat()),
+        (Err(RebalanceInProgress), Err(UnknownMemberId))
+    );
+    Consumer::new(&rig).join();
+    let mut third = Consumer::new(&rig);
+    third.join();
+    for _ in 0..12 {
+        assert_eq!(first.heartbeat(), Err(RebalanceInProgress));
+        third.client.assert_waiting();
+        rig.pass(5000);
+    }
+    assert_eq!((settle(&rig, &mut [&mut third]), first.heartbeat()), (2, Err(UnknownMemberId)));
+}
+
+#[test]
+fn a_group_that_all_have_left_makes_no_later_coordinator_wait() {
+    let rig = Rig::new();
+    let (mut first, _second) = pair(&rig);
+    let by_id = MemberIdentity::default().with_member_id(first.joined.member_id.clone());
+    let by_instance = MemberIdentity::default().with_group_instance_id(Some(text("second")));
+    let leavers = vec![by_id.clone(), by_instance, MemberIdentity::default()];
+    let left = first
+        .client
+        .ask(5, &LeaveGroupRequest::default().with_group_id(text(GROUP)).with_members(leavers));
+    assert_eq!(
+        Vec::from_iter(left.members.iter().map(|it| outcome(it.error_code))),
+        [Ok(()), Ok(()), Err(UnknownMemberId)]
+    );
+    let old = usize::from(coordinator(&rig));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[old].is_up = false);
+    let mut third = Consumer::new(&rig);
+    third.join();
+    assert_eq!(settle(&rig, &mut [&mut third]), 3);
+}
+
+#[test]
+fn a_static_member_restarts_without_a_rebalance_and_fences_its_past() {
+    let rig = Rig::new();
+    let (mut first, mut second) = pair(&rig);
+    let mut again = Consumer { instance: Some("second"), ..Consumer::new(&rig) };
+    again.join();
+    again.joined = again.client.receive();
+    assert_eq!(
+        again.client.ask(5, &sync(&again.joined)).assignment,
+        second.joined.member_id.as_bytes()
+    );
+    assert_eq!(
+        [&mut first, &mut again, &mut second].map(Consumer::heartbeat),
+        [Ok(()), Ok(()), Err(FencedInstanceId)]
+    );
+}
+
+#[test]
+fn a_joiner_that_does_not_fit_is_refused_and_disturbs_nobody() {
+    let rig = Rig::with(|settings| settings.memory_bytes = 16 << 20);
+    let (mut first, _second) = pair(&rig);
+    let (mut other, mut huge) = (join(""), join(""));
+    other.protocols[0].name = text("sticky");
+    huge.protocols[0].metadata = vec![0; 800_000].into();
+    let cases = [
+        (other, InconsistentGroupProtocol),
+        (join("").with_protocol_type(text("connect")), InconsistentGroupProtocol),
+        (join("").with_session_timeout_ms(0), InvalidSessionTimeout),
+        (join("").with_group_id(text("")), InvalidGroupId),
+        (join("nobody"), UnknownMemberId),
+        (huge, CoordinatorNotAvailable),
+    ];
+    for (request, error) in cases {
+        assert_eq!(outcome(rig.connect(coordinator(&rig)).ask(9, &request).error_code), Err(error));
+    }
+    assert_eq!(first.heartbeat(), Ok(()));
+}

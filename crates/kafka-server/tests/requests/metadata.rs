@@ -1,0 +1,74 @@
+//! What clients are told of the cluster, and what they may not do to it.
+
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+
+use crate::rig::*;
+
+pub fn metadata(names: &[&str]) -> MetadataRequest {
+    let topics =
+        names.iter().map(|name| MetadataRequestTopic::default().with_name(Some(text(name))));
+    MetadataRequest::default().with_topics(Some(topics.collect()))
+}
+
+#[test]
+fn metadata_spreads_partitions_over_a_nodes_ids_and_names_no_node_that_may_be_dead() {
+    let rig = Rig::with(|settings| settings.librdkafka_ids = 2);
+    let look_as = |software, version| {
+        let mut client = rig.connect(1);
+        client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text(software)));
+        let response = client.ask(version, &metadata(&[SOURCE, SOURCE]));
+        assert_eq!(response.topics.len(), 1);
+        let brokers = response
+            .brokers
+            .iter()
+            .map(|it| format!("{}@{}", it.node_id.0, it.rack.as_ref().unwrap()));
+        let leaders = response.topics[0].partitions.iter().map(|it| it.leader_id.0);
+        (Vec::from_iter(brokers).join(" "), Vec::from_iter(leaders))
+    };
+    for (software, version) in [("apache-kafka-java", 13), ("librdkafka", 12)] {
+        assert_eq!(look_as(software, version).1, [0, 10, 20, 0, 10, 20]);
+    }
+    let look = || look_as("librdkafka", 13);
+    assert_eq!(look(), ("0@z0 1@z0 10@z1 11@z1 20@z2 21@z2".into(), vec![0, 10, 20, 1, 11, 21]));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[0].is_up = false);
+    assert_eq!(look(), ("10@z1 11@z1 20@z2 21@z2".into(), vec![10, 10, 20, 11, 11, 21]));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[2].is_up = false);
+    assert_eq!(look().1, [10, 10, -1, 11, 11, -1]);
+}
+
+#[test]
+fn what_a_ledger_does_not_do_gets_its_error_at_once() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let create = |name| {
+        CreateTopicsRequest::default()
+            .with_topics(vec![CreatableTopic::default().with_name(text(name))])
+    };
+    let more = CreatePartitionsTopic::default().with_name(text(SOURCE)).with_count(7);
+    let transactional = InitProducerIdRequest::default().with_transactional_id(Some(text("t")));
+    let errors = [
+        (client.ask(12, &metadata(&["other"])).topics[0].error_code, UnknownTopicOrPartition),
+        (client.ask(7, &create("other")).topics[0].error_code, PolicyViolation),
+        (client.ask(7, &create(SOURCE)).topics[0].error_code, TopicAlreadyExists),
+        (
+            client.ask(3, &CreatePartitionsRequest::default().with_topics(vec![more])).results[0]
+                .error_code,
+            PolicyViolation,
+        ),
+        (client.ask(4, &transactional).error_code, TransactionalIdAuthorizationFailed),
+        (
+            client.ask(3, &FindCoordinatorRequest::default().with_key_type(1)).error_code,
+            TransactionalIdAuthorizationFailed,
+        ),
+    ];
+    errors.into_iter().for_each(|(code, error)| assert_eq!(outcome(code), Err(error)));
+    assert_eq!(rig.ledger.state.lock().now.epoch.0, 0);
+
+    // An ApiVersions of version 99 is answered in version 0.
+    client.send_frame(vec![0, 18, 0, 99, 0, 0, 0, 1].into());
+    assert_eq!(client.next().unwrap().bytes[8..10], UnsupportedVersion.code().to_be_bytes());
+    client.send(1, &DeleteTopicsRequest::default());
+    assert_eq!(client.next().unwrap_err(), Close::Unsupported(20, 1));
+}

@@ -1,0 +1,203 @@
+//! Producing.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use ledgerline_kafka::{BatchWriter, Compression};
+
+use crate::rig::*;
+
+fn new_producer(client: &mut Client) -> i64 {
+    client.ask(4, &InitProducerIdRequest::default().with_transactional_id(None)).producer_id.0
+}
+
+fn numbered(producer: i64, sequence: i32) -> Bytes {
+    batch(&[&sequence.to_string()], 0, Some((producer, sequence)))
+}
+
+/// A batch with some bytes changed, and its checksum made right again.
+pub fn forged(batch: &Bytes, edits: &[(usize, u8)]) -> Bytes {
+    let mut bytes = batch.to_vec();
+    edits.iter().for_each(|&(at, byte)| bytes[at] = byte);
+    let checksum = crc_fast::crc32_iscsi(&bytes[21..]);
+    bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
+    bytes.into()
+}
+
+#[test]
+fn a_pipeline_shares_one_commit_and_is_answered_only_after_it_and_in_order() {
+    let rig = Rig::new();
+    // This node holds no replica of the partition.
+    let mut client = rig.connect(2);
+    (0..20).for_each(|n| client.send(9, &produce(SOURCE, 0, plain(&n.to_string()))));
+    client.send(9, &produce("other", 0, plain("")));
+    assert_eq!(rig.ledger.uncommitted(), 20);
+    client.assert_waiting();
+    (0..20).for_each(|n| assert_eq!(client.acknowledgement(), Ok(n)));
+    assert_eq!(client.acknowledgement(), Err(UnknownTopicOrPartition));
+    assert_eq!(rig.ledger.state.lock().now.epoch.0, 1);
+    assert_eq!(rig.ledger.values(0), Vec::from_iter((0..20).map(|n| n.to_string())));
+}
+
+#[test]
+fn a_batch_reaches_the_ledger_without_a_copy() {
+    let rig = Rig::new();
+    let (mut client, frame) = (rig.connect(0), frame(1, 9, &produce(SOURCE, 0, plain("a"))));
+    client.send_frame(frame.clone());
+    rig.commit();
+    let kept = rig.ledger.node(0).read(source(0), 0, 1).now_or_never().unwrap().unwrap();
+    assert!(frame.as_ptr_range().contains(&kept[0].bytes.as_ptr()));
+}
+
+#[test]
+fn a_batch_in_doubt_gets_no_error_and_counts_once_at_another_node() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let producer = new_producer(&mut client);
+    rig.ledger.state.lock().mishaps.insert(0, Mishap::InDoubt);
+    client.send(9, &produce(SOURCE, 0, numbered(producer, 0)));
+    assert_eq!(client.next().unwrap_err(), Close::UnknownOutcome);
+    assert_eq!(rig.connect(1).produce(SOURCE, 0, numbered(producer, 0)), Ok(0));
+    assert_eq!(rig.ledger.values(0), ["0"]);
+}
+
+#[test]
+fn a_batch_that_overtakes_another_is_to_be_retried() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let producer = new_producer(&mut client);
+    for first in [0, 2] {
+        let mut send = |sequence| client.produce(SOURCE, 0, numbered(producer, sequence));
+        (0..2).for_each(|_| assert_eq!(send(first + 1), Err(NotEnoughReplicas)));
+        assert_eq!([send(first), send(first + 1)], [Ok(first.into()), Ok(i64::from(first) + 1)]);
+    }
+}
+
+#[test]
+fn a_gap_becomes_final_only_after_both_retries_and_time() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let producer = new_producer(&mut client);
+    let mut send = |index| client.produce(SOURCE, index, numbered(producer, 7));
+    (0..20).for_each(|_| assert_eq!(send(0), Err(NotEnoughReplicas)));
+    assert_eq!(send(1), Err(NotEnoughReplicas));
+    rig.pass(30_000);
+    assert_eq!([send(0), send(1)], [Err(OutOfOrderSequenceNumber), Err(NotEnoughReplicas)]);
+}
+
+#[test]
+fn a_forgotten_producer_resumes_with_its_oldest_batch_and_no_other() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let producer = new_producer(&mut client);
+    assert_eq!(client.produce(SOURCE, 0, numbered(producer, 0)), Ok(0));
+    assert_eq!(client.produce(SOURCE, 0, plain("before")), Ok(1));
+    rig.ledger.state.lock().now.time.0 += 100 * 3600 * 1000;
+    let mut send = |sequence| client.produce(SOURCE, 0, numbered(producer, sequence));
+    assert_eq!([send(2), send(1), send(2), send(2)], [Err(NotEnoughReplicas); 4]);
+    assert_eq!([send(1), send(2)], [Ok(2), Ok(3)]);
+    assert_eq!(client.produce(SOURCE, 0, plain("after")), Ok(4));
+}
+
+#[test]
+fn a_forgotten_producers_later_batch_does_not_resume_while_an_earlier_one_is_unanswered() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    let producer = new_producer(&mut client);
+    assert_eq!(client.produce(SOURCE, 0, numbered(producer, 0)), Ok(0));
+    rig.ledger.state.lock().now.time.0 += 100 * 3600 * 1000;
+    assert_eq!(client.produce(SOURCE, 0, numbered(producer, 2)), Err(NotEnoughReplicas));
+    for expected in [[Err(NotEnoughReplicas); 2], [Ok(1), Ok(2)]] {
+        (1..=2).for_each(|n| client.send(9, &produce(SOURCE, 0, numbered(producer, n))));
+        assert_eq!([client.acknowledgement(), client.acknowledgement()], expected);
+    }
+}
+
+#[test]
+fn a_connection_whose_own_numbering_breaks_ends_without_reordering() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    rig.ledger.state.lock().mishaps.insert(1, Mishap::Overtaken);
+    ["a", "b", "c"].into_iter().for_each(|value| client.send(9, &produce(SOURCE, 0, plain(value))));
+    assert_eq!(client.acknowledgement(), Ok(0));
+    assert_eq!(client.next().unwrap_err(), Close::UnknownOutcome);
+    assert_eq!(rig.ledger.values(0), ["a"]);
+}
+
+#[test]
+fn a_bad_batch_is_refused_at_once_and_costs_the_next_nothing() {
+    let rig = Rig::new();
+    let (mut client, good) = (rig.connect(0), batch(&["a", "b"], 0, None));
+    let mut bomb = BatchWriter::default();
+    (0..17).for_each(|_| bomb.push(None, Some(&vec![0; 1 << 20]), &[]));
+    let flipped = [&good[..70], &[!good[70]], &good[71..]].concat();
+    let cases = [
+        ("a wrong checksum", flipped.into(), CorruptMessage),
+        ("no batch", Bytes::new(), InvalidRecord),
+        ("half a batch", good.slice(..70), InvalidRecord),
+        ("two batches", [&good[..], &good[..]].concat().into(), InvalidRecord),
+        ("format 1", forged(&good, &[(16, 1)]), InvalidRecord),
+        ("an unknown codec", forged(&good, &[(22, 5)]), InvalidRecord),
+        ("no gzip", forged(&good, &[(22, 1)]), InvalidRecord),
+        ("a broker's time", forged(&good, &[(22, 8)]), InvalidRecord),
+        ("a transaction", forged(&good, &[(22, 16)]), TransactionalIdAuthorizationFailed),
+        ("a marker", forged(&good, &[(22, 32)]), TransactionalIdAuthorizationFailed),
+        ("a gap", forged(&good, &[(26, 2)]), InvalidRecord),
+        ("a missing record", forged(&good, &[(26, 2), (60, 3)]), InvalidRecord),
+        ("a surplus record", forged(&good, &[(26, 0), (60, 1)]), InvalidRecord),
+        ("a wrong offset delta", forged(&good, &[(64, 2)]), InvalidRecord),
+        ("no sequence", batch(&["a"], 0, Some((5, -1))), InvalidRecord),
+        ("too many bytes", plain(&"x".repeat(1 << 20)), MessageTooLarge),
+        ("too many once decompressed", bomb.finish(None, Compression::Lz4), MessageTooLarge),
+    ];
+    for (what, batch, error) in cases {
+        assert_eq!(client.produce(SOURCE, 0, batch), Err(error), "{what}");
+    }
+    assert_eq!(client.produce(SOURCE, 6, good.clone()), Err(UnknownTopicOrPartition));
+    assert_eq!(client.produce(RESULTS, 0, good.clone()), Err(InvalidTopicException));
+    assert_eq!(rig.ledger.state.lock().now.epoch.0, 0);
+    assert_eq!(client.produce(SOURCE, 0, good), Ok(0));
+}
+
+#[test]
+fn without_acks_a_batch_gets_no_response_and_a_refusal_ends_the_connection() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    [0, 99]
+        .into_iter()
+        .for_each(|index| client.send(9, &produce(SOURCE, index, plain("a")).with_acks(0)));
+    assert!(client.next().unwrap().bytes.is_empty());
+    assert!(matches!(client.next(), Err(Close::Refused(_))));
+    assert_eq!(rig.ledger.values(0), ["a"]);
+}
+
+#[test]
+fn a_stalled_ledger_stops_the_reading_even_of_clients_that_reconnect() {
+    let rig = Rig::with(|settings| settings.memory_bytes = 16 << 20);
+    let mut client = rig.connect(0);
+    while client.connection.wants_request() {
+        client.send(9, &produce(SOURCE, 0, plain("small")));
+    }
+    assert_eq!(rig.ledger.uncommitted(), 64);
+    assert!(client.acknowledgement().is_ok() && client.connection.wants_request());
+
+    let (large, mut closed) =
+        (frame(1, 9, &produce(SOURCE, 1, plain(&"x".repeat(500_000)))), Vec::new());
+    let admit = client.connection.admission();
+    while let Some(room) = admit(large.len(), [0, 0]).now_or_never() {
+        let mut connection = rig.connect(0).connection;
+        connection.handle_request(large.clone(), room.unwrap());
+        let mut finishing = Box::pin(connection.finish());
+        assert!(finishing.as_mut().now_or_never().is_none());
+        closed.push(finishing);
+    }
+    assert!((2..=8).contains(&rig.ledger.uncommitted()));
+    assert_eq!(
+        admit(5 << 20, [0, 0]).now_or_never().unwrap().unwrap_err(),
+        Close::TooLarge(5 << 20)
+    );
+    // Other requests have room of their own.
+    assert_eq!(rig.connect(0).ask(12, &MetadataRequest::default()).brokers.len(), 3);
+    rig.commit();
+    closed.into_iter().for_each(|finishing| finishing.now_or_never().unwrap());
+    assert!(admit(large.len(), [0, 0]).now_or_never().is_some());
+}

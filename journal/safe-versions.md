@@ -31,6 +31,9 @@ through the table's own type, or an old handler could store what the new type re
 An event's value is seen on its sequencer, and its rows on its executor, which has only what the codec packed. So both nodes must pick the same events without talking. Each sample goes to the earliest candidate
 in the latest period of epochs, which is the same wherever it is judged. A random pick would never keep one event in a thousand, so four fifths of the samples are chosen by the event's length.
 
+The first form kept a sample as its call began. An event that hangs the old version would then have hung the command that activates its fix. So a sample counts only once its call has returned,
+and an event whose rows were not kept is only declared.
+
 The check caught a case in our own tests at once: a version with a stricter column, whose offending row was gone, would still reject the event that had written it. Dropping a format can be meant, so
 `--accept-rejections-in` waives one stream.
 

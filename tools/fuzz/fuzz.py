@@ -79,7 +79,8 @@ class Faults:
         self.ledger.environment["FUZZ_VERSION"] = "2"
         self.kill_all()
         self.ledger.wait_until(self.ledger.is_ready, "no node with the second version became ready")
-        self.ledger.insist("version", "activate")
+        # The second version's rows are wider, so it rejects some programs at the limits that the first runs.
+        self.ledger.insist("version", "activate", "--accept-rejections-in", "a,b")
 
     def resize(self):
         ledger, pick = self.ledger, self.pick

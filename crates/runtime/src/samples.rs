@@ -78,16 +78,17 @@ impl Samples {
         Samples { node: node.into(), streams, is_unsaved, wanted, saver }
     }
 
-    /// Keeps what a call of the application is given, if it is the best candidate so far.
+    /// Adds to `taken` what a call of the application is given, if it is the best candidate so far.
+    /// It is [kept](Self::keep) only if the call returns, or a poison event would hang the trial.
     #[inline]
-    pub(crate) fn consider(&self, call: &Call) {
+    pub(crate) fn consider(&self, call: &Call, taken: &mut Vec<Sample>) {
         let Some(stream) = self.of(call.partition.stream) else { return };
         let first = if call.id.kind == CallKind::Apply { OF_EACH_CALL } else { 0 };
         let place = call.id.epoch.0.wrapping_add(call.id.position) as usize;
         let rank = rank(call.id.epoch, call.id.position);
         for number in [place % BY_PLACE, BY_PLACE + call.event.len() % BY_LENGTH] {
             if stream.ranks[first + number].load(Relaxed) < rank {
-                self.take(stream, first + number, call);
+                taken.extend(self.take(stream, first + number, call));
             }
         }
     }
@@ -99,12 +100,12 @@ impl Samples {
     }
 
     #[cold]
-    fn take(&self, stream: &OfStream, number: usize, call: &Call) {
+    fn take(&self, stream: &OfStream, number: usize, call: &Call) -> Option<Sample> {
         let (epoch, position) = (call.id.epoch, call.id.position);
         stream.ranks[number].fetch_max(rank(epoch, position), Relaxed);
         // An event's rows may take 64 MiB, which must not be copied in vain.
         if (0..call.keys).filter_map(call.row).map(<[u8]>::len).sum::<usize>() > self.share() {
-            return;
+            return None;
         }
         let copy = |bytes: &[u8]| SampleBytes(bytes.into());
         let rows = (call.id.kind == CallKind::Apply).then(|| {
@@ -112,7 +113,7 @@ impl Samples {
             keys.map(|((key, _), index)| (copy(key), (call.row)(index).map(copy))).collect()
         });
         let event = copy(call.payload());
-        self.keep(Sample { stream: call.partition.stream, number, epoch, position, event, rows });
+        Some(Sample { stream: call.partition.stream, number, epoch, position, event, rows })
     }
 
     fn share(&self) -> usize {
@@ -120,7 +121,7 @@ impl Samples {
     }
 
     /// Takes in a sample, unless it has a better one with that number, or no room.
-    fn keep(&self, sample: Sample) {
+    pub(crate) fn keep(&self, sample: Sample) {
         let Some(stream) = self.of(sample.stream) else { return };
         let Some(best) = stream.ranks.get(sample.number) else { return };
         let (own, mut kept) = (rank(sample.epoch, sample.position), stream.kept.lock());

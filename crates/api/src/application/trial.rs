@@ -24,11 +24,8 @@ impl Application {
         row: impl Fn(&[u8]) -> Option<Option<&'r [u8]>>,
     ) -> Option<String> {
         let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
-        panics::reporting(false, || {
-            self.declare(stream, EventPayload::Value(value), &mut declaration)
-        });
-        if let Some(outcome) = declaration.rejection() {
-            return rejection_in(outcome).map(|(_, described)| described);
+        if let Some(fault) = self.declare_quietly(stream, value, &mut declaration) {
+            return Some(fault);
         }
         // An event that was a repeat is run all the same.
         let is_outcome = |key| self.tables[usize::from(table_of(key).0)].is_system;
@@ -40,6 +37,21 @@ impl Application {
         let (reason, described) = rejection_in(effects.outcome())?;
         let is_excused = reason == Rejection::PANICKED && rows.contains(&None);
         (FAULTS.contains(&reason) && !is_excused).then_some(described)
+    }
+
+    /// As [`fault_in`](Self::fault_in), for an event that is only parsed and declared.
+    pub fn fault_in_declaring(&self, stream: StreamId, value: &[u8]) -> Option<String> {
+        self.declare_quietly(stream, value, &mut Declaration::default())
+    }
+
+    fn declare_quietly(
+        &self,
+        stream: StreamId,
+        value: &[u8],
+        out: &mut Declaration,
+    ) -> Option<String> {
+        panics::reporting(false, || self.declare(stream, EventPayload::Value(value), out));
+        rejection_in(out.rejection().or(out.deferred_rejection())?).map(|(_, described)| described)
     }
 }
 

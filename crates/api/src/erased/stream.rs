@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use super::{
     EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, OutcomeFrame, Outcomes, TableSchema, once,
 };
-use crate::key_set::{Access, KeySet};
+use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, event, outcome, overflow, panics};
@@ -28,6 +28,7 @@ pub struct Declaration {
     id: String,
     has_id: bool,
     rejection: Vec<u8>,
+    is_deferred: bool,
 }
 
 impl Declaration {
@@ -50,6 +51,11 @@ impl Declaration {
     /// The outcome of an event that is rejected already. It has no keys, and must not be applied.
     pub fn rejection(&self) -> Option<OutcomeFrame<'_>> {
         (!self.rejection.is_empty()).then_some(OutcomeFrame(&self.rejection))
+    }
+
+    /// The outcome that the event gets if its id is new, when it has one but cannot be declared.
+    pub(crate) fn deferred_rejection(&self) -> Option<OutcomeFrame<'_>> {
+        self.is_deferred.then(|| PackedKeys(&self.packed).into_event().map(OutcomeFrame))?
     }
 
     /// Leaves only the key of the id's outcome, if there is an id and the stream keeps those.
@@ -119,7 +125,7 @@ impl StreamSchema {
         out: &mut Declaration,
     ) {
         out.packed.clear();
-        out.has_id = false;
+        (out.has_id, out.is_deferred) = (false, false);
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
         let declared = match event {
@@ -141,6 +147,7 @@ impl StreamSchema {
             if out.begin_keys(self.outcomes, REJECTED).is_ok() && out.keys.len() > 0 {
                 out.keys.pack(&mut out.packed);
                 out.packed.append(&mut out.rejection);
+                out.is_deferred = true;
             }
         }
     }

@@ -32,7 +32,7 @@ struct Findings {
 
 impl Reconfiguration<'_> {
     /// Fails if the engine would reject, in the `next` version, a kept event that the `current` one
-    /// can run, unless that is `accepted` for its stream.
+    /// can run. The streams whose rejections are `accepted` are not tried.
     pub(super) async fn try_samples(
         &self,
         (current, next): (&Arc<Application>, &Arc<Application>),
@@ -47,7 +47,8 @@ impl Reconfiguration<'_> {
         if self.checkpoint_store.proposal_after(number).await?.is_some() {
             return Ok(());
         }
-        let samples = self.gather_samples(current).await.context(REFUSED)?;
+        let mut samples = self.gather_samples(current, progress).await.context(REFUSED)?;
+        samples.retain(|it| !accepted.contains(&next.streams()[usize::from(it.stream.0)].name));
         let ((done, findings), versions) = (oneshot::channel(), (current.clone(), next.clone()));
         let thread = std::thread::Builder::new().name("samples".into()).stack_size(STACK_BYTES);
         thread.spawn(move || done.send(try_all(&versions.0, &versions.1, &samples)))?;
@@ -57,7 +58,9 @@ impl Reconfiguration<'_> {
         })??;
 
         let (mut untried, mut refusal) = (Vec::new(), String::new());
-        for (stream, id) in next.streams().iter().zip(0..) {
+        for (stream, id) in
+            next.streams().iter().zip(0..).filter(|it| !accepted.contains(&it.0.name))
+        {
             let name = &stream.name;
             let Some(Findings { tried, rejections }) = findings.get(&StreamId(id)) else {
                 untried.push(name.as_str());
@@ -65,7 +68,7 @@ impl Reconfiguration<'_> {
             };
             let count = rejections.len();
             progress(&format!("tried {tried} kept events of {name}, and {count} were rejected"));
-            if let Some(first) = rejections.first().filter(|_| !accepted.contains(name)) {
+            if let Some(first) = rejections.first() {
                 refusal += &format!("\n  {count} of {tried} in {name}, such as {first}");
             }
         }
@@ -82,15 +85,23 @@ impl Reconfiguration<'_> {
         Ok(())
     }
 
-    async fn gather_samples(&self, current: &Application) -> Result<Vec<Sample>> {
+    async fn gather_samples(
+        &self,
+        current: &Application,
+        progress: &mut impl FnMut(&str),
+    ) -> Result<Vec<Sample>> {
         let nodes = self.running.configure(self.config).nodes;
         let saves = nodes.iter().map(async |node| {
             let url = format!("{}/v1/changes/samples", self.config.security.url(&node.http));
             let save =
                 async { accepted(self.client.post(url).timeout(SAVE_PATIENCE).send().await?) };
-            save.await.map(drop).with_context(|| format!("{} did not save its samples", node.name))
+            save.await
+                .map(drop)
+                .with_context(|| format!("{} did not save its latest samples", node.name))
         });
-        join_all(saves).await.into_iter().collect::<Result<()>>()?;
+        for error in join_all(saves).await.into_iter().filter_map(Result::err) {
+            progress(&format!("{error:#}"));
+        }
         // A rare stream may have had its last event on a node that has left since.
         let history = self.checkpoint_store.all_identities().await?;
         let members =
@@ -118,18 +129,24 @@ fn try_all(
     }
     let mut findings = BTreeMap::<StreamId, Findings>::new();
     for ((stream, ..), (value, rows)) in events {
+        // Only calls that have returned are made again. Without rows, it may be a poison event.
+        let was_applied = rows.is_some();
         let rows = rows.into_iter().flatten();
         let rows = BTreeMap::from_iter(rows.map(|(key, row)| (&key.0[..], row.as_ref())));
         let row = |key: &[u8]| match usize::from(table_of(key).0) < current.tables().len() {
             true => rows.get(key).map(|row| row.map(|row| &row.0[..])),
             false => Some(None),
         };
-        if current.fault_in(stream, value, row).is_some() {
+        let fault_in = |version: &Application| match was_applied {
+            true => version.fault_in(stream, value, row),
+            false => version.fault_in_declaring(stream, value),
+        };
+        if fault_in(current).is_some() {
             continue;
         }
         let findings = findings.entry(stream).or_default();
         findings.tried += 1;
-        findings.rejections.extend(next.fault_in(stream, value, row).map(|fault| {
+        findings.rejections.extend(fault_in(next).map(|fault| {
             let shown = value[..value.len().min(SHOWN_BYTES)].escape_ascii().to_string();
             format!("{}: {fault}", shown.replace("\\\"", "\""))
         }));

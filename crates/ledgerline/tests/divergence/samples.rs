@@ -111,7 +111,6 @@ fn send_traffic(post: impl Fn(&str, String) -> String) {
 fn assert_is_refusal(said: &str) {
     let rare = r#"{"till":10,"closes":true}: undeclared_access"#;
     assert!(said.contains("nothing is activated") && said.contains(rare), "{said}");
-    assert!(said.contains("no samples: unused"), "{said}");
 }
 
 pub fn an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event() {
@@ -125,7 +124,9 @@ pub fn an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event() {
 
     restart_as(&mut site, FORGETFUL).unwrap();
     assert!(site.post(DEPOSITS, r#"{"till":11}"#.into()).contains(r#""cash":3"#));
-    assert_is_refusal(&String::from_utf8(activate(&site).output().unwrap().stderr).unwrap());
+    let said = String::from_utf8(activate(&site).output().unwrap().stderr).unwrap();
+    assert_is_refusal(&said);
+    assert!(said.contains("no samples: unused"), "{said}");
     let for_another = activate(&site).args(["--accept-rejections-in", "unused"]).output().unwrap();
     assert_is_refusal(&String::from_utf8(for_another.stderr).unwrap());
 

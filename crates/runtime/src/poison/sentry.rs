@@ -3,7 +3,7 @@
 //! Before a call, its thread stores a few words that only it writes, with no lock and no clock.
 //! Others read them once a second, or when the process crashes.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{self as checkpoint_store, CheckpointStore};
+use ledgerline_checkpoints::{self as checkpoint_store, CheckpointStore, Sample};
 use ledgerline_engine::{Call, CallId, Finished, Guard, Job, Report, Ruling};
 use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
@@ -135,7 +135,7 @@ impl Sentry {
                 (slot, mark, SignalStack::install())
             });
             let mark = mark.as_ref().filter(|_| self.is_marking.load(Relaxed));
-            let post = Post { sentry: self, slot, mark };
+            let post = Post { sentry: self, slot, mark, taken: RefCell::default() };
             crash::noting(&post, || job.run_guarded(&post))
         })
     }
@@ -229,6 +229,8 @@ pub(super) struct Post<'a> {
     pub sentry: &'a Sentry,
     slot: &'a Slot,
     mark: Option<&'a Mark>,
+    /// The samples of the call that it is in.
+    taken: RefCell<Vec<Sample>>,
 }
 
 impl Post<'_> {
@@ -241,11 +243,11 @@ impl Post<'_> {
 
 impl Guard for Post<'_> {
     fn enter(&self, call: &Call) -> Ruling {
-        let Post { sentry, slot, mark } = self;
+        let Post { sentry, slot, mark, taken } = self;
         let ruling = sentry.rulings.get(&call.id).copied().unwrap_or(Ruling::Run);
         match ruling {
             Ruling::Run => {
-                sentry.tenure.samples.consider(call);
+                sentry.tenure.samples.consider(call, &mut taken.borrow_mut());
                 let glimpse = Glimpse::of(call);
                 mark.inspect(|mark| mark.set(glimpse, sentry.cases));
                 let words = slot.glimpse.iter().zip(glimpse.0);
@@ -262,6 +264,9 @@ impl Guard for Post<'_> {
         let steps = self.slot.steps.load(Relaxed);
         self.slot.steps.store(steps + 1, Release);
         self.mark.inspect(|mark| mark.clear());
+        while let Some(sample) = self.taken.borrow_mut().pop() {
+            self.sentry.tenure.samples.keep(sample);
+        }
         let is_fenced = self.slot.suspected.load(Relaxed) == steps
             && self.sentry.note_finished(self.slot.glimpse().call());
         if is_fenced {

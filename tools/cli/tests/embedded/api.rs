@@ -112,7 +112,7 @@ fn every_route_in_the_openapi_document_answers() {
     let decision = r#"{"skip_input":{"partition":{"stream":0,"index":0},"offsets":{"start":0,"end":0},"leader_epoch":0}}"#;
     for (path, methods) in paths {
         let path = path.replace("{stream}", "refunds").replace("{table}", "wallets");
-        let path = path.replace("{key}", "1");
+        let path = path.replace("{key}", "1").replace("{id}", "a");
         let answer = match methods.get("post") {
             Some(_) if path == "/v1/decisions" => {
                 Ok(client.post_with(&path, &[("content-type", "application/json")], decision))
@@ -120,7 +120,14 @@ fn every_route_in_the_openapi_document_answers() {
             Some(_) => client.try_post(&path, r#"{"rows":[]}"#),
             None => client.try_get(&path),
         };
-        assert_eq!(answer.unwrap().0, StatusCode::OK, "{path}");
+        let (status, body) = answer.unwrap();
+        // Tallyway has its own rule for repeated ids.
+        let keeps_none = path.contains("/outcomes/") && body.contains("keeps no outcomes");
+        assert_eq!(
+            status,
+            if keeps_none { StatusCode::NOT_FOUND } else { StatusCode::OK },
+            "{path}"
+        );
     }
     for reference in text.split(r##""$ref":"#"##).skip(1) {
         let pointer = reference.split('"').next().unwrap();

@@ -4,11 +4,12 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use ledgerline_api::erased::MAX_RESULT_BYTES;
-use ledgerline_api::{Application, Codec, Event, Keys, Placement, Record};
+use ledgerline_api::{Application, ApplicationBuilder, Codec, Event, Keys, Placement, Record};
 use ledgerline_api::{Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::resends::Resends;
 use crate::script::{Access, Key, Script, Step, first_seen, letter, stir};
 
 #[derive(Serialize, Deserialize)]
@@ -66,17 +67,42 @@ pub fn build_upgrading(
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
+    let streams = tables_and_streams(version, partitions, lifetime, flaw);
+    let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
+    versions.build().expect("the application is well formed")
+}
+
+/// As [`build`], with streams that run each id once if the version is late enough for `resends`.
+pub fn build_for(
+    resends: Option<Resends>,
+    version: u32,
+    partitions: &[u32],
+    lifetime: Option<Duration>,
+) -> Application {
+    let mut builder = tables_and_streams(version, partitions, lifetime, None);
+    if let Some(Resends { window, .. }) = resends.filter(|it| it.from_version <= version) {
+        for stream in 0..partitions.len() {
+            builder = builder.once_per_id(&format!("stream-{stream}"), window / version);
+        }
+    }
+    builder.build().expect("the application is well formed")
+}
+
+fn tables_and_streams(
+    version: u32,
+    partitions: &[u32],
+    lifetime: Option<Duration>,
+    flaw: Option<Flaw>,
+) -> ApplicationBuilder {
     let (cells, notes) = match lifetime.map(|lifetime| lifetime / version) {
         Some(lifetime) => (CELLS.expires_after(lifetime), NOTES.expires_after(lifetime * 3)),
         None => (CELLS, NOTES),
     };
     let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
-    let streams = partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
+    partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
         let codec = Scripts { packs: stream % 2 == 1, version, flaw };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
-    });
-    let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
-    versions.build().expect("the application is well formed")
+    })
 }
 
 struct Scripts {

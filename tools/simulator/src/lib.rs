@@ -21,6 +21,7 @@ mod fault;
 mod history;
 mod model;
 mod poison;
+mod resends;
 mod scenario;
 mod script;
 mod times;

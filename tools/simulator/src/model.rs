@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, TableSchema};
+use ledgerline_api::erased::{LedgerTime, StreamId, TableSchema};
 use ledgerline_protocol::Limits;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::resends::{Answer, Firsts};
 use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
 
 /// A row is at most 64 KiB, and a text of about that length is stored after three bytes.
@@ -40,6 +41,7 @@ pub struct Model {
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
     limits: Limits,
+    firsts: Firsts,
 }
 
 impl Model {
@@ -53,6 +55,7 @@ impl Model {
             time,
             deadlines,
             limits,
+            firsts: Firsts::default(),
         };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
         model
@@ -81,7 +84,25 @@ impl Model {
     pub fn equals(&self, tables: &Tables) -> bool {
         let live =
             tables.iter().filter(|(key, row)| !has_expired(&self.application, key, row, self.time));
-        live.eq(&self.checkpoint())
+        // What those rows hold shows in the results of repeats.
+        let is_outcome = |key: &[u8]| {
+            self.application.tables()[usize::from(key[0])].name().ends_with("_outcomes")
+        };
+        let (outcomes, others): (Vec<_>, Vec<_>) = live.partition(|(key, _)| is_outcome(key));
+        outcomes.len() == self.firsts.count(self.time) && others.into_iter().eq(&self.checkpoint())
+    }
+
+    /// Runs an event of a stream, unless it is a repeat.
+    pub fn answer(&mut self, stream: StreamId, content: &Content) -> Answer {
+        let script = if let Content::Script(script) = content { Some(script) } else { None };
+        if let Some(repeat) = script.and_then(|it| self.firsts.repeat(stream, it, self.time)) {
+            return repeat;
+        }
+        let outcome = self.run(content);
+        if let Some(script) = script {
+            self.firsts.note((&self.application, stream), (script, outcome), self.time);
+        }
+        Answer { outcome, is_repeat: false, body_differs: false }
     }
 
     pub fn run(&mut self, content: &Content) -> Outcome {

@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use ledgerline_api::erased::MAX_TRANSACTION_BYTES;
 use ledgerline_protocol::{Layout, Limits, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::dice::{Dice, millis};
+use crate::resends::Resends;
 use crate::verdict::{Failure, Summary};
 use crate::workload::Workload;
 use crate::world::World;
@@ -72,6 +74,8 @@ pub struct Scenario {
     pub flaw: Option<Flaw>,
     /// About how long rows live, if two of the three tables expire.
     pub lifetime: Option<Duration>,
+    /// If events are sent again, how their streams run each id once.
+    pub resends: Option<Resends>,
     /// Whether an operator has rejected some events as poison.
     pub has_verdicts: bool,
     /// Whether gateways seal some requests at any age, as one with a wrong clock would.
@@ -169,6 +173,7 @@ impl Scenario {
             reconfigurations: Vec::new(),
             flaw: None,
             lifetime: None,
+            resends: None,
             wrong_clock: None,
             has_verdicts: false,
             has_seals: false,
@@ -271,6 +276,18 @@ impl Scenario {
         let dice = &mut Dice::new(self.seed.rotate_left(8) ^ 3);
         let lifetime = millis(dice.pick(&[4, 40, 400, 4_000, 70_000]));
         Scenario { lifetime: Some(lifetime), flaw: None, ..self }
+    }
+
+    /// The same scenario with [expiry](Self::with_expiry), and events that are sent again to
+    /// streams that run each id once.
+    pub fn with_resends(self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(8) ^ 11);
+        let window = millis(dice.pick(&[40, 400, 4_000, 70_000]));
+        let upgrades = self.reconfigurations.iter().any(|it| it.upgrades);
+        let from_version = 1 + u32::from(upgrades && dice.one_in(2));
+        // The model does not know the size of an outcome's row, which counts toward this limit.
+        let limits = Limits { transaction_bytes: MAX_TRANSACTION_BYTES, ..self.limits };
+        Scenario { resends: Some(Resends { from_version, window }), limits, ..self.with_expiry() }
     }
 
     /// The same storm, which only one replica of each shard survives, and no flaw.

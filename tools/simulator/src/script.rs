@@ -65,6 +65,13 @@ pub enum Content {
     Oversized,
 }
 
+impl Content {
+    /// The id that its result has.
+    pub fn id(&self) -> Option<u64> {
+        if let Content::Script(script) = self { Some(script.id) } else { None }
+    }
+}
+
 /// What a script has seen at its start. It differs by version, so the wrong version's run shows.
 pub fn first_seen(id: u64, version: u32) -> u64 {
     id + u64::from(version - 1)

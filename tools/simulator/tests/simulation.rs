@@ -100,6 +100,23 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn each_id_runs_once_under_faults_and_while_layouts_and_versions_change() {
+    let coverage = run_all((0..600).map(|seed| {
+        let scenario = Scenario::from_seed(seed);
+        match seed % 3 {
+            0 => scenario.with_resends(),
+            1 => scenario.with_reconfigurations().with_resends(),
+            _ => scenario.with_lane_changes().with_resends(),
+        }
+    }));
+    for what in ["repeats of applied events", "repeats of rejections", "repeats with another body"]
+    {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn every_promise_holds_while_lanes_change_under_faults() {
     let coverage = run_all((0..1000).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_lane_changes();

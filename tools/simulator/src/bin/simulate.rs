@@ -33,6 +33,9 @@ struct Arguments {
     /// Lets two of the three tables expire, and makes clocks leap.
     #[arg(long, conflicts_with = "failover")]
     expiry: bool,
+    /// As --expiry, and sends events again to streams that run each id once.
+    #[arg(long, conflicts_with = "failover")]
+    resends: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -92,6 +95,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();
+    }
+    if arguments.resends {
+        scenario = scenario.with_resends();
     }
     if arguments.liveness {
         scenario = scenario.with_lone_survivors();

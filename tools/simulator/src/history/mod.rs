@@ -20,7 +20,7 @@ use crate::world::value_of;
 /// A point in the serial order: after this epoch's events of a lower position.
 type Point = (Epoch, u64);
 
-/// One source record or posted event. Its index is its script's id.
+/// One source record or posted event. Its index is its script's id, unless it is a resend.
 pub struct Event {
     pub partition: Partition,
     /// `None` if it was posted.
@@ -47,6 +47,10 @@ struct Fields {
     status: String,
     reason: Option<String>,
     seen: Option<u64>,
+    #[serde(default)]
+    repeat: bool,
+    #[serde(default)]
+    body_differs: bool,
 }
 
 /// A record of `<stream>.posted`.
@@ -67,7 +71,7 @@ pub struct Question {
 #[derive(Default)]
 pub struct History {
     events: Vec<Event>,
-    /// The events whose results have no id. Of those at one offset, only the first may be such.
+    /// The events whose results have no id, or that of an earlier event. Of those at one offset, only the first may be such.
     nameless: BTreeMap<(Partition, i64), usize>,
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
@@ -89,6 +93,10 @@ impl History {
         self.events.len()
     }
 
+    pub fn event(&self, id: usize) -> &Event {
+        &self.events[id]
+    }
+
     pub fn newest_epoch(&self) -> Epoch {
         self.newest.0
     }
@@ -99,7 +107,7 @@ impl History {
     }
 
     pub fn sent(&mut self, partition: Partition, offset: i64, content: Content, now: Duration) {
-        if !matches!(content, Content::Script(_)) {
+        if content.id() != Some(self.events.len() as u64) {
             self.nameless.insert((partition, offset), self.events.len());
         }
         self.unanswered += 1;
@@ -161,9 +169,8 @@ impl History {
             return Ok(());
         }
         let fields = parse(json)?;
-        let has_id = matches!(event.content, Content::Script(_));
-        let is_its =
-            fields.offset == event.offset && fields.id == has_id.then(|| format!("\"{id}\""));
+        let is_its = fields.offset == event.offset
+            && fields.id == event.content.id().map(|id| format!("\"{id}\""));
         check!(is_its, Serial, "event {id} at offset {:?} got {}", event.offset, text(json));
         let (point, sent_at) = ((fields.epoch, fields.position), event.sent_at);
         check!(
@@ -218,12 +225,11 @@ impl History {
     /// Finds the event that a partition's next result belongs to.
     fn append(&mut self, partition: Partition, json: &[u8]) -> Verdict<usize> {
         let fields = parse(json)?;
-        let id = match fields.id {
-            Some(id) => id.trim_matches('"').parse().ok(),
-            None => {
-                fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied())
-            }
-        };
+        let named = fields.id.and_then(|id| id.trim_matches('"').parse::<u64>().ok());
+        let found =
+            fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied());
+        let found = found.filter(|&index| self.events[index].content.id() == named);
+        let id = found.or(named.map(|id| id as usize));
         let is_here = |id: &usize| {
             self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
                 let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();

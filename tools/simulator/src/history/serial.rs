@@ -8,6 +8,7 @@ use ledgerline_protocol::{Epoch, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
+use crate::resends::Answer;
 use crate::verdict::{Coverage, Verdict, check};
 
 enum Moment<'a> {
@@ -96,11 +97,21 @@ fn check_result(
     model: &mut Model,
     coverage: &mut Coverage,
 ) -> Verdict {
-    let outcome = model.run(&event.content);
+    let answer @ Answer { outcome, is_repeat, body_differs } =
+        model.answer(event.partition.stream, &event.content);
+    if is_repeat {
+        coverage.note(if body_differs { "repeats with another body" } else { "repeats" });
+        coverage.note(if outcome.is_ok() {
+            "repeats of applied events"
+        } else {
+            "repeats of rejections"
+        });
+    }
     coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
     let status = if outcome.is_ok() { "applied" } else { "rejected" };
     let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());
-    let agrees = got == (status, outcome.ok(), outcome.err());
-    check!(agrees, Serial, "{} should be {outcome:?}: {:?}", text(json), event.content);
+    let agrees = got == (status, outcome.ok(), outcome.err())
+        && (fields.repeat, fields.body_differs) == (is_repeat, body_differs);
+    check!(agrees, Serial, "{} should be {answer:?}: {:?}", text(json), event.content);
     Ok(())
 }

@@ -96,8 +96,22 @@ impl World<'_> {
             return self.post_request(1);
         }
         let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));
-        let content = self.scenario.workload.content(&mut self.dice, id as u64, needs_id);
+        let resend = (self.scenario.resends.is_some() && !needs_id).then(|| self.draw_resend());
+        let new = || self.scenario.workload.content(&mut self.dice, id as u64, needs_id);
+        let content = resend.flatten().unwrap_or_else(new);
         self.produce(partition, content);
+    }
+
+    /// Perhaps an earlier event, which may have been posted, or another one with its id.
+    fn draw_resend(&mut self) -> Option<Content> {
+        let back = self.dice.pick(&[2, 10, 200]);
+        let earlier = self.history.next_id().checked_sub(self.dice.index(back) + 1)?;
+        let content = self.history.event(earlier).content.clone();
+        match (content.id()?, self.dice.index(6)) {
+            (id, 0) => Some(self.scenario.workload.content(&mut self.dice, id, true)),
+            (_, 1 | 2) => Some(content),
+            _ => None,
+        }
     }
 
     pub(super) fn send_script(&mut self, declared: Vec<(Key, Access)>, steps: Vec<Step>) {

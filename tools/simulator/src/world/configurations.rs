@@ -33,8 +33,12 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
         let Reconfiguration { shards, replicas, upgrades, lanes, balances } = *it;
         version += u32::from(upgrades);
         partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
-        let application =
-            Arc::new(application::build(version, &partitions, scenario.lifetime, None));
+        let application = Arc::new(application::build_for(
+            scenario.resends,
+            version,
+            &partitions,
+            scenario.lifetime,
+        ));
         let mut layout = Layout {
             events_per_executor: scenario.events_per_executor,
             relay_above_shards: scenario.relay_above_shards,

@@ -140,6 +140,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ### In Kafka, and in our use of it
 
+- [A release named a sequence that was ahead of its place](bug-a-release-names-a-later-sequence.md)
 - [Aborted events ran, and committed ones vanished, on brokers that users bring](bug-aborted-events-ran-on-users-brokers.md)
 - [A power cut just after formatting left a broker unable to start](bug-broker-cannot-start-after-formatting.md)
 - [One flipped bit, or one old disk, erased a source on all three brokers](bug-damaged-broker-erases-a-source.md)

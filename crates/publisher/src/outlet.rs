@@ -285,11 +285,15 @@ impl Outlet {
             Doubt::Impersonated | Doubt::Refused => Some(reached.count),
             Doubt::Damaged | Doubt::Collected => None,
         };
-        let resume = Mark { next: end.producer.unwrap_or(reached.next), ..reached };
+        // A batch beyond the place may have moved the broker's sequence. If a release named that
+        // sequence, and the batch were then deleted unread, it would pass for a foreign one.
+        let may_be_ahead = doubt == Doubt::Deleted && end.appended > reached.place.offset;
+        let producer = end.producer.filter(|it| !may_be_ahead || it.epoch != reached.next.epoch);
+        let resume = Mark { next: producer.unwrap_or(reached.next), ..reached };
         let most = most.min(self.made).max(least);
         let likely = likely.filter(|it| (least..=most).contains(it));
         let is_sequence_unknown =
-            end.producer.is_none() && matches!(doubt, Doubt::Deleted | Doubt::Damaged);
+            producer.is_none() && matches!(doubt, Doubt::Deleted | Doubt::Damaged);
         self.hold = Some(Hold { doubt, resume, least, most, likely, is_sequence_unknown });
         (self.end, self.spilling) = (None, true);
     }

@@ -147,7 +147,7 @@ def bad_folders(server):
         ("wallets.csv", "id,currency,balance\n1,USD,five\n", "line 2", "balance"),
         ("wallets.csv", "id,currency,balance\n1,usd,5\n", "line 2", "currency"),
         ("wallets.csv", "id,currency,balance\n1,USD\n", "line 2"),
-        ("wallets.csv", "id,balance,currency\n"),
+        ("wallets.csv", "id,balance,balance\n"),
         ("wallets.parquet", "not Parquet"),
         ("walets.csv", "id,currency,balance\n"),
     ):

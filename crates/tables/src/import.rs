@@ -5,8 +5,8 @@
 //! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
 //! ranges that it had uploaded.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -20,11 +20,13 @@ use ledgerline_protocol::Layout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::generate::Recipe;
-use super::snapshot::{NOTICE_FILE, SNAPSHOT_FILE, checksum_of, unfinished};
-use super::spill::{Spill, SpilledRange};
-use super::{
-    Draft, Format, ReadRow, Snapshot, csv, cut_slots, parquet_reader, progress_bar, workers,
+use super::read::{
+    Part, Parts,
+    folder::{self, recipe_path},
 };
+use super::snapshot::{SNAPSHOT_FILE, checksum_of, unfinished};
+use super::spill::{Spill, SpilledRange};
+use super::{Draft, ReadRow, Snapshot, cut_slots, progress_bar, workers};
 
 /// A range is about this large, unless one slot alone is larger.
 const RANGE_BYTES: u64 = 24 << 20;
@@ -80,24 +82,22 @@ pub fn import(
 
 /// What [`import`] makes the [`StartingTables::digest`] of this folder. It blocks.
 pub fn digest_of_tables(application: &Application, folder: &Path) -> Result<u64> {
-    let files = find_whole_files(application, folder)?.into_iter().map(|file| file.path);
+    let parts = find_whole_files(application, folder)?.into_iter().flat_map(|file| file.parts);
+    let files = parts.map(|part| part.path);
     let recipes = application.tables().iter().map(|table| recipe_path(folder, table));
     let mut digest = Xxh3::new();
     for path in files.chain(recipes.filter(|recipe| recipe.exists())) {
-        digest.update(path.file_name().unwrap_or_default().as_encoded_bytes());
+        digest.update(path.strip_prefix(folder)?.as_os_str().as_encoded_bytes());
         digest.update(checksum_of(&path)?.as_bytes());
     }
     Ok(digest.digest())
 }
 
-fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
-    folder.join(format!("{}.recipe", table.name()))
-}
-
 /// Refuses an export that is unfinished or lacks a file, and notes what each file must hold.
 fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
     let snapshot = Snapshot::of_folder(folder)?;
-    let mut files = find_files(application, folder)?;
+    let folder::Listing { tables, nested_stray } = folder::list(application, folder)?;
+    let mut files = Vec::from_iter(tables.into_iter().map(TableFile::new));
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
     let has_recipe = application.tables().iter().any(|it| recipe_path(folder, it).exists());
     ensure!(
@@ -106,10 +106,11 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
          directly in it, or leave out --from to start with empty tables",
         folder.display(),
     );
+    nested_stray.map_or(Ok(()), Err)?;
     if !folder.join(SNAPSHOT_FILE).exists() {
-        for file in files.iter().filter(|file| file.format == Format::Parquet) {
+        for file in files.iter().flat_map(|file| &file.parts) {
             ensure!(
-                !parquet_reader::is_exported(&file.path)?,
+                !file.is_labelled_as_export()?,
                 "{} is from an export, whose {SNAPSHOT_FILE} is missing; copy or export it again. \
                  To load the tables unchecked, put a {SNAPSHOT_FILE} beside them that holds `{{}}`",
                 file.path.display(),
@@ -134,53 +135,11 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
     Ok(files)
 }
 
-/// Refuses a file that looks as if it was meant to be loaded and would not be.
-fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
-    let unreadable = || format!("cannot read the starting tables in {}", folder.display());
-    let paths = fs::read_dir(folder).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = paths.with_context(unreadable)?;
-    paths.sort();
-    let names: Vec<_> = application.tables().iter().map(TableSchema::name).collect();
-    let mut files: Vec<TableFile> = Vec::new();
-    for path in paths {
-        let mut known = application.tables().iter().flat_map(|it| Format::ALL.map(|of| (it, of)));
-        if let Some((table, format)) = known.find(|(it, of)| of.path(folder, it.name()) == path) {
-            let earlier = files.iter().find(|file| file.table.id() == table.id());
-            let recipe = Some(recipe_path(folder, table)).filter(|recipe| recipe.exists());
-            if let Some(other) = earlier.map(|file| file.path.clone()).or(recipe) {
-                let (first, second) = (other.display(), path.display());
-                bail!("{first} and {second} are both the table `{}`; keep one", table.name());
-            }
-            let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
-            files.push(TableFile { table, format, path, bytes, exported: None, earlier: None });
-            continue;
-        }
-        // A table may be named `export` or `snapshot`.
-        if [NOTICE_FILE, SNAPSHOT_FILE].iter().any(|name| folder.join(name) == path)
-            || application.tables().iter().any(|table| recipe_path(folder, table) == path)
-        {
-            continue;
-        }
-        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        let mut parts = name.split('.');
-        let stem = parts.next().unwrap_or_default();
-        let is_stray = names.iter().any(|table| table.eq_ignore_ascii_case(stem))
-            || (!stem.is_empty() && parts.any(|part| ["csv", "parquet", "recipe"].contains(&part)));
-        ensure!(
-            !is_stray,
-            "{} is not a table file; remove it, or name it TABLE.csv or TABLE.parquet after one \
-             of: {}",
-            path.display(),
-            names.join(", "),
-        );
-    }
-    Ok(files)
-}
-
+/// A table's file, or its folder of parts.
 struct TableFile<'a> {
     table: &'a TableSchema,
-    format: Format,
     path: PathBuf,
+    parts: Vec<Part>,
     bytes: u64,
     /// The number of rows that an export wrote to it, and its checksum if the export has one.
     exported: Option<(u64, Option<String>)>,
@@ -189,24 +148,27 @@ struct TableFile<'a> {
 }
 
 impl<'a> TableFile<'a> {
+    fn new(folder::Found { table, path, parts }: folder::Found<'a>) -> Self {
+        let bytes = parts.iter().map(|part| part.bytes).sum();
+        TableFile { table, path, parts, bytes, exported: None, earlier: None }
+    }
+
     fn find_earlier_version(&self, application: &'a Application) -> Option<&'a TableSchema> {
-        let fits = |table: &&TableSchema| match self.format {
-            Format::Csv => csv::has_columns_of(&self.path, table),
-            Format::Parquet => parquet_reader::has_columns_of(&self.path, table),
-        };
+        let fits = |table: &&TableSchema| self.parts[0].has_columns_of(table);
         let versions = std::iter::successors(Some(application), |it| it.earlier());
         let found = versions.filter_map(|it| it.table_named(self.table.name())).find(fits);
         found.filter(|it| it.columns().len() < self.table.columns().len())
     }
 
-    /// Changes whenever the file does, so that a resumed load never mixes two of its versions.
+    /// Changes whenever a file does, so that a resumed load never mixes two of its versions.
     fn source(&self, application: &Application) -> Result<String> {
-        let describe = || {
-            let (file, path) = (fs::metadata(&self.path)?, self.path.canonicalize()?);
+        let describe = |path: &Path| {
+            let (file, path) = (fs::metadata(path)?, path.canonicalize()?);
             let stamp = (file.len(), file.ino(), file.ctime(), file.ctime_nsec(), &self.exported);
             anyhow::Ok(format!("{} {} {stamp:?}", application.fingerprint(), path.display()))
         };
-        describe().with_context(|| self.path.display().to_string())
+        let paths = self.parts.iter().map(|part| &part.path);
+        paths.map(|path| describe(path).with_context(|| path.display().to_string())).collect()
     }
 
     fn load(
@@ -217,10 +179,8 @@ impl<'a> TableFile<'a> {
         progress: &ProgressBar,
     ) -> Result<()> {
         progress.set_message(format!("reading {}", self.table.name()));
-        let decoded_bytes = match self.format {
-            Format::Csv => self.bytes,
-            Format::Parquet => parquet_reader::decoded_bytes(&self.path)?,
-        };
+        let decoded_bytes = (self.parts.iter())
+            .try_fold(0u64, |sum, part| part.decoded_bytes().map(|it| sum.saturating_add(it)))?;
         let ranges = cut_slots(layout, decoded_bytes.div_ceil(RANGE_BYTES));
         let spill = Spill::new(staged.missing(&ranges)?)?;
         if spill.ranges.is_empty() {
@@ -253,16 +213,9 @@ impl<'a> TableFile<'a> {
             rows == *exported,
             "{path} has {rows} rows, but {SNAPSHOT_FILE} counts {exported}. {DAMAGED_EXPORT}"
         );
-        // A last row that is cut short may still parse, as a smaller number.
-        let mut last = [0];
-        File::open(&self.path)?.read_exact_at(&mut last, self.bytes.saturating_sub(1))?;
-        ensure!(
-            self.format != Format::Csv || last == *b"\n",
-            "{path} ends in the middle of a line, so it was cut short; copy or export it again"
-        );
         if let Some(checksum) = checksum {
             ensure!(
-                checksum_of(&self.path)? == *checksum,
+                !self.path.is_dir() && checksum_of(&self.path)? == *checksum,
                 "{path} does not have the checksum that {SNAPSHOT_FILE} gives, so it is damaged or \
                  from another export. {DAMAGED_EXPORT}"
             );
@@ -280,10 +233,8 @@ impl<'a> TableFile<'a> {
             Some(earlier) => visit(state, ReadRow { value: &self.upgrade(earlier, &row)?, ..row }),
         };
         let table = self.earlier.unwrap_or(self.table);
-        match self.format {
-            Format::Csv => csv::scan(&self.path, table, progress, visit),
-            Format::Parquet => parquet_reader::scan(&self.path, table, progress, visit),
-        }
+        Parts { parts: &self.parts, table, is_export: self.exported.is_some() }
+            .scan(progress, visit)
     }
 
     /// As after `version activate`, the row stays short, and gets its defaults when it is read.
@@ -322,21 +273,29 @@ impl<'a> TableFile<'a> {
     /// Describes a duplicate key. It reads the file again to find the lines, so that rows need not
     /// carry their line numbers.
     fn locate_repeat(&self, key: &[u8]) -> Result<anyhow::Error> {
-        let found = self.scan(&ProgressBar::hidden(), |numbers: &mut Vec<u64>, row| {
-            if row.key == key && numbers.len() < 2 {
-                numbers.push(row.number);
+        let found = self.scan(&ProgressBar::hidden(), |places: &mut Vec<_>, row| {
+            if row.key == key && places.len() < 2 {
+                places.push((row.part, row.number));
             }
             Ok(())
         })?;
-        let (path, mut numbers) = (self.path.display(), found.concat());
-        numbers.sort_unstable();
-        let [first, second, ..] = numbers[..] else { bail!("{path} changed while it was read") };
-        let unit = if self.format == Format::Csv { "line" } else { "row" };
+        let mut places = found.concat();
+        places.sort_unstable();
+        let [first, second, ..] = places[..] else {
+            bail!("{} changed while it was read", self.path.display())
+        };
+        let [earlier, later] = [first, second].map(|(part, _)| &self.parts[part]);
+        let other_file = if first.0 == second.0 {
+            String::new()
+        } else {
+            format!("{}, ", earlier.path.display())
+        };
         let fields: Vec<_> = self.table.key_columns().iter().map(|column| column.name).collect();
-        Ok(anyhow!(
-            "{path}, {unit} {second}, field `{}`: duplicate key, first seen in {unit} {first}; \
-             keep one of the two",
-            fields.join(","),
-        ))
+        let problem = format!(
+            "duplicate key, first seen in {other_file}{} {}; keep one of the two",
+            earlier.unit(),
+            first.1,
+        );
+        Ok(later.mistake(second.1, Some(&fields.join(",")), problem))
     }
 }

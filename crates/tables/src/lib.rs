@@ -1,5 +1,5 @@
-//! Tables as folders of CSV or Parquet files, one file per table: a ledger starts from such a
-//! folder, and a snapshot is exported as one.
+//! Tables as folders of CSV or Parquet files: a ledger starts from such a folder,
+//! and a snapshot is exported as one.
 //!
 //! Both directions go straight between the files and the [checkpoint
 //! store](ledgerline_checkpoints), on several threads and in bounded memory. Neither involves a
@@ -13,8 +13,8 @@ mod generate;
 mod import;
 mod origin;
 mod out_folder;
-mod parquet_reader;
 mod parquet_writer;
+mod read;
 mod snapshot;
 mod spill;
 mod workers;
@@ -70,6 +70,8 @@ impl Format {
 
 /// A row read from a file, in its stored form.
 struct ReadRow<'a> {
+    /// Which of the table's files it is in.
+    part: usize,
     /// Its line in a CSV file, or its row in a Parquet file, from 1.
     number: u64,
     key: &'a [u8],

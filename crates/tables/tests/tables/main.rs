@@ -1,5 +1,6 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
+mod ordinary_files;
 mod own_exports;
 
 use std::fmt::Write;
@@ -55,7 +56,11 @@ fn notebook() -> Arc<Application> {
 
 fn folder_with(files: &[NamedFile]) -> TempDir {
     let folder = tempdir().unwrap();
-    files.iter().for_each(|(name, bytes)| fs::write(folder.path().join(name), bytes).unwrap());
+    for (name, bytes) in files {
+        let path = folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
     folder
 }
 
@@ -213,11 +218,11 @@ fn deep_in_a_large_file_the_first_mistake_is_reported_at_its_line() {
 #[test]
 fn a_wrong_header_or_a_stray_file_is_refused() {
     let cases: [(&[NamedFile], &str); 7] = [
-        (&[("notes.csv", b"id,remark,text,amount,is_open\n")], "notes.csv, line 1, field `text`"),
+        (&[("notes.csv", b"id,remark,amount,is_open\n")], "notes.csv, line 1, field `text`"),
         (&[("notes.csv", b"id,text,remark,amount,is_open,x\n")], "notes.csv, line 1, field `x`"),
         (&[("notes.csv", b"")], "notes.csv, line 1, field `id`"),
         (&[("note.csv", b"")], "note.csv is not a table file"),
-        (&[("notes.csv.gz", b"")], "notes.csv.gz is not a table file"),
+        (&[("notes.csv.xz", b"")], "notes.csv.xz is not a table file"),
         (&[("notes.csv", b""), ("notes.parquet", b"")], "notes.csv and notes.parquet are both"),
         (&[("notes.parquet", b"id,text")], "cannot read notes.parquet as Parquet"),
     ];

@@ -29,7 +29,7 @@ spec:
       containers:
         - name: log-server
           image: ledgerline
-          args: [log-server, --config, /etc/ledgerline/ledgerline.toml, --name, $(POD_NAME), --listen, "0.0.0.0:7072"]
+          args: [log-server, --config, /etc/ledgerline/ledgerline.toml, --name, $(POD_NAME), --listen, "[::]:7072"]
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: LEDGERLINE_LOG_FORMAT, value: json }

@@ -29,7 +29,7 @@ spec:
       containers:
         - name: node
           image: ledgerline
-          args: [node, --config, /etc/ledgerline/ledgerline.toml, --name, $(POD_NAME), --listen, "0.0.0.0:7070"]
+          args: [node, --config, /etc/ledgerline/ledgerline.toml, --name, $(POD_NAME), --listen, "[::]:7070"]
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: LEDGERLINE_LOG_FORMAT, value: json }

@@ -1,5 +1,6 @@
 //! A node together with its HTTP API.
 
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_config::Config;
 use ledgerline_runtime::{MemoryGauge, Node};
+use rustix::net::sockopt::set_ipv6_v6only;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -98,12 +100,24 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
     })
 }
 
-/// Listens on the first of the name's addresses that can be bound.
+/// Listens on the first of the name's addresses that can be bound. `[::]` means every interface, so
+/// it takes IPv4 too, and only that on a machine without IPv6.
 async fn bind(address: &str) -> std::io::Result<TcpListener> {
     let mut bound = Err(std::io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
+    for mut address in lookup_host(address).await? {
         bound = bound.or_else(|_: std::io::Error| {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            let is_everywhere = address.ip() == Ipv6Addr::UNSPECIFIED;
+            let socket =
+                match if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() } {
+                    Ok(socket) if is_everywhere => {
+                        set_ipv6_v6only(&socket, false).map(|()| socket)?
+                    }
+                    Err(_) if is_everywhere => {
+                        address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+                        TcpSocket::new_v4()?
+                    }
+                    socket => socket?,
+                };
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             socket.listen(BACKLOG)

@@ -17,3 +17,14 @@ async fn a_burst_of_new_connections_is_not_dropped_while_the_node_is_busy() {
     };
     drop((0..burst).map(connect).collect::<Vec<_>>());
 }
+
+/// The Kubernetes files listen so, whichever family their pods' addresses are of.
+#[tokio::test]
+async fn the_unspecified_ipv6_address_takes_both_families() {
+    let listener = ledgerline_server::listen("[::]:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    TcpStream::connect(("127.0.0.1", port)).unwrap();
+    if std::net::TcpListener::bind("[::1]:0").is_ok() {
+        TcpStream::connect(("::1", port)).unwrap();
+    }
+}

@@ -1,7 +1,6 @@
 //! Posting events. A single event is a batch of one, and a batch travels as one request: its lines
 //! are never parsed or waited for separately here.
 
-use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -16,13 +15,15 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::admission::{Room, Unread};
+use super::batches::{lines_to_frames, split_frames, split_lines};
 use super::error::{Error, Kind};
 use super::idempotency::{Idempotency, fingerprint};
 use super::pauses::Connection;
+use super::understood::check_content_type;
 use super::{Api, JSON, Shared, answer};
 
 const NDJSON: &str = "application/x-ndjson";
-const MAX_BATCH_EVENTS: usize = ledgerline_protocol::Request::MAX_LINES;
+const FRAMES: &str = "application/octet-stream";
 /// About what an event costs beside its bytes: its reply and its line of the answer.
 const EVENT_BYTES: usize = 256;
 /// A client that takes longer to send its body must not keep others waiting.
@@ -47,7 +48,7 @@ struct EventResult {
 
 /// Run one event
 ///
-/// The whole body is the event, whatever its content type. The answer comes once it is durable.
+/// The whole body is the event, which may be any bytes. The answer comes once it is durable.
 #[utoipa::path(
     post,
     path = "/v1/streams/{stream}/events",
@@ -98,10 +99,39 @@ pub(super) async fn send_batch(
     post(&api, &path?.0, Route::Batch, request).await
 }
 
-#[derive(Clone, Copy)]
+/// Run a batch of binary events
+///
+/// Each event is a frame: its length in 4 big-endian bytes, and then its bytes. The answer has a
+/// frame for each event, which holds its result as JSON. Otherwise it is like a batch of lines.
+#[utoipa::path(
+    post,
+    path = "/v1/streams/{stream}/frames",
+    params(
+        ("stream" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
+        ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+    ),
+    request_body(content = Vec<u8>, content_type = FRAMES),
+    responses(
+        (status = 200, body = Vec<u8>, content_type = FRAMES, description = "A result per frame"),
+        (status = 504, body = Error, description = "Any first part of the batch may take effect"),
+        (status = "default", body = Error, description = "None of the events had any effect"),
+    ),
+)]
+pub(super) async fn send_frames(
+    State(api): Shared,
+    path: Result<Path<String>, PathRejection>,
+    request: Request,
+) -> Result<Response, Error> {
+    post(&api, &path?.0, Route::Frames, request).await
+}
+
+/// Its number is part of a request's fingerprint, which checkpoints keep.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Route {
     Event,
     Batch,
+    Frames,
 }
 
 async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result<Response, Error> {
@@ -121,9 +151,11 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     };
     let stream = find_stream(api, stream).await?;
     let Idempotency { key, sent_ms } = Idempotency::read(&head.headers)?;
+    check_content_type(&head.headers, &body)?;
     let (content_type, ranges) = match route {
         Route::Event => (JSON, Vec::from_iter(std::iter::once(0..body.len()))),
         Route::Batch => (NDJSON, split_lines(&body)?),
+        Route::Frames => (FRAMES, split_frames(&body)?),
     };
     if ranges.is_empty() {
         return Ok(answer(content_type, room, Vec::new()));
@@ -140,8 +172,11 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     // The events run even if their client hangs up, so they keep their place until they have.
     let gateway = api.gateway.clone();
     let run = tokio::spawn(async move {
-        let results = gateway.post(events, &allowance).await?;
+        let mut results = gateway.post(events, &allowance).await?;
         place.answered();
+        if route == Route::Frames {
+            lines_to_frames(&mut results);
+        }
         Ok(answer(content_type, room, results))
     });
     run.await.unwrap_or_else(|error| Err(Failure::OutcomeUnknown(error.to_string()).into()))
@@ -163,16 +198,4 @@ async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
         let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();
         Kind::NotFound.because(format!("there is no stream `{name}`; try {}", names.join(", ")))
     })
-}
-
-/// An empty line is an event too, so that results line up with the lines that were sent.
-fn split_lines(body: &[u8]) -> Result<Vec<Range<usize>>, Error> {
-    let unfinished = body.last().is_some_and(|&last| last != b'\n').then_some(body.len());
-    let ends = memchr::memchr_iter(b'\n', body).chain(unfinished).take(MAX_BATCH_EVENTS + 1);
-    let mut start = 0;
-    let lines: Vec<_> = ends.map(|end| std::mem::replace(&mut start, end + 1)..end).collect();
-    if lines.len() > MAX_BATCH_EVENTS {
-        return Err(Kind::TooLarge.because(format!("a batch may have {MAX_BATCH_EVENTS} lines")));
-    }
-    Ok(lines)
 }

@@ -6,6 +6,7 @@
 mod access;
 mod admission;
 mod arrivals;
+mod batches;
 mod connections;
 mod console;
 mod error;
@@ -16,6 +17,7 @@ mod operations;
 mod pauses;
 pub(crate) mod probe;
 mod rows;
+mod understood;
 mod web_pages;
 
 use std::sync::{Arc, OnceLock};
@@ -44,6 +46,7 @@ use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
 use self::probe::Probed;
+use self::understood::Parameters;
 use self::web_pages::Hosts;
 
 const JSON: &str = "application/json";
@@ -90,7 +93,7 @@ pub(crate) fn serve_routes(
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     accept(
         listener,
-        guard(routes, config)?,
+        guard(understanding(routes, Parameters::default()), config)?,
         (config, ledger),
         ConnectionSlots::of_log_server(),
         closing,
@@ -127,10 +130,19 @@ fn guard<S: Clone + Send + Sync + 'static>(
     })
 }
 
+/// Lets only those requests use the routes that they understand in full.
+fn understanding<S: Clone + Send + Sync + 'static>(
+    routes: Router<S>,
+    known: Parameters,
+) -> Router<S> {
+    routes.route_layer(middleware::from_fn_with_state(known, understood::check))
+}
+
 fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
+        .routes(routes!(events::send_frames))
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(operations::take_checkpoint))
@@ -145,10 +157,11 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(operations::readiness))
         .routes(routes!(operations::metrics))
         .split_for_parts();
+    let parameters = Parameters::of(&document);
     let router = router.route("/openapi.json", get(async move || Json(document)));
-    Ok(guard(router, config)?
+    Ok(guard(understanding(router, parameters), config)?
         .route_layer(middleware::from_fn_with_state(api.clone(), measure))
-        .merge(console::router())
+        .merge(understanding(console::router(), Parameters::default()))
         .method_not_allowed_fallback(async || {
             Kind::WrongMethod.because("this route needs another method; see /openapi.json")
         })

@@ -117,6 +117,7 @@ fn every_route_in_the_openapi_document_answers() {
             Some(_) if path == "/v1/decisions" => {
                 Ok(client.post_with(&path, &[("content-type", "application/json")], decision))
             }
+            Some(_) if path.ends_with("/frames") => client.try_post(&path, "\0\0\0\x02{}"),
             Some(_) => client.try_post(&path, r#"{"rows":[]}"#),
             None => client.try_get(&path),
         };

@@ -9,6 +9,7 @@ mod hostile;
 mod idempotency;
 mod limits;
 mod operations;
+mod requests;
 mod support;
 mod traffic;
 mod trials;

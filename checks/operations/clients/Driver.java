@@ -5,6 +5,7 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import ledgerline.client.Client;
 import ledgerline.client.LedgerlineException;
@@ -32,7 +33,10 @@ public class Driver {
                     if (words[0].equals("read")) {
                         report(number, client.read(words[1]).strip(), null);
                     } else {
-                        client.send(words[0], words[1]).whenComplete((result, error) -> report(number, result, error));
+                        var future = words[1].startsWith("0x")
+                            ? client.send(words[0], HexFormat.of().parseHex(words[1].substring(2)))
+                            : client.send(words[0], words[1]);
+                        future.whenComplete((result, error) -> report(number, result, error));
                     }
                 } catch (LedgerlineException error) {
                     report(number, null, error);
@@ -42,6 +46,6 @@ public class Driver {
     }
 
     private static void report(int number, String result, Throwable error) {
-        OUT.println(number + (error == null ? " ok " + result : " " + error.getClass().getSimpleName() + " " + error.getMessage()));
+        OUT.println(number + (error == null ? " ok " + result.replace("\n", "") : " " + error.getClass().getSimpleName() + " " + error.getMessage()));
     }
 }

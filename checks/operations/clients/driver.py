@@ -29,7 +29,7 @@ with Client(urls.split(","), token=token, ssl_context=ssl.create_default_context
             report(number, lambda: {"rows": client.read(*rows)})
             continue
         try:
-            future = client.send(stream, json.loads(text))
+            future = client.send(stream, bytes.fromhex(text[2:]) if text.startswith("0x") else json.loads(text))
         except LedgerlineError as error:
             with printing:
                 print(number, type(error).__name__, error, flush=True)

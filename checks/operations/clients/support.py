@@ -1,6 +1,6 @@
 """Runs either library in a process of its own, so that one set of tests serves both.
 
-A driver reads lines of `STREAM EVENT` or `read REQUEST`, and numbers them from 0. For each it prints
+A driver reads lines of `STREAM EVENT`, `STREAM 0xHEX` or `read REQUEST`, and numbers them from 0. For each it prints
 `NUMBER ok JSON`, `NUMBER NotApplied MESSAGE` or `NUMBER OutcomeUnknown MESSAGE`.
 """
 
@@ -40,7 +40,13 @@ class Driver:
                 self.outcomes[int(number)] = (kind, json.loads(text) if kind == "ok" else text)
 
     def send(self, stream, *events):
-        self.process.stdin.writelines(f"{stream} {json.dumps(event, ensure_ascii=False)}\n" for event in events)
+        return self.write(stream, [json.dumps(event, ensure_ascii=False) for event in events])
+
+    def send_bytes(self, stream, *events):
+        return self.write(stream, ["0x" + event.hex() for event in events])
+
+    def write(self, stream, events):
+        self.process.stdin.writelines(f"{stream} {event}\n" for event in events)
         self.process.stdin.flush()
         self.sent += len(events)
         return self

@@ -67,6 +67,13 @@ class Faults(unittest.TestCase):
                 self.assertEqual(kind, "NotApplied", message)
                 self.assertIn(clue, message)
 
+    def test_events_with_line_feeds_and_binary_ones_each_get_their_own_result(self):
+        events = [b'{"from": 987654,\n"to": 987655,\n"amount": 1}\n', b"\n\0\xff\n", b"{}".ljust(1 << 20)] * 3
+        for language in COMMANDS:
+            outcomes = Driver(self, language, self.urls, **self.access).send_bytes("transfers", *events).finish()
+            reasons = [result["reason"] for _, result in outcomes]
+            self.assertEqual(reasons, ["unknown_account", "malformed", "malformed"] * 3, language)
+
     def test_every_transfer_is_applied_once_while_nodes_and_log_servers_fail(self):
         self.drivers = [Driver(self, language, self.urls, batches_in_flight=in_flight, **self.access)
                         for language, in_flight in CLIENTS]

@@ -133,6 +133,26 @@ class Replies:
         self.assertEqual(max(map(len, batches)), 1000)
         self.assertLessEqual(max(sum(map(len, lines)) for lines in batches), 1 << 20)
 
+    def test_no_body_exceeds_a_mib_whatever_parts_its_events(self):
+        def padded(size, space):
+            return b'{%s"pad":"%s"}' % (space, b"x" * (size - 11))
+
+        events = [padded(2048, b" ")] * 1100 + [padded(2048, b"\n")] * 1100 + [padded((1 << 20) - it, b" ") for it in (0, 3, 4)]
+        all_sent = threading.Event()
+        driver = Driver(self, self.language, self.serve(lambda _: all_sent.wait(PATIENCE_S) and ECHO))
+        driver.send_bytes("s", *events)
+        all_sent.set()
+        self.assertTrue(driver.finish() == [("ok", json.loads(event)) for event in events])
+        self.assertEqual(max(len(copy.body) for copy in self.copies), 1 << 20)
+
+    def test_an_event_that_is_no_line_of_text_goes_in_a_frame(self):
+        for event in [b"a\nb", b"\0", b"\xff"]:
+            driver = Driver(self, self.language, self.serve(lambda _: (200, b'\0\0\0\7{"n":1}')))
+            self.assertEqual(driver.send_bytes("s", event).finish(), [("ok", {"n": 1})])
+            self.assertEqual(self.copies[0].body, len(event).to_bytes(4, "big") + event)
+        driver = Driver(self, self.language, self.serve(lambda _: (200, b"\0\0\0\7{}")))
+        self.assertEqual(driver.send_bytes("s", b"\0").finish()[0][0], "OutcomeUnknown")
+
     def test_the_buffer_holds_no_more_than_its_bytes(self):
         driver = Driver(self, self.language, self.serve(lambda _: time.sleep(0.05) or ECHO), buffer_bytes=40_000)
         outcomes = driver.send("s", *[{"pad": "x" * 10_000}] * 50).finish()

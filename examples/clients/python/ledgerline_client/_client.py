@@ -10,17 +10,17 @@ from concurrent.futures import Future
 from typing import Iterable, NamedTuple, Optional, Union
 from urllib.parse import quote
 
+from . import _batches
 from ._errors import LedgerlineError, NotApplied, OutcomeUnknown
 from ._gateways import Gateways
 
-MAX_BATCH_LINES = 1000
-MAX_BATCH_BYTES = MAX_EVENT_BYTES = 1 << 20
+MAX_EVENT_BYTES = 1 << 20
 # About what a waiting event costs beside its text. Most of that is its future.
 EVENT_OVERHEAD_BYTES = 2048
 
 
 class Pending(NamedTuple):
-    line: bytes
+    event: bytes
     deadline: float
     future: Future
 
@@ -49,16 +49,16 @@ class Client:
         self._changed = threading.Condition()
 
     def send(self, stream: str, event: Union[dict, str, bytes]) -> "Future[dict]":
-        """Queues an event, which is a dictionary or one line of JSON, and returns the future of its result.
+        """Queues an event, which is a dictionary, text or any bytes, and returns the future of its result.
 
         The future fails with NotApplied or OutcomeUnknown. Its callbacks run on the thread that sends the
         stream's batches, so they must not block. This call raises NotApplied if the buffer stays full.
         """
-        line = json.dumps(event, separators=(",", ":")) if isinstance(event, dict) else event
-        line = line.encode() if isinstance(line, str) else bytes(memoryview(line))
-        if b"\n" in line or len(line) > MAX_EVENT_BYTES:
-            raise ValueError("an event is one line of at most 1 MiB, with no newline at its end")
-        cost, future = len(line) + EVENT_OVERHEAD_BYTES, Future()
+        data = json.dumps(event, separators=(",", ":")) if isinstance(event, dict) else event
+        data = data.encode() if isinstance(data, str) else bytes(memoryview(data))
+        if len(data) > MAX_EVENT_BYTES:
+            raise ValueError("an event has at most 1 MiB")
+        cost, future = len(data) + EVENT_OVERHEAD_BYTES, Future()
 
         def may_go_on():
             return self._is_closed or not self._used_bytes or self._used_bytes + cost <= self._buffer_bytes
@@ -71,7 +71,7 @@ class Client:
             if stream not in self._queues:
                 self._start_senders(stream)
             self._used_bytes += cost
-            self._queues[stream].append(Pending(line, time.monotonic() + self._timeout, future))
+            self._queues[stream].append(Pending(data, time.monotonic() + self._timeout, future))
             self._changed.notify_all()
         return future
 
@@ -96,7 +96,7 @@ class Client:
         self.close()
 
     def _start_senders(self, stream):
-        path, queue = f"/v1/streams/{quote(stream, safe='')}/batch", deque()
+        path, queue = f"/v1/streams/{quote(stream, safe='')}", deque()
         self._queues[stream] = queue
         for _ in range(self._batches_in_flight):
             sender = threading.Thread(target=self._send_batches, args=(path, queue), daemon=True)
@@ -111,7 +111,7 @@ class Client:
             late = NotApplied(f"the event waited {self._timeout} s behind others, and was never sent")
             outcomes = [late] * (len(wanted) - len(batch)) + (self._post(path, batch) if batch else [])
             with self._changed:
-                self._used_bytes -= sum(len(it.line) + EVENT_OVERHEAD_BYTES for it in taken)
+                self._used_bytes -= sum(len(it.event) + EVENT_OVERHEAD_BYTES for it in taken)
                 self._changed.notify_all()
             for pending, outcome in zip(wanted, outcomes):
                 if isinstance(outcome, LedgerlineError):
@@ -124,18 +124,22 @@ class Client:
         with self._changed:
             self._changed.wait_for(lambda: queue or self._is_closed)
             batch, size = [], 0
-            while queue and len(batch) < MAX_BATCH_LINES and size + len(queue[0].line) <= MAX_BATCH_BYTES:
-                size += len(queue[0].line)
+            while queue and len(batch) < _batches.MAX_EVENTS:
+                size += len(queue[0].event) + _batches.LENGTH_BYTES
+                if batch and size > _batches.MAX_BYTES:
+                    break
                 batch.append(queue.popleft())
             return batch
 
     def _post(self, path, batch):
         """A result or an error for each event."""
-        headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": str(uuid.uuid4()),
+        form = _batches.form_for([it.event for it in batch])
+        path = f"{path}/{form.route}"
+        headers = {"Content-Type": form.content_type, "Idempotency-Key": str(uuid.uuid4()),
                    "Idempotency-Time": str(int(time.time() * 1000))}
         try:
-            answer = self._gateways.post(path, headers, b"".join(it.line + b"\n" for it in batch), batch[-1].deadline)
-            results = [json.loads(line) for line in answer.splitlines()]
+            answer = self._gateways.post(path, headers, form.body, batch[-1].deadline)
+            results = [json.loads(result) for result in form.split(answer)]
             if len(results) != len(batch):
                 raise ValueError(f"there are {len(results)} results for {len(batch)} events")
             return results

@@ -3,7 +3,6 @@ package ledgerline.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -28,17 +27,15 @@ import ledgerline.client.LedgerlineException.OutcomeUnknown;
 /**
  * Posts events to Ledgerline in batches, with idempotency keys, retries and hedging. Threads may share it.
  *
- * <p>It queues each stream's events, and sends whatever has gathered whenever a sender is free. Events and results
- * are JSON text, so that any JSON library will do.
+ * <p>It queues each stream's events, and sends whatever has gathered whenever a sender is free. Events are text or
+ * bytes, and results are JSON text, so that any JSON library will do.
  */
 public final class Client implements AutoCloseable {
-    private static final int MAX_BATCH_LINES = 1000;
     private static final int MAX_EVENT_BYTES = 1 << 20;
-    private static final int MAX_BATCH_BYTES = MAX_EVENT_BYTES;
     /** About what a waiting event costs beside its text. */
     private static final int EVENT_OVERHEAD_BYTES = 128;
 
-    private record Pending(byte[] line, long deadline, CompletableFuture<String> future) {}
+    private record Pending(byte[] event, long deadline, CompletableFuture<String> future) {}
 
     private final Gateways gateways;
     private final Duration timeout;
@@ -64,7 +61,7 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Queues an event, which is one line of JSON, and returns the future of its result.
+     * Queues an event, such as a JSON object, and returns the future of its result.
      *
      * <p>The future fails with {@link NotApplied} or {@link OutcomeUnknown}. Cancelling it does not withdraw the
      * event. Its callbacks run on the thread that sends the stream's batches, so they must not block.
@@ -73,11 +70,19 @@ public final class Client implements AutoCloseable {
      * @throws InterruptedException while it waits for room, in which case the event is not sent
      */
     public CompletableFuture<String> send(String stream, String event) throws InterruptedException {
-        byte[] line = event.getBytes(UTF_8);
-        if (event.indexOf('\n') >= 0 || line.length > MAX_EVENT_BYTES) {
-            throw new IllegalArgumentException("an event is one line of at most 1 MiB, with no newline at its end");
+        return enqueue(stream, event.getBytes(UTF_8));
+    }
+
+    /** As {@link #send(String, String)}, for an event of any bytes. They are copied. */
+    public CompletableFuture<String> send(String stream, byte[] event) throws InterruptedException {
+        return enqueue(stream, event.clone());
+    }
+
+    private CompletableFuture<String> enqueue(String stream, byte[] event) throws InterruptedException {
+        if (event.length > MAX_EVENT_BYTES) {
+            throw new IllegalArgumentException("an event has at most 1 MiB");
         }
-        long cost = line.length + EVENT_OVERHEAD_BYTES, giveUpAt = deadline();
+        long cost = event.length + EVENT_OVERHEAD_BYTES, giveUpAt = deadline();
         var future = new CompletableFuture<String>();
         synchronized (lock) {
             while (!isClosed && usedBytes > 0 && usedBytes + cost > bufferBytes) {
@@ -90,7 +95,7 @@ public final class Client implements AutoCloseable {
             if (isClosed) {
                 throw new NotApplied("the client is closed");
             }
-            queues.computeIfAbsent(stream, this::startSenders).add(new Pending(line, deadline(), future));
+            queues.computeIfAbsent(stream, this::startSenders).add(new Pending(event, deadline(), future));
             usedBytes += cost;
             lock.notifyAll();
         }
@@ -103,7 +108,7 @@ public final class Client implements AutoCloseable {
      * @throws NotApplied if there is no answer
      */
     public String read(String request) throws InterruptedException {
-        return gateways.post("/v1/reads", Map.of(), request.getBytes(UTF_8), deadline());
+        return new String(gateways.post("/v1/reads", Map.of(), request.getBytes(UTF_8), deadline()), UTF_8);
     }
 
     /** Takes no more events, and waits until every future is done, or this thread is interrupted. */
@@ -127,7 +132,7 @@ public final class Client implements AutoCloseable {
     }
 
     private Queue<Pending> startSenders(String stream) {
-        String path = "/v1/streams/" + URLEncoder.encode(stream, UTF_8) + "/batch";
+        String path = "/v1/streams/" + URLEncoder.encode(stream, UTF_8);
         var queue = new ArrayDeque<Pending>();
         for (int index = 0; index < batchesInFlight; index++) {
             var sender = new Thread(() -> sendBatches(path, queue), "ledgerline-" + stream);
@@ -153,7 +158,7 @@ public final class Client implements AutoCloseable {
                 failure = new OutcomeUnknown(path + " may or may not take effect (" + error + ")");
             }
             synchronized (lock) {
-                usedBytes -= taken.stream().mapToLong(it -> it.line.length + EVENT_OVERHEAD_BYTES).sum();
+                usedBytes -= taken.stream().mapToLong(it -> it.event.length + EVENT_OVERHEAD_BYTES).sum();
                 lock.notifyAll();
             }
             for (Pending late : taken.subList(0, taken.size() - batch.size())) {
@@ -182,8 +187,11 @@ public final class Client implements AutoCloseable {
             }
             var batch = new ArrayList<Pending>();
             int size = 0;
-            while (!queue.isEmpty() && batch.size() < MAX_BATCH_LINES && size + queue.peek().line.length <= MAX_BATCH_BYTES) {
-                size += queue.peek().line.length;
+            while (!queue.isEmpty() && batch.size() < Form.MAX_EVENTS) {
+                size += queue.peek().event.length + Form.LENGTH_BYTES;
+                if (!batch.isEmpty() && size > Form.MAX_BYTES) {
+                    break;
+                }
                 batch.add(queue.remove());
             }
             return batch;
@@ -191,17 +199,14 @@ public final class Client implements AutoCloseable {
     }
 
     private List<String> post(String path, List<Pending> batch) throws InterruptedException {
-        var body = new ByteArrayOutputStream();
-        for (Pending pending : batch) {
-            body.writeBytes(pending.line);
-            body.write('\n');
-        }
+        List<byte[]> events = batch.stream().map(Pending::event).toList();
+        Form form = Form.of(events);
         var headers = Map.of(
-            "Content-Type", "application/x-ndjson",
+            "Content-Type", form.contentType,
             "Idempotency-Key", UUID.randomUUID().toString(),
             "Idempotency-Time", Long.toString(System.currentTimeMillis()));
         long deadline = batch.get(batch.size() - 1).deadline;
-        List<String> results = gateways.post(path, headers, body.toByteArray(), deadline).lines().toList();
+        List<String> results = form.split(gateways.post(path + "/" + form.route, headers, form.join(events), deadline));
         if (results.size() != batch.size()) {
             throw new IllegalStateException("there are " + results.size() + " results for " + batch.size() + " events");
         }

@@ -65,9 +65,9 @@ final class Gateways {
     }
 
     /** What became of one copy: an answer, or else a problem. */
-    private record Reply(Node node, String answer, String problem, boolean mayHaveRun, boolean isLasting,
+    private record Reply(Node node, byte[] answer, String problem, boolean mayHaveRun, boolean isLasting,
             boolean isOverloaded) {
-        Reply(Node node, String answer, String problem, boolean mayHaveRun, boolean isLasting) {
+        Reply(Node node, byte[] answer, String problem, boolean mayHaveRun, boolean isLasting) {
             this(node, answer, problem, mayHaveRun, isLasting, false);
         }
 
@@ -115,7 +115,7 @@ final class Gateways {
     }
 
     /** Returns the body of the first 200. It must be safe for the request to arrive several times. */
-    String post(String path, Map<String, String> headers, byte[] body, long deadline) throws InterruptedException {
+    byte[] post(String path, Map<String, String> headers, byte[] body, long deadline) throws InterruptedException {
         var request = HttpRequest.newBuilder();
         headers.forEach(request::header);
         if (token != null) {
@@ -196,7 +196,7 @@ final class Gateways {
     }
 
     private void sendCopy(Node node, HttpRequest.Builder request, Body body, Queue<Reply> replies) {
-        var exchange = http.sendAsync(request.POST(body).build(), HttpResponse.BodyHandlers.ofString(UTF_8));
+        var exchange = http.sendAsync(request.POST(body).build(), HttpResponse.BodyHandlers.ofByteArray());
         // A request's own timeout ends with the answer's headers, and a node may fall silent after those.
         exchange.copy().orTimeout(COPY_TIMEOUT.toNanos(), NANOSECONDS).whenComplete((response, error) -> {
             Reply reply = error == null ? judge(node, response) : judge(node, error);
@@ -214,12 +214,12 @@ final class Gateways {
         });
     }
 
-    private static Reply judge(Node node, HttpResponse<String> response) {
+    private static Reply judge(Node node, HttpResponse<byte[]> response) {
         int status = response.statusCode();
-        String body = response.body();
         if (status == 200) {
-            return new Reply(node, body, null, true, false);
+            return new Reply(node, response.body(), null, true, false);
         }
+        String body = new String(response.body(), UTF_8);
         String problem = status + " " + body.substring(0, Math.min(body.length(), 1000));
         if (status >= 500) {
             // A proxy may say 503 of a request that it has passed on, so only the ledger's own word counts.

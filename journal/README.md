@@ -103,6 +103,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
+- [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
 - [where-a-ledger-starts](where-a-ledger-starts.md): the documented cure applied events twice.
 - [lost-topics](lost-topics.md): a deleted topic ended the ledger, and its cure dropped acknowledged events.
 - [estimating-the-p99](estimating-the-p99.md): how `doctor` measures a deployment, and how good its estimate was.

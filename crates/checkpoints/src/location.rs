@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, S3ConditionalPut};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,16 +36,18 @@ impl Location {
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let url = config.url.trim_end_matches('/');
         let opened = match url.split_once("://") {
-            Some(("s3", location)) => open_s3(config, location).map(|store| (store, None)),
+            Some(("s3", location)) => {
+                open_s3(config, location).map(|(store, at)| (store, None, at))
+            }
             Some(_) => Err(anyhow::anyhow!("give `s3://bucket/prefix`, or the path of a folder")),
-            None => folder::open(url.as_ref()).map(|store| (store, Some(url.into()))),
+            None => folder::open(url.as_ref()).map(|store| (store, Some(url.into()), None)),
         };
-        let (store, folder) = opened.map_err(|error| {
+        let (store, folder, endpoint) = opened.map_err(|error| {
             CheckpointStoreError::Refused(format!(
                 "cannot open the checkpoint store {url}: {error:#}"
             ))
         })?;
-        Ok(Self { store, url: url.into(), folder, endpoint: config.endpoint.clone() })
+        Ok(Self { store, url: url.into(), folder, endpoint })
     }
 
     pub fn locate(&self, path: &str) -> String {
@@ -130,15 +132,22 @@ fn mark_path(attempt: u64) -> String {
     format!("locations/{attempt:016x}")
 }
 
-fn open_s3(config: &CheckpointsConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
+/// The store and its endpoint. `AWS_*` variables give only what the file leaves open.
+fn open_s3(
+    config: &CheckpointsConfig,
+    location: &str,
+) -> anyhow::Result<(Arc<dyn ObjectStore>, Option<String>)> {
     use object_store::ClientConfigKey::{ConnectTimeout, NoSystemCertificates, Timeout};
-    use object_store::aws::AmazonS3ConfigKey::Client;
+    use object_store::aws::AmazonS3ConfigKey::{Client, DisableBulkDelete, Endpoint, S3Endpoint};
 
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let retry = RetryConfig { max_retries: 4, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
         .with_skip_signature(config.anonymous)
+        .with_conditional_put(S3ConditionalPut::ETagMatch)
+        // Objects are deleted one at a time, and some servers lack DeleteObjects.
+        .with_config(DisableBulkDelete, "true")
         .with_config(Client(ConnectTimeout), format!("{}s", CONNECT_TIMEOUT.as_secs()))
         .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
         .with_retry(retry);
@@ -146,13 +155,19 @@ fn open_s3(config: &CheckpointsConfig, location: &str) -> anyhow::Result<Arc<dyn
         let is_plain = endpoint.starts_with("http://");
         let is_url = is_plain || endpoint.starts_with("https://");
         anyhow::ensure!(is_url, "its endpoint must start with http:// or https://");
+        // With AWS_VIRTUAL_HOSTED_STYLE_REQUEST, the endpoint's host alone would choose the bucket.
+        if !endpoint.contains(&format!("://{bucket}.")) {
+            builder = builder.with_virtual_hosted_style_request(false);
+        }
         builder = builder
-            .with_endpoint(endpoint)
+            // AWS_ENDPOINT_URL_S3 sets this one, which goes before the general endpoint.
+            .with_config(S3Endpoint, endpoint)
             .with_allow_http(is_plain)
             .with_config(Client(NoSystemCertificates), is_plain.to_string());
     }
     if let Some(region) = &config.region {
         builder = builder.with_region(region);
     }
-    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+    let endpoint = [S3Endpoint, Endpoint].iter().find_map(|key| builder.get_config_value(key));
+    Ok((Arc::new(PrefixStore::new(builder.build()?, prefix)), endpoint))
 }

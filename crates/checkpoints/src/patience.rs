@@ -58,7 +58,15 @@ impl Patience {
     }
 }
 
-/// A range beyond an object's end has no kind of error of its own, so only the text tells.
+/// A range beyond an object's end, or a request that the server does not have, has no kind of error
+/// of its own. So only the text tells.
 fn is_outage(error: &Error) -> bool {
-    matches!(error, Error::Generic { .. }) && !error.to_string().contains("Range Not Satisfiable")
+    const LASTING: [&str; 4] =
+        ["Range Not Satisfiable", "NotImplemented", "Not Implemented", "Method Not Allowed"];
+    let text = error.to_string();
+    // The client refuses an answer that ignores its range.
+    let ignores_range = text.contains("non-partial response") || text.contains("Content-Range");
+    matches!(error, Error::Generic { .. })
+        && !ignores_range
+        && !LASTING.iter().any(|it| text.contains(it))
 }

@@ -1,10 +1,10 @@
-//! Objects that `doctor` writes to try a location. The ledger never looks at them.
+//! Objects that `doctor` and a ledger's creator write to try a location. The ledger never looks at them.
 
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 
-use super::objects::is_number;
+use super::objects::{Objects, is_number};
 use super::{CheckpointStore, CheckpointStoreError, Result};
 
 const SCRATCH: &str = "doctor";
@@ -33,21 +33,60 @@ impl CheckpointStore {
         let to_delete = left.filter(|it| is_scratch(it)).chain([path.clone()]).collect();
         Ok(Scratch { store: self.clone(), to_delete, path, began: SystemTime::now() })
     }
+
+    /// Fails unless each S3 server does all that a ledger relies on.
+    pub async fn check_servers(&self) -> Result<()> {
+        for location in self.objects.apart().filter(|it| !it.are_folders()) {
+            check_abilities(&location).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Tries each ability on an object of its own, and deletes that.
+async fn check_abilities(location: &Objects) -> Result<()> {
+    let path = format!("{SCRATCH}/{:016x}", rand::random::<u64>());
+    let lacks = |fault: &str, cure: &str| {
+        let location = location.locate("");
+        Err(CheckpointStoreError::Refused(format!(
+            "{location} {fault}. Fix: use a store with {cure}"
+        )))
+    };
+    let is_listed = async || Ok(location.list(SCRATCH).await?.iter().any(|it| it.path == path));
+    let try_writes = async {
+        location.create(&path, "first".into()).await?;
+        let kept = location.create(&path, "second".into()).await?;
+        if kept != "first" || location.get(&path).await? != Some(kept) {
+            let fault = "ignores `If-None-Match: *` on a write, so racing nodes could overwrite each \
+                         other's checkpoints";
+            return lacks(fault, "conditional writes");
+        }
+        let folders = location.list_folders("").await?;
+        if !is_listed().await? || !folders.iter().any(|it| it == SCRATCH) {
+            return lacks("does not list an object that was just written", "consistent listings");
+        }
+        location.put(&path, "0123456789".into()).await?;
+        if location.get(&path).await?.is_none_or(|it| it != "0123456789") {
+            return lacks("does not return what was just written", "consistent reads");
+        }
+        if location.get_range(&path, 2..5).await? != "234" {
+            return lacks("returns other bytes than a read's `Range` names", "reads of ranges");
+        }
+        Ok(())
+    };
+    let tried = try_writes.await;
+    let deleted = location.delete(vec![path.clone()]).await;
+    tried.and(deleted)?;
+    if location.get(&path).await?.is_some() || is_listed().await? {
+        return lacks("still shows an object that was just deleted", "consistent deletes");
+    }
+    Ok(())
 }
 
 impl Scratch {
-    /// Creates the object twice, and fails unless the first write wins.
-    pub async fn check_conditional_writes(&self) -> Result<()> {
-        let objects = &self.store.objects;
-        objects.create(&self.path, "first".into()).await?;
-        if objects.create(&self.path, "second".into()).await? == "first" {
-            return Ok(());
-        }
-        Err(CheckpointStoreError::Refused(format!(
-            "{} ignores `If-None-Match: *` on a write, so racing nodes could overwrite each other's \
-             checkpoints. Fix: use a store that has conditional writes",
-            self.store.url()
-        )))
+    /// Fails unless its location does all that a ledger relies on.
+    pub async fn check_abilities(&self) -> Result<()> {
+        check_abilities(&self.store.objects).await
     }
 
     /// Writes the object durably.
@@ -64,13 +103,7 @@ impl Scratch {
     pub async fn written(&self) -> Result<SystemTime> {
         let listed = self.store.objects.list(SCRATCH).await?;
         let own = listed.iter().find(|it| it.path == self.path);
-        own.map(|it| it.written).ok_or_else(|| {
-            CheckpointStoreError::Refused(format!(
-                "{} does not list an object that was just written. Fix: use a store with \
-                 consistent listings",
-                self.store.url()
-            ))
-        })
+        own.map(|it| it.written).ok_or_else(|| self.store.objects.missing(&self.path))
     }
 
     /// Deletes it, and whatever interrupted runs have left.

@@ -43,9 +43,11 @@ impl CheckpointStore {
     }
 
     /// Reserves every location for a ledger that is about to be created, if they
-    /// [are vacant](Self::check_vacant). A creator calls it before it writes anything else.
+    /// [are vacant](Self::check_vacant) and [fit](Self::check_servers).
+    /// A creator calls it before it writes anything else.
     pub async fn claim(&self) -> Result<()> {
         self.check_vacant().await?;
+        self.check_servers().await?;
         let mut store = rand::random();
         for (index, location) in self.objects.apart().enumerate() {
             let own = Claim { store, is_first: index == 0 };

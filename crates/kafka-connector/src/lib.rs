@@ -43,7 +43,7 @@ pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
     Checkup, NewTopics, Prepared, TopicNames, check, create_for_trial, create_scratch_topic, fix,
-    patiently, prepare, prepare_lanes, prepare_version,
+    patiently, prepare, prepare_existing, prepare_lanes, prepare_version,
 };
 use self::trim::Trimmer;
 

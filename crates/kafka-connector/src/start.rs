@@ -55,6 +55,13 @@ impl Prepared {
         );
         let (client, names) = (config.client()?, TopicNames::new(config, application));
         let mut starts = Vec::new();
+        for (stream, schema) in names.streams().zip(application.streams()) {
+            let (topic, old) = (names.source(stream), exported.get(&*schema.name));
+            let is_absent = !self.identity.topic_ids.contains_key(topic);
+            if let Some(old) = old.filter(|_| is_absent && start == Some(Start::Export)) {
+                bail!("{}. {IF_GONE}", other_topic(topic, old));
+            }
+        }
         for partitions in self.starts.chunk_by(|a, b| a.0.stream == b.0.stream) {
             let stream = partitions[0].0.stream;
             let (topic, schema) = (names.source(stream), &application.streams()[stream.0 as usize]);
@@ -85,6 +92,17 @@ impl Prepared {
         }
         Ok(starts)
     }
+}
+
+const IF_GONE: &str = "Check `brokers` and `topic_prefix` under [kafka]. If that topic is gone, and \
+    this one holds only events that the export lacks, pass `--start export-skipping-lost`";
+
+fn other_topic(name: &str, old: &TopicPositions) -> String {
+    format!(
+        "topic `{name}` is not the one that the export's positions refer to, `{}` with the id {}: \
+         that was deleted and recreated, or this is another topic or cluster",
+        old.topic, old.topic_id,
+    )
 }
 
 impl Held<'_> {
@@ -164,17 +182,8 @@ impl Held<'_> {
             (Start::Earliest, ..) | (_, None, _) => Ok(*first),
             (_, Some(_), Some(applied)) => self.resume(applied, skips_lost),
             (_, Some(old), None) => {
-                let problem = format!(
-                    "topic `{}` is not the one that the export's positions refer to, `{}` with \
-                     the id {}: that was deleted and recreated, or this is another topic or cluster",
-                    name.topic, old.topic, old.topic_id,
-                );
-                ensure!(
-                    skips_lost,
-                    "{problem}. Check `brokers` and `topic_prefix` under [kafka]. If that topic is \
-                     gone, and this one holds only events that the export lacks, pass \
-                     `--start export-skipping-lost`",
-                );
+                let problem = other_topic(&name.topic, old);
+                ensure!(skips_lost, "{problem}. {IF_GONE}");
                 if name.index == 0 {
                     tracing::warn!("{problem}; it is read from its first record");
                 }

@@ -9,6 +9,7 @@ mod audit;
 mod brokers;
 mod checkup;
 mod claims;
+mod existing;
 mod placement;
 mod replace;
 mod settings;
@@ -37,6 +38,7 @@ pub use self::audit::fix;
 pub(super) use self::brokers::{producer_expiry_ms, young_below_ms};
 pub use self::checkup::{Checkup, create_scratch_topic};
 use self::claims::{check_unused, claim};
+pub use self::existing::prepare_existing;
 use self::placement::Wanted;
 pub use self::replace::NewTopics;
 use self::settings::Role;
@@ -374,12 +376,9 @@ async fn create(
             settings,
         };
         client.create_topic_on(&topic, placement).await.map_err(|error| match error.code() {
-            Some(ErrorCode::InvalidReplicationFactor) => anyhow!(
-                "cannot keep {} copies of topic `{name}` on {} brokers; start more brokers, or \
-                 lower `replication` under [kafka]",
-                config.replication,
-                client.metadata().brokers().len(),
-            ),
+            Some(ErrorCode::InvalidReplicationFactor) => {
+                too_few_brokers(config, name, client.metadata().brokers().len())
+            }
             Some(ErrorCode::UnknownTopicOrPartition) => anyhow!(error).context(format!(
                 "topic `{name}` was created, but a broker has not learned of it in two minutes. Its \
                  disk or host is probably overloaded. It is safe to repeat the command"
@@ -388,6 +387,26 @@ async fn create(
         })?;
     }
     Ok(find(client, name).await?.partitions.len() as u32)
+}
+
+fn too_few_brokers(config: &KafkaConfig, name: &str, brokers: usize) -> anyhow::Error {
+    anyhow!(
+        "cannot keep {} copies of topic `{name}` on {brokers} brokers; start more brokers, or lower \
+         `replication` under [kafka]",
+        config.replication,
+    )
+}
+
+/// Fails if the topics have `problems`, or the brokers have any.
+async fn check_safe(client: &Client, mut problems: Vec<String>) -> anyhow::Result<()> {
+    problems.extend(brokers::problems(client).await.into_values().flatten());
+    ensure!(
+        problems.is_empty(),
+        "Kafka is not safe to use:\n- {}\n`init --fix-topics` runs those kafka-configs.sh \
+         commands for you",
+        problems.join("\n- ")
+    );
+    Ok(())
 }
 
 pub(super) const UNREACHABLE: &str =
@@ -401,14 +420,8 @@ impl Topics {
         names: &TopicNames,
         identity: Option<&KafkaIdentity>,
     ) -> anyhow::Result<Topics> {
-        let (topics, mut problems) = Topics::inspect(client, config, names, identity).await?;
-        problems.extend(brokers::problems(client).await.into_values().flatten());
-        ensure!(
-            problems.is_empty(),
-            "Kafka is not safe to use:\n- {}\n`init --fix-topics` runs those kafka-configs.sh \
-             commands for you",
-            problems.join("\n- ")
-        );
+        let (topics, problems) = Topics::inspect(client, config, names, identity).await?;
+        check_safe(client, problems).await?;
         Ok(topics)
     }
 

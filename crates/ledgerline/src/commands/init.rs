@@ -1,7 +1,8 @@
 //! `init`: creates a cluster's ledger, or checks the one that is there.
 //!
-//! The topics come first, as they fail fastest, then the starting tables. The ledger exists only
-//! once its identity is written, last of all, so an `init` that failed can simply be run again.
+//! Whatever may be refused comes before any topic is created: the store, the topics that exist, and
+//! the starting tables. The ledger exists only once its identity is written, last of all, so an
+//! `init` that failed can simply be run again.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use anyhow::ensure;
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
-use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
+use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
 use ledgerline_protocol::{Checkpoint, Partition, Position};
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
@@ -27,7 +28,7 @@ pub struct Init {
     /// The ledger's configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// A folder with the starting tables, one CSV or Parquet file each. Without it, all are empty.
+    /// A folder with the starting tables, as CSV or Parquet. Without it, all are empty.
     #[arg(long, value_name = "TABLES")]
     from: Option<PathBuf>,
     /// Starts from the tables of another ledger, named by its configuration file. They are first
@@ -86,6 +87,7 @@ impl Init {
         let identity = checkpoint_store.current_identity().await?;
         identity.check(application, config)?;
         identity.check_not_ended()?;
+        checkpoint_store.check_servers().await?;
         identity.check_layout(application, config)?;
         self.check_tables_were_loaded(application, config, checkpoint_store).await?;
         if let Some(brokers) = &config.kafka {
@@ -137,32 +139,42 @@ impl Init {
             );
             return Ok(());
         };
+        let existing = kafka::prepare_existing(brokers, application, checkpoint_store).await?;
+        self.check_nothing_is_missing(&exported, Some(&existing.identity))?;
+        // Only now is it sure that no other ledger has these topics. The ends of a partition that a
+        // sideline has stalled cannot be read.
+        undo_sidelines(brokers, application).await;
+        let starts_at = async |topics: &Prepared, past: &Past| {
+            let (start, at, store) = (self.start, &past.positions, checkpoint_store);
+            kafka::patiently(|| topics.starts_at(brokers, application, start, at, store)).await
+        };
+        let mut starts = starts_at(&existing, &exported).await?;
+        let loaded =
+            origin.load(application, &config.layout(application), checkpoint_store).await?;
+        self.check_nothing_is_missing(&loaded.1, Some(&existing.identity))?;
+        if loaded.1.positions != exported.positions && self.start != Some(Start::Latest) {
+            starts = starts_at(&existing, &loaded.1).await?;
+        }
+
         let mut prepared = kafka::prepare(brokers, application, checkpoint_store).await?;
         // The records that `latest` passes over have not run, so they are not ours to delete.
         if self.start != Some(Start::Latest) {
             exported.bequeath_sources(&mut prepared.identity);
         }
-        self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
-        // Only now is it sure that no other ledger has these topics. The ends of a partition that a
-        // sideline has stalled cannot be read.
-        undo_sidelines(brokers, application).await;
-        let trimmed = &prepared.identity.created_sources;
-        let starts_at = async |positions| {
-            let (start, store) = (self.start, checkpoint_store);
-            kafka::patiently(|| prepared.starts_at(brokers, application, start, positions, store))
-                .await
+        let names = TopicNames::new(brokers, application);
+        let is_as_before = |(partition, _): &(Partition, Position)| {
+            let source = names.source(partition.stream);
+            existing.identity.topic_ids.get(source) == prepared.identity.topic_ids.get(source)
         };
-        let mut starts = starts_at(&exported.positions).await?;
+        starts.retain(is_as_before);
+        prepared.starts.retain(|start| !is_as_before(start));
+        starts.extend(starts_at(&prepared, &loaded.1).await?);
+        starts.sort_by_key(|(partition, _)| *partition);
+        let trimmed = &prepared.identity.created_sources;
         let identity = Identity::draw(application, config, Some(prepared.identity.clone()));
-        let loaded = origin.load(application, &identity.layout, checkpoint_store).await?;
-        let positions = loaded.1.positions.clone();
-        if positions != exported.positions && self.start != Some(Start::Latest) {
-            starts = starts_at(&positions).await?;
-        }
         self.create(config, checkpoint_store, &identity, starts, loaded).await?;
 
         println!("Created the ledger in {}", checkpoint_store.url());
-        let names = TopicNames::new(brokers, application);
         for stream in names.streams() {
             println!("  events: {}, results: {}", names.source(stream), names.results(stream));
             if !trimmed.contains(names.source(stream)) {

@@ -4,6 +4,7 @@
 mod moved_store;
 mod out_folders;
 mod replays;
+mod s3_servers;
 mod site;
 mod starting_over;
 mod starting_tables;
@@ -131,4 +132,37 @@ fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_sh
         text.lines().map(String::from).collect::<BTreeSet<_>>()
     });
     assert!(exported[0] == exported[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_init_creates_no_topics() {
+    use rdkafka::producer::{FutureProducer, FutureRecord};
+    let kafka = TestCluster::steady_broker();
+    let (dir, client) = (kafka.dir(), ledgerline_kafka::Client::new([kafka.bootstrap()]));
+    let section = format!("[kafka]\nbrokers = ['{}']", kafka.bootstrap());
+    let refuses = async |init: &str, saying: &str| {
+        let before = BTreeSet::from_iter(client.topic_names().await.unwrap());
+        assert_says(run(dir, init).unwrap_err(), saying);
+        assert_eq!(BTreeSet::from_iter(client.topic_names().await.unwrap()), before, "{init}");
+    };
+    write_config(dir, &section);
+    refuses("init", "cannot keep 3 copies").await;
+    write_config(dir, &format!("{section}\nreplication = 1"));
+    fs::create_dir(dir.join("tables")).unwrap();
+    fs::write(dir.join("tables/wallets.csv"), format!("{WALLETS}7,USD,1\n")).unwrap();
+    refuses("init --from tables", "duplicate key").await;
+    refuses("init --start export", "no source positions").await;
+
+    // The last stream's source exists, so every other topic would be made before it is looked at.
+    let (name, settings) = ("refunds".into(), Default::default());
+    let source = ledgerline_kafka::NewTopic { name, partitions: 1, replicas: 1, settings };
+    client.create_topic_on(&source, None).await.unwrap();
+    let producer: FutureProducer =
+        rdkafka::ClientConfig::new().set("bootstrap.servers", kafka.bootstrap()).create().unwrap();
+    producer.send(FutureRecord::<(), _>::to("refunds").payload("{}"), None).await.unwrap();
+    refuses("init --start earliest", "Kafka is not safe to use").await;
+    assert_says(run(dir, "init --fix-topics").unwrap_err(), "already holds records");
+    refuses("init", "already holds records").await;
+    assert!(client.topic("transfers").await.is_err());
+    assert_says(run(dir, "init --start earliest").unwrap(), "transfers.results");
 }

@@ -21,6 +21,8 @@ pub(super) struct Report {
     pub kafka_p99: Option<Estimate>,
     /// What to change, the most urgent first.
     pub findings: Vec<Finding>,
+    /// What the ledger relies on, and no client can see.
+    pub unchecked: Vec<String>,
     pub servers: Vec<Server>,
     /// The brokers that the ledger does not wait for.
     #[serde(skip)]
@@ -182,6 +184,9 @@ impl Display for Report {
         for (Finding { severity, message }, number) in self.findings.iter().zip(1..) {
             let label = ["PROBLEM", "slow", "warning"][*severity as usize];
             writeln!(f, "{number:2}. {label}: {message}.")?;
+        }
+        for what in &self.unchecked {
+            writeln!(f, "`doctor` cannot see {what}.")?;
         }
         f.write_str(match (self.ready, self.initialized) {
             (false, _) => "Not ready: fix each PROBLEM first.\n",

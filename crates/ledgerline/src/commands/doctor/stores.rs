@@ -57,6 +57,14 @@ fn is_missing_folder(location: &CheckpointsConfig) -> bool {
 }
 
 pub(super) async fn check(exam: &Exam, location: &CheckpointsConfig) -> Result<()> {
+    exam.report().unchecked.push(match location.url.contains("://") {
+        true => format!(
+            "whether {} fsyncs a write before it confirms it. If it does not, a power cut can lose \
+             checkpoints. Amazon S3 does; SeaweedFS by default does not (docs/checkpoints.md)",
+            location.url
+        ),
+        false => format!("whether the disk under {} really stores what it fsyncs", location.url),
+    });
     if is_missing_folder(location) {
         return check_folder(exam, Kind::Store, location.url.as_ref()).await;
     }
@@ -64,7 +72,7 @@ pub(super) async fn check(exam: &Exam, location: &CheckpointsConfig) -> Result<(
     let scratch = Arc::new(patiently(async { Ok(store.scratch(exam.id).await?) }).await?);
     let made = scratch.clone();
     exam.at_end(async move { Ok(made.delete().await?) });
-    scratch.check_conditional_writes().await?;
+    scratch.check_abilities().await?;
     let writes = sample(async || Ok(scratch.write(vec![1; OBJECT_BYTES]).await?)).await?;
     let written_ms = millis_since_1970(scratch.written().await?);
     let reads = sample(async || Ok(scratch.read().await?)).await?;

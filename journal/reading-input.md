@@ -30,6 +30,7 @@ Two guesses were wrong.
 
 - That verifying pages' checksums would catch every flipped bit in a page. The checksum leaves out the page's header. A test that flips a bit in each byte of a file from pyarrow
   changed the length of a page's definition levels from 2 to 3, and the balances 5, 7 and 123456789 loaded as 5, 5 and 5. That length, the page's encoding and the footer's counts of rows are now checked against the data.
+  Flipping each of the 7,864 bits of two small files then left one misread, where the footer called a nullable column required. That is checked too, for plain numbers. The footer has no checksum, so there may be more.
 - That pandas' index is a column. After `set_index("id")`, ids that are evenly spaced are saved only as a range in the file's metadata. The reader now makes that column.
 
 Reading the types also showed that a timestamp in nanoseconds, which is what pandas long wrote, loaded as a plain integer. Other units were refused already.

@@ -1,10 +1,12 @@
 //! A page's checksum leaves out its header, which says how to decode it. So the header is checked
 //! against the page and the footer, where a wrong one would decode as other values.
 
-use parquet::basic::EncodingMask;
+use parquet::basic::{Encoding, EncodingMask, Type};
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::RowGroupReader;
+
+const FASTPARQUET_PADDING_BYTES: usize = 8;
 
 /// The pages of a column that is not nested.
 pub(super) struct CheckedPages {
@@ -12,6 +14,8 @@ pub(super) struct CheckedPages {
     /// Those of its data pages, if the footer lists them.
     encodings: Option<EncodingMask>,
     is_nullable: bool,
+    /// The size of a plain value, if it is a number.
+    value_bytes: Option<usize>,
 }
 
 impl CheckedPages {
@@ -24,6 +28,11 @@ impl CheckedPages {
                 .copied()
                 .filter(|it| it.encodings().next().is_some()),
             is_nullable: column.column_descr().max_def_level() > 0,
+            value_bytes: match column.column_type() {
+                Type::INT32 | Type::FLOAT => Some(4),
+                Type::INT64 | Type::DOUBLE => Some(8),
+                _ => None,
+            },
         })
     }
 
@@ -31,6 +40,14 @@ impl CheckedPages {
         let is_listed = self.encodings.is_none_or(|listed| listed.is_set(page.encoding()));
         match *page {
             Page::DictionaryPage { .. } => true,
+            // If the footer wrongly says that there are no levels, they would be read as values.
+            Page::DataPage { ref buf, num_values, encoding: Encoding::PLAIN, .. }
+                if !self.is_nullable =>
+            {
+                let spare =
+                    self.value_bytes.map(|it| buf.len().saturating_sub(it * num_values as usize));
+                is_listed && matches!(spare, None | Some(0 | FASTPARQUET_PADDING_BYTES))
+            }
             Page::DataPage { .. } => is_listed,
             Page::DataPageV2 {
                 ref buf,

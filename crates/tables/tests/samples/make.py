@@ -16,6 +16,7 @@ def write(name, columns, **options):
 
 
 write("checksums", WALLETS, write_page_checksum=True)
+write("plain", WALLETS, write_page_checksum=True, data_page_version="1.0", use_dictionary=False)
 write("decimals", WALLETS | {"balance": arrow.array(map(Decimal, WALLETS["balance"]), arrow.decimal128(38, 0))})
 write("negative_decimals", NOTES | {"amount": arrow.array([Decimal(-5), None], arrow.decimal128(20, 2))})
 write("cents", WALLETS | {"balance": list(map(Decimal, ["5.00", "7.05", "1.00"]))})

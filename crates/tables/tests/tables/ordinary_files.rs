@@ -115,6 +115,15 @@ fn no_flipped_bit_changes_a_row_of_a_file_that_has_checksums() {
 }
 
 #[test]
+fn a_nullable_column_that_the_footer_calls_required_is_refused() {
+    let mut file = sample("plain");
+    assert_eq!(wallets(&[("wallets.parquet", &file)]).unwrap(), WALLETS);
+    let nullable = file.windows(6).position(|it| it == b"\x25\x02\x18\x02id").unwrap() + 1;
+    file[nullable] = 0;
+    assert_says(wallets(&[("wallets.parquet", &file)]).unwrap_err(), "does not fit its header");
+}
+
+#[test]
 fn gzip_of_several_members_and_chunks_loses_no_row() {
     let text = many_notes(40_000);
     let (first, second) = text.split_at(text.len() / 2);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use ledgerline_local::TestLedger;
-use rdkafka::admin::{AdminClient, AdminOptions, NewPartitions};
+use rdkafka::admin::{AdminClient, AdminOptions, NewPartitions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
@@ -146,6 +146,10 @@ fn an_exports_positions_are_refused_if_their_records_or_their_topic_are_gone() {
     bank.abandon();
     bank.delete_topic(SOURCE);
     bank.refuses("--from export --start export", "deleted and recreated");
+    let source = NewTopic::new(SOURCE, 1, TopicReplication::Fixed(1));
+    let source = source.set("flush.messages", "1").set("retention.ms", "-1");
+    let created = block_on(bank.admin.create_topics([&source], &AdminOptions::new()));
+    created.unwrap().remove(0).expect("the refused `init` has not created it");
     bank.pay(0, 10);
     bank.refuses("--from export --start export", "deleted and recreated");
     bank.starts("--from export --start export-skipping-lost");

@@ -120,7 +120,8 @@ public final class Client implements AutoCloseable {
     public Optional<String> outcome(String stream, String id) throws InterruptedException {
         String path = "/v1/streams/" + URLEncoder.encode(stream, UTF_8) + "/outcomes/"
             + URLEncoder.encode(id, UTF_8).replace("+", "%20");
-        return Optional.of(gateways.post(path, Map.of(), null, deadline()).strip()).filter(it -> !it.isEmpty());
+        String answer = new String(gateways.post(path, Map.of(), null, deadline()), UTF_8);
+        return Optional.of(answer.strip()).filter(it -> !it.isEmpty());
     }
 
     /** Takes no more events, and waits until every future is done, or this thread is interrupted. */

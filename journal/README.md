@@ -24,6 +24,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
+- [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.

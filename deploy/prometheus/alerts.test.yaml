@@ -195,6 +195,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: ledgerline_alert{kind="rollout_unfinished",subject="a",job="ledgerline",instance="a"}
+        values: _x19 1x16
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineRolloutUnfinished"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
       - series: ledgerline_alert{kind="stored_keys_lost",subject="a",job="ledgerline",instance="a"}
         values: _x19 1x16
     promql_expr_test:

@@ -234,6 +234,14 @@ groups:
           summary: "The checkpoint store has lost results that retries may ask for."
           runbook: docs/operations.md#ledgerlinestoredresultslost
 
+      - alert: LedgerlineRolloutUnfinished
+        expr: max by (job) (ledgerline_alert{kind="rollout_unfinished"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Events wait, because no build runs in every shard."
+          runbook: docs/operations.md#ledgerlinerolloutunfinished
+
       - alert: LedgerlineStoredKeysLost
         expr: max by (job, subject) (ledgerline_alert{kind="stored_keys_lost"}) == 1
         labels: { severity: critical }

@@ -57,6 +57,11 @@ impl KeySet {
     }
 
     #[inline]
+    pub fn stored(&self, index: usize) -> &[u8] {
+        self.keys[index].stored(&self.bytes)
+    }
+
+    #[inline]
     pub fn access(&self, index: usize) -> Access {
         self.keys[index].access
     }

@@ -10,8 +10,10 @@ impl CheckpointStore {
         Ok(self.objects.find(ACCEPTED).await?.unwrap_or_default())
     }
 
-    /// Lets replicas that start from now on give other results than earlier ones did.
+    /// Lets replicas that start from now on give other results than earlier ones did. No node
+    /// may run, as the parts of an unfinished checkpoint go too.
     pub async fn accept_changed_results(&self) -> Result<()> {
+        self.discard_parts_after(self.newest_manifest().await?.epoch()).await?;
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await
     }

@@ -112,7 +112,11 @@ impl CheckpointStore {
             self.objects.delete(vec![manifest_path(epoch)]).await?;
             self.objects.settle(MANIFESTS).await?;
         }
-        // Their files count no longer, and are collected in time.
+        self.discard_parts_after(trusted).await
+    }
+
+    /// Their files count no longer, and are collected in time.
+    pub(super) async fn discard_parts_after(&self, trusted: Epoch) -> Result<()> {
         for folder in [LAYERS, PARTS] {
             let mut indexes = self.objects.list(folder).await?;
             indexes.retain(|it| LayerName::parse(it.stem()).is_some_and(|name| name.to > trusted));

@@ -52,6 +52,16 @@ pub enum CheckpointStoreError {
         /// What differs.
         what: &'static str,
     },
+    /// A part differs from the one that another build has saved.
+    #[error("shard {shard} differs from another build's checkpoint {epoch} on {what}")]
+    OfAnotherBuild {
+        /// The shard.
+        shard: ShardId,
+        /// The checkpoint.
+        epoch: Epoch,
+        /// What differs.
+        what: &'static str,
+    },
     /// The checkpoint store cannot be used as asked until an operator acts.
     #[error("{0}")]
     Refused(String),

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{KeyRecords, Part};
-use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Results, ShardId};
+use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneState, Results, ShardId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub struct SortedPart {
     pub results: Vec<Results>,
     /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
     pub keys: Vec<KeyRecords>,
+    /// As [`Part::build`].
+    pub build: Option<Build>,
     /// The rows changed since `previous`.
     pub delta: Arc<Delta>,
 }
@@ -56,6 +58,7 @@ impl SortedPart {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
+            build: part.build,
             delta: Arc::new(Delta::of(&part.rows, threads)),
         }
     }
@@ -68,6 +71,9 @@ pub(super) struct PartRecord {
     /// A part in the older format does not say.
     #[serde(default)]
     ends_configuration: Option<bool>,
+    /// The build that computed it, if that is known.
+    #[serde(default)]
+    build: Option<Build>,
     /// The delta, each file with its table.
     pub files: Vec<(u8, RowFile)>,
     pub results: Vec<ResultsSegment>,
@@ -100,7 +106,8 @@ impl CheckpointStore {
     /// Uploads a part, unless another replica has, and completes the checkpoint if all its parts
     /// are there. Returns whether the checkpoint is now known to be complete.
     ///
-    /// Fails with [`CheckpointStoreError::Diverged`] if another replica's part differs.
+    /// Fails with [`CheckpointStoreError::Diverged`] if another replica's part differs, or with
+    /// [`CheckpointStoreError::OfAnotherBuild`] if that replica's build does too.
     pub async fn upload_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let outcome = self.try_part(shard, part).await;
         *self.upload_failure.lock() = outcome.as_ref().err().map(ToString::to_string);
@@ -154,7 +161,10 @@ impl CheckpointStore {
             }
         };
         if let Some(what) = first.summary.difference(&summary) {
-            let SortedPart { epoch, previous, .. } = *part;
+            let SortedPart { epoch, previous, build, .. } = *part;
+            if build.is_none() || build != first.build {
+                return Err(CheckpointStoreError::OfAnotherBuild { shard, epoch, what });
+            }
             return Err(CheckpointStoreError::Diverged { shard, epoch, previous, what });
         }
         if !part.keys.is_empty() {
@@ -257,7 +267,14 @@ fn write(
 ) -> Result<Bytes> {
     let (ends_configuration, (files, results, keys)) =
         (Some(part.ends_configuration), Default::default());
-    let record = Mutex::new(PartRecord { summary, ends_configuration, files, results, keys });
+    let record = Mutex::new(PartRecord {
+        summary,
+        ends_configuration,
+        build: part.build,
+        files,
+        results,
+        keys,
+    });
     // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
     let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
     background::share(*threads, 0..*threads, |_| {

@@ -103,8 +103,19 @@ impl Bench {
     /// Has a peer say how much it must keep until the next checkpoint, and has room for.
     fn hear_of_unsaved(&mut self, complete: Epoch, unsaved_bytes: u64, unsaved_limit_bytes: u64) {
         let (done, begun) = (complete, complete);
-        let progress = Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes };
-        self.give(Input::Peer(NodeId { replica: 1, ..NODE }, Message::Progress(progress)));
+        let progress = Progress {
+            done,
+            begun,
+            complete,
+            unsaved_bytes,
+            unsaved_limit_bytes,
+            ..Progress::default()
+        };
+        self.give(Input::Peer(
+            NodeId { replica: 1, ..NODE },
+            Default::default(),
+            Message::Progress(progress),
+        ));
     }
 
     fn bring_checkpoint_store_back(&mut self) {
@@ -261,11 +272,17 @@ fn a_busy_lane_takes_the_room_that_other_lanes_leave_in_an_epoch_and_no_more() {
 fn a_copy_of_a_waiting_request_needs_no_events_and_another_body_does_not_pass_for_one() {
     let mut bench = Bench::new(Settings::default());
     let peer = NodeId { replica: 1, ..NODE };
-    bench.replica.handle(Input::Peer(peer, Message::Post(post(peer, 1, (7, 1), b"{}"))), bench.now);
+    bench.replica.handle(
+        Input::Peer(peer, Default::default(), Message::Post(post(peer, 1, (7, 1), b"{}"))),
+        bench.now,
+    );
     for (number, fingerprint) in [(2, 1), (3, 2)] {
         let request = post(peer, number, (7, fingerprint), b"{}").request;
         let inquiries = vec![Inquiry { request, answered_lines: 0, was_sent: true }];
-        bench.replica.handle(Input::Peer(peer, Message::Inquiries(inquiries)), bench.now);
+        bench.replica.handle(
+            Input::Peer(peer, Default::default(), Message::Inquiries(inquiries)),
+            bench.now,
+        );
     }
     (0..5).for_each(|_| bench.give(Input::Backlog(false)));
     let replies_to = |number| -> Vec<_> {
@@ -333,7 +350,7 @@ fn a_replica_soon_stops_cutting_rivals_to_the_batches_of_a_sibling_whose_log_is_
     for epoch in (1..=20).map(Epoch) {
         bench.reading.remove(&lane);
         for _ in 0..100 {
-            bench.give(Input::Peer(sibling, Message::Appending(lane, epoch)));
+            bench.give(Input::Peer(sibling, Default::default(), Message::Appending(lane, epoch)));
         }
         rivals += usize::from(bench.unread.remove(&lane).is_some());
         let (boundary, time) = (Boundary::None, LedgerTime::START);

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
     Ticket,
 };
 
+use crate::builds::Builds;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
 use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Trace};
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub configuration_is_over: bool,
     /// The epochs after `done` that have begun and fit into the window.
     pub open: BTreeMap<Epoch, OpenEpoch>,
+    pub builds: Builds,
     pub outputs: VecDeque<Output>,
     /// Gathered for each gateway, so that one message carries many.
     pub post_replies: BTreeMap<NodeId, Vec<PostReply>>,

@@ -25,7 +25,6 @@ use crate::executor::holder::Holder;
 use crate::executor::slices::Executed;
 use crate::jobs::Product;
 use crate::owner::Owner;
-use crate::planner::placed_keys;
 use crate::planner::plan::Plan;
 use crate::sequencer::declare::{Declared, Split};
 use crate::sequencer::dispatch::Dispatch;
@@ -122,9 +121,11 @@ impl Groups {
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
-            placed_keys::check(&shard.context.setup, &plan.placed_keys)?;
             if plan.boundary == Boundary::Configuration {
                 shard.context.last = Some(epoch);
+            }
+            if plan.boundary.is_checkpoint() && shard.context.builds.regroups {
+                shard.context.builds.cut.get_or_insert(epoch);
             }
             self.owner.handle_plan(epoch, &mut plan);
             let works = plan.works.iter().filter(|_| plan.forwards_rows);

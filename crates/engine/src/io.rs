@@ -4,8 +4,8 @@ use bytes::Bytes;
 use ledgerline_api::erased::{StreamId, TableId};
 use ledgerline_protocol::mark::Published;
 use ledgerline_protocol::{
-    Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Position, Post,
-    PostReply, Proposal, Read, Reply, Results, Seal,
+    Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Pedigree, Position,
+    Post, PostReply, Proposal, Read, Reply, Results, Seal,
 };
 
 use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, Trace};
@@ -25,8 +25,8 @@ pub enum Input {
         /// Whether the lane held no more durable records when these were read.
         at_end: bool,
     },
-    /// A message from a peer.
-    Peer(NodeId, Message),
+    /// A message from a peer, with the pedigree of the replica that sent it.
+    Peer(NodeId, Pedigree, Message),
     /// A new connection with this peer is up; earlier messages in either direction may be lost.
     Connected(NodeId),
     /// A job that ran.
@@ -126,20 +126,19 @@ pub enum Stop {
     /// Two replicas made different payloads. No node may go on until a person has looked.
     #[error("replicas disagree: {0}. The application is not deterministic, or a machine is faulty")]
     Diverged(String),
-    /// A batch came to something else than its receipt says.
+    /// A batch came to something else than this same build's receipt says.
     #[error(
-        "{0}. The application's logic has changed under the same version, or it is not \
-         deterministic, or a machine is faulty. Go back to the build that gave the results; \"When a \
-         replay gives other results\" in docs/applications.md has the steps, and says what to do if \
-         there is none"
+        "{0}. The application is not deterministic, or a machine is faulty; \"When a replay gives \
+         other results\" in docs/applications.md has the steps"
     )]
     Changed(String),
-    /// Another shard's build is about to use a key of this table where this build would miss it.
+    /// This build differs from the one that answers for the ledger. Only this node must stop.
     #[error(
-        "another node runs a build whose `placed_by` puts a key of table {0} elsewhere than this \
-         build's does. Undo that edit, and run one build on every node"
+        "this build disagrees with the ledger: {0}. It has answered nothing that differs, and the \
+         ledger goes on wherever the earlier build runs. Start that build here again, and release \
+         the change as a new version; see \"Deploying a build\" in docs/applications.md"
     )]
-    Misplaced(String),
+    Disagrees(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]
     Corrupt(String),

@@ -13,13 +13,15 @@
 //!    `ledgerline-publisher` crate then writes it exactly once.
 //!
 //! `groups` follows one epoch through those roles, the `exchange` moves their payloads between
-//! shards, and `saving` hands the changed rows to a checkpoint. Work that needs no state runs as
+//! shards, and `saving` hands the changed rows to a checkpoint. `builds` decides which executable
+//! may answer while a deploy is under way. Work that needs no state runs as
 //! `jobs`, on any thread. `io` is the contract with the shell, and `replica` routes each input.
 //! Identifiers and formats are in `ledgerline-protocol`.
 
 #[macro_use]
 extern crate ledgerline_planted;
 
+mod builds;
 mod context;
 mod exchange;
 mod executor;

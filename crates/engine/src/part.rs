@@ -1,7 +1,7 @@
 //! What a replica hands over when the order log names a checkpoint.
 
 use ledgerline_api::erased::LedgerTime;
-use ledgerline_protocol::{Epoch, LaneState, Results};
+use ledgerline_protocol::{Build, Epoch, LaneState, Results};
 
 use crate::{Changes, KeyRecords};
 
@@ -28,6 +28,9 @@ pub struct Part {
     /// The shard's other replicas that this one has not heard from of late, which need not be given
     /// time to upload. It is only a hint.
     pub silent_replicas: Vec<u8>,
+    /// The build that computed it alone. `None` if it used another's payloads. A part that differs
+    /// from the checkpoint store's halts the ledger only if both are of one build.
+    pub build: Option<Build>,
     /// The rows written since `previous`, or since the last [flush](crate::Output::Flush) after it.
     pub rows: Changes,
 }

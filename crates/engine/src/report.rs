@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
-use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId, SourceState, Step};
+use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId, SourceState, Standing, Step};
 use serde::{Deserialize, Serialize};
 
 /// A replica's state at one moment.
@@ -25,7 +25,20 @@ pub struct Report {
     pub complete: Epoch,
     /// The checkpoint that the state store holds.
     pub stored: Epoch,
-    /// Whether it has heard from every shard, read its lanes to their ends, and keeps up.
+    /// A digest of its executable.
+    #[serde(default)]
+    pub build: String,
+    /// That of the build which the order log names, if it names one.
+    #[serde(default)]
+    pub named_build: Option<String>,
+    /// How far it is from answering for the ledger.
+    #[serde(default)]
+    pub standing: Standing,
+    /// Whether every shard has a node, and the ledger waits only for one build to have one of each.
+    #[serde(default)]
+    pub awaits_rollout: bool,
+    /// Whether it has heard from every shard, read its lanes to their ends, and keeps up. It also
+    /// counts as caught up while it awaits a rollout, which would otherwise wait for it in turn.
     pub caught_up: bool,
     /// Whether new events are held back, for want of a checkpoint or of room for results.
     pub backpressure: bool,

@@ -19,6 +19,8 @@ pub(crate) struct Saving {
     results: Vec<Results>,
     keys: Vec<KeyRecords>,
     results_bytes: u64,
+    /// Parts that some lane may yet contradict, oldest first.
+    held: VecDeque<Part>,
     /// The size of the results in each part that was handed over and is not yet complete.
     incomplete: VecDeque<(Epoch, u64)>,
     /// Since when the replica has been behind a complete checkpoint without finishing an epoch.
@@ -33,19 +35,20 @@ impl Saving {
             results: Vec::new(),
             keys: Vec::new(),
             results_bytes: 0,
+            held: VecDeque::new(),
             incomplete: VecDeque::new(),
             stuck_since: None,
         }
     }
 
-    /// Notes the epoch that was just done, and hands over a part if it ends in a checkpoint.
+    /// Notes the epoch that was just done, and says whether it ends in a checkpoint.
     pub fn handle_done(
         &mut self,
         time: LedgerTime,
         lanes: Vec<LaneState>,
         (results, keys): (Vec<Results>, Vec<KeyRecords>),
         shard: &mut Shard,
-    ) {
+    ) -> bool {
         let Context { done: epoch, complete, now, .. } = shard.context;
         self.stuck_since = (complete > epoch).then_some(now);
         // A lane also keeps each posted event's answer, which is no larger than its record.
@@ -66,7 +69,9 @@ impl Saving {
             self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
             let ends_configuration = shard.context.last == Some(epoch);
             let silent_replicas = shard.exchange.peers.silent_siblings(&shard.context);
+            let is_own = !shard.context.builds.is_shadowing();
             let part = Part {
+                build: is_own.then_some(shard.context.setup.issuer.build),
                 epoch,
                 previous,
                 time,
@@ -77,7 +82,18 @@ impl Saving {
                 silent_replicas,
                 rows,
             };
-            shard.context.output(Output::Save(part));
+            self.held.push_back(part);
+        }
+        self.passed == epoch
+    }
+
+    /// Hands over the parts that every lane has receipts for. Another build may yet run any later
+    /// epoch otherwise. A part of a complete checkpoint is only compared, so it need not wait.
+    pub fn hand_over(&mut self, vouched: Epoch, context: &mut Context) {
+        let last = vouched.max(context.complete);
+        let is_due = |part: &mut Part| part.epoch <= last || planted!("a-part-is-saved-unvouched");
+        while let Some(part) = self.held.pop_front_if(is_due) {
+            context.output(Output::Save(part));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_protocol::receipt::Round;
-use ledgerline_protocol::{Epoch, Layout, Name, NodeId, Payload, Settings};
+use ledgerline_protocol::{Build, Epoch, Layout, Name, NodeId, Payload, Settings};
 
 use crate::{KeyFilter, Spill, Threads};
 
@@ -39,7 +39,10 @@ pub struct Setup {
 #[derive(Clone, Debug, Default)]
 pub struct Issuer {
     /// Names the executable.
-    pub build: u64,
+    pub build: Build,
+    /// Whether the replica before this one [regrouped](crate::Replica::regroups), so that its peers
+    /// are worth waiting for.
+    pub has_regrouped: bool,
     /// How many times they have accepted changed results, or a loss from the order log.
     pub waivers: u64,
     /// The epochs of the events that they have rejected as poison. A verdict changes all that follows.

@@ -16,7 +16,7 @@ use ledgerline_engine::{
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
-    Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipt,
+    Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipts,
     Settings, ShardId,
 };
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ thread_local! {
 }
 
 impl Event for Touch {
-    type Output = ();
+    type Output = &'static str;
 
     fn declare(&self, keys: &mut Keys) {
         DECLARED_AT.with_borrow_mut(|all| all.push((&raw const all).addr()));
@@ -49,9 +49,10 @@ impl Event for Touch {
         self.reads.inspect(|key| _ = keys.read(MARKS, key));
     }
 
-    fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
+    fn apply(&self, transaction: &mut Transaction) -> Result<&'static str, Rejection> {
         self.writes.inspect(|key| transaction.put(MARKS, key, &Mark { is_set: true }));
-        Ok(())
+        // Its frame has 18 bytes, by which the tests choose where a slice ends.
+        Ok("padded")
     }
 }
 
@@ -172,7 +173,7 @@ impl Bench {
                         fetch.keys().for_each(|_| fetched.push(None));
                         inputs.push_back(Input::Fetched(fetched));
                     }
-                    Output::Log(LogCommand::Append { lane, batch }) if Receipt::are_in(&batch) => {
+                    Output::Log(LogCommand::Append { lane, batch }) if Receipts::are_in(&batch) => {
                         self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
                     }

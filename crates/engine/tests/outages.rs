@@ -14,8 +14,8 @@ use ledgerline_engine::{
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::posted::Retention;
 use ledgerline_protocol::{
-    Checkpoint, Epoch, KeyWindow, LaneId, Layout, NodeId, Post, PostOutcome, Receipt, Request,
-    RequestKey, Seal, Settings, ShardId, Ticket,
+    Build, Checkpoint, Epoch, KeyWindow, LaneId, Layout, NodeId, Pedigree, Post, PostOutcome,
+    Receipts, Request, RequestKey, Seal, Settings, ShardId, Ticket,
 };
 
 const SHARDS: u16 = 4;
@@ -62,6 +62,7 @@ struct Ledger {
     now: Duration,
     away: Option<Away>,
     layout: Layout,
+    pedigree: Pedigree,
     /// The lanes share it, as each passes over the others' records.
     log: Vec<Bytes>,
     wanted_offsets: BTreeMap<LaneId, usize>,
@@ -128,7 +129,8 @@ impl Ledger {
             (Replica::resume(setup, &checkpoint, keys, Duration::ZERO), VecDeque::new())
         };
         let replicas = (0..SHARDS).map(start).collect();
-        let mut ledger = Ledger { replicas, layout, ..Ledger::default() };
+        let pedigree = Pedigree { build: issuer.build, since: Epoch(0) };
+        let mut ledger = Ledger { replicas, layout, pedigree, ..Ledger::default() };
         ledger.run_for(TICK);
         for lane in (0..lanes).map(LaneId) {
             ledger.give_records(lane, Vec::new(), log.is_empty());
@@ -180,7 +182,7 @@ impl Ledger {
         let end_for = |lane| match self.away {
             Some(Away::Log) => 0,
             Some(Away::Receipts(slow)) if slow == lane => {
-                self.log.iter().take_while(|record| !Receipt::are_in(record)).count()
+                self.log.iter().take_while(|record| !Receipts::are_in(record)).count()
             }
             _ => self.log.len(),
         };
@@ -209,13 +211,13 @@ impl Ledger {
                 self.jobs += 1;
             }
             Output::Log(LogCommand::Append { batch, .. })
-                if self.loses_receipts && Receipt::are_in(&batch) => {}
+                if self.loses_receipts && Receipts::are_in(&batch) => {}
             Output::Log(LogCommand::Append { batch, .. }) => self.log.push(batch),
             Output::Log(LogCommand::ReadLog { lane, offset, .. }) => {
                 self.wanted_offsets.insert(lane, offset as usize);
             }
             Output::Mesh(MeshCommand::Send(to, message)) => {
-                self.give(to.shard.0, Input::Peer(node(shard), message));
+                self.give(to.shard.0, Input::Peer(node(shard), self.pedigree, message));
             }
             Output::Done(trace) if shard == 0 => {
                 (self.time_s, self.newest_done) = (trace.time.0 / 1000, trace.epoch.0);
@@ -224,7 +226,7 @@ impl Ledger {
             Output::Posted(replies) => {
                 self.outcomes.extend(replies.into_iter().map(|it| (it.number, Some(it.outcome))));
             }
-            Output::Stop(stop @ Stop::Changed(_)) => self.stop = Some(stop),
+            Output::Stop(stop @ (Stop::Changed(_) | Stop::Disagrees(_))) => self.stop = Some(stop),
             // Its peers stop with its words, and may be stepped first.
             Output::Stop(Stop::Diverged(why)) if why.contains("gives other results") => {}
             Output::Stop(stop) => panic!("{stop}"),
@@ -443,7 +445,7 @@ fn lanes_of_unequal_length_go_on_without_waiting_for_the_usual_progress_reports(
 fn a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay() {
     let start = |log, fee| {
         FEE.set(fee);
-        let issuer = Issuer { build: fee.into(), ..Issuer::default() };
+        let issuer = Issuer { build: Build(fee.into()), ..Issuer::default() };
         Ledger::with_lanes(2, (KeyWindow::default(), log), settings_that_never_refuse(), issuer)
     };
     let mut first = start(Vec::new(), 0);
@@ -465,13 +467,11 @@ fn a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay() {
     }
 }
 
-/// An expected failure: see the README's known issues.
 #[test]
-#[should_panic(expected = "its answers, and whether going back halts: [(1, true), (1, true)]")]
 fn a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another() {
     let start = |log, fee, waivers| {
         FEE.set(fee);
-        let issuer = Issuer { build: fee.into(), waivers, ..Issuer::default() };
+        let issuer = Issuer { build: Build(fee.into()), waivers, ..Issuer::default() };
         Ledger::with_lanes(2, (KeyWindow::default(), log), settings_that_never_refuse(), issuer)
     };
     let is_refused = |ledger: &mut Ledger| {
@@ -486,9 +486,9 @@ fn a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another() {
             assert!(!is_refused(&mut first));
         }
         // The nodes are killed when both batches are in the log, and only lane 0's receipt.
-        first.log.retain(|record| Receipt::decode(1, LaneId(1), record).unwrap().is_empty());
+        first.log.retain(|record| Receipts::decode(1, LaneId(1), record).unwrap().is_none());
         // That may lie any distance behind its batch, and the new run is slow to read it.
-        first.log.sort_by_key(|record| Receipt::are_in(record));
+        first.log.sort_by_key(|record| Receipts::are_in(record));
 
         let mut hotfix = Ledger { away: Some(Away::Receipts(LaneId(0))), ..start(first.log, 1, 0) };
         assert!(!is_refused(&mut hotfix));

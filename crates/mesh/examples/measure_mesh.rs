@@ -76,14 +76,14 @@ fn start(config: &Config, node: NodeId) -> Result<Node> {
     let (sender, inputs) = Inputs::new();
     let dir = std::env::temp_dir();
     let mesh = runtime.block_on(async {
-        Mesh::start(config, (&identity, 0), Bulletins::new(node), &dir, sender)
+        Mesh::start(config, (&identity, 0, Default::default()), Bulletins::new(node), &dir, sender)
     })?;
     Ok(Node { mesh, inputs, _runtime: runtime })
 }
 
 fn echo(node: &Node) {
     for input in &node.inputs {
-        if let Ok(Input::Peer(peer, message)) = input {
+        if let Ok(Input::Peer(peer, _, message)) = input {
             node.mesh.handle(MeshCommand::Send(peer, message));
         }
     }

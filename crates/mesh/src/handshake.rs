@@ -1,4 +1,5 @@
-//! The first bytes on a connection: the dialler says who it is, and the listener gives a verdict.
+//! The first bytes on a connection: the dialler says who it is, and the listener gives a verdict. A
+//! dialler that is welcome then adds its pedigree, which holds for all that it sends.
 //!
 //! A verdict reveals nothing about the listener. Neither side can know which of the two is set up
 //! wrongly, so a refusal is reported on both and stops neither.
@@ -7,14 +8,14 @@ use std::{fmt, io};
 
 use anyhow::bail;
 use ledgerline_config::identity::Identity;
-use ledgerline_protocol::{NodeId, ShardId};
+use ledgerline_protocol::{Build, Epoch, NodeId, Pedigree, ShardId};
 use ledgerline_security::{frames, is_tls_failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 8] = *b"LDGRMESH";
 /// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
-const VERSION: u64 = 9;
+const VERSION: u64 = 10;
 const WELCOME: u8 = 0;
 
 /// Why a listener turned a dialler away.
@@ -91,14 +92,18 @@ pub(super) struct Credentials {
     /// The configuration's number, mixed with the number of cases against poison events.
     configuration: u32,
     node: NodeId,
+    pedigree: Pedigree,
 }
 
 impl Credentials {
-    pub fn new((identity, cases): (&Identity, usize), node: NodeId) -> Credentials {
+    pub fn new(
+        (identity, cases, pedigree): (&Identity, usize, Pedigree),
+        node: NodeId,
+    ) -> Credentials {
         let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
         let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
         let configuration = identity.configuration.number ^ (cases as u32).reverse_bits();
-        Credentials { facts, configuration, node }
+        Credentials { facts, configuration, node, pedigree }
     }
 
     /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].
@@ -117,7 +122,8 @@ impl Credentials {
         socket.read_exact(&mut answer).await?;
         let [magic @ .., verdict] = answer;
         if magic == MAGIC && verdict == WELCOME {
-            return Ok(());
+            let Pedigree { build, since } = self.pedigree;
+            return Ok(frames::write_hello(socket, MAGIC, &[build.0, since.0]).await?);
         }
         match Refusal::ALL.into_iter().find(|&refusal| refusal as u8 == verdict) {
             Some(refusal) if magic == MAGIC => Err(refusal.into()),
@@ -130,7 +136,7 @@ impl Credentials {
         &self,
         socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
         is_peer: impl Fn(NodeId) -> bool,
-    ) -> anyhow::Result<NodeId> {
+    ) -> anyhow::Result<(NodeId, Pedigree)> {
         let [facts @ .., from, to] = frames::read_hello::<6>(socket, MAGIC).await?;
         let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
         let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
@@ -144,7 +150,9 @@ impl Credentials {
         let code = verdict.map_or_else(|refusal| refusal as u8, |_| WELCOME);
         socket.write_all(&[&MAGIC[..], &[code]].concat()).await?;
         socket.flush().await?;
-        Ok(verdict?)
+        let peer = verdict?;
+        let [build, since] = frames::read_hello(socket, MAGIC).await?;
+        Ok((peer, Pedigree { build: Build(build), since: Epoch(since) }))
     }
 }
 

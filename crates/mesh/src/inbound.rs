@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_engine::Input;
-use ledgerline_protocol::{Message, NodeId};
+use ledgerline_protocol::{Message, NodeId, Pedigree};
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Socket, Strangers};
 use parking_lot::Mutex;
@@ -91,7 +91,7 @@ impl Listener {
                     Ok((_, Ok((peer, socket)))) => {
                         let task = connections.spawn(receive(socket, peer, shared.clone()));
                         let seats = || Seats::new(CONNECTIONS_PER_PEER);
-                        peers.entry(peer).or_insert_with(seats).take(task);
+                        peers.entry(peer.0).or_insert_with(seats).take(task);
                     }
                     Ok((from, Err(error))) => report(from, &error, &mut reported),
                     Err(_unseated) => {}
@@ -148,7 +148,10 @@ impl Seats {
     }
 }
 
-async fn admit(socket: TcpStream, shared: Arc<Shared>) -> anyhow::Result<(NodeId, Socket)> {
+async fn admit(
+    socket: TcpStream,
+    shared: Arc<Shared>,
+) -> anyhow::Result<((NodeId, Pedigree), Socket)> {
     socket.set_nodelay(true)?;
     let admitted = async {
         let mut socket = shared.acceptor.secure(socket).await?;
@@ -171,13 +174,13 @@ fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refus
     }
 }
 
-async fn receive(socket: Socket, peer: NodeId, shared: Arc<Shared>) {
+async fn receive(socket: Socket, (peer, pedigree): (NodeId, Pedigree), shared: Arc<Shared>) {
     shared.links[&peer].peer_is_up();
     let (reader, writer) = ledgerline_security::split(socket);
     let pulse = Pulse::default();
     let Err(error) = tokio::select! {
         biased;
-        ended = read(reader, peer, &pulse, &shared) => ended,
+        ended = read(reader, (peer, pedigree), &pulse, &shared) => ended,
         ended = send_heartbeats(writer, &pulse, shared.limits.heartbeat_interval) => ended,
     };
     if error.is::<io::Error>() {
@@ -189,7 +192,7 @@ async fn receive(socket: Socket, peer: NodeId, shared: Arc<Shared>) {
 
 async fn read(
     socket: impl AsyncRead + Unpin,
-    peer: NodeId,
+    (peer, pedigree): (NodeId, Pedigree),
     pulse: &Pulse,
     shared: &Shared,
 ) -> anyhow::Result<Infallible> {
@@ -201,7 +204,7 @@ async fn read(
     loop {
         match frame::read(&mut socket, pulse).await? {
             Some((Message::Bulletin(bulletin), _)) => shared.bulletins.receive(peer, bulletin),
-            Some((message, bytes)) => hand_over(Input::Peer(peer, message), bytes).await,
+            Some((message, bytes)) => hand_over(Input::Peer(peer, pedigree, message), bytes).await,
             None => {}
         }
     }

@@ -29,7 +29,7 @@ use anyhow::Context;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::MeshCommand;
-use ledgerline_protocol::{Message, NodeId};
+use ledgerline_protocol::{Message, NodeId, Pedigree};
 use ledgerline_security::{Acceptor, Connector};
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::JoinSet;
@@ -113,9 +113,10 @@ impl Mesh {
     /// Listens at the address of the node that owns `bulletins`, and starts to dial its peers, on
     /// the current tokio runtime. Kept payloads spill into `dir`, which is made when it is first
     /// needed. Peers must have the same identity, and know of as many cases of poison events.
+    /// They get each message with the pedigree.
     pub fn start(
         config: &Config,
-        identity: (&Identity, usize),
+        identity: (&Identity, usize, Pedigree),
         bulletins: Bulletins,
         dir: &Path,
         inputs: Inputs,
@@ -128,7 +129,7 @@ impl Mesh {
     pub fn start_with(
         limits: Limits,
         config: &Config,
-        identity: (&Identity, usize),
+        identity: (&Identity, usize, Pedigree),
         bulletins: Bulletins,
         dir: &Path,
         inputs: Inputs,

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
 use crate::{
-    Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement, StreamTopic,
+    Claim, Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement,
+    StreamTopic,
 };
 
 /// All that is needed to resume after an epoch, apart from the tables.
@@ -78,6 +79,9 @@ pub struct LaneState {
     pub log_offset: i64,
     /// That batch's digest, which the next batch must name.
     pub digest: u64,
+    /// The highest claim in the lane before that batch.
+    #[serde(default, skip_serializing_if = "Claim::is_first")]
+    pub claim: Claim,
     /// That batch's time. Lane 0's is the ledger's.
     pub time: LedgerTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.

@@ -51,6 +51,7 @@ impl Checkpoint {
                 dealt_in: configuration,
                 log_offset,
                 digest,
+                claim: old.iter().map(|it| it.claim).max().unwrap_or_default(),
                 time,
                 sources,
                 decisions: decisions.filter(|it| is_its(it.partition())).cloned().collect(),

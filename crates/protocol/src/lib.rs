@@ -10,6 +10,7 @@ extern crate ledgerline_planted;
 
 pub mod batch;
 pub mod boundary;
+pub mod build;
 pub mod chain;
 pub mod checkpoint;
 pub mod codec;
@@ -29,6 +30,7 @@ pub mod source;
 pub mod spilled;
 pub mod trail;
 
+pub use build::{Build, Candidacy, Claim, Pedigree, Standing};
 pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
@@ -42,7 +44,7 @@ pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,
 };
-pub use receipt::Receipt;
+pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::Results;
 pub use settings::Settings;

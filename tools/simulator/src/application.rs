@@ -9,7 +9,7 @@ use ledgerline_api::{Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Key, Script, Step, first_seen, letter, stir};
+use crate::script::{Access, Key, Script, Step, first_seen, letter, logic_for, stir};
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -40,10 +40,12 @@ pub enum Flaw {
     Rows,
     /// It reports another result.
     Results,
+    /// It is a hotfix, with other logic for one script in so many.
+    Hotfix(u64),
 }
 
 impl Flaw {
-    /// Every flaw.
+    /// Every flaw that shows in any script.
     pub const ALL: [Flaw; 3] = [Flaw::Keys, Flaw::Rows, Flaw::Results];
 }
 
@@ -147,8 +149,9 @@ impl Event for Run {
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Report, Rejection> {
-        let mut report =
-            Report { seen: first_seen(self.script.id, self.version), boast: String::new() };
+        let one_in = if let Some(Flaw::Hotfix(one_in)) = self.flaw { Some(one_in) } else { None };
+        let version = logic_for(self.script.id, self.version, one_in);
+        let mut report = Report { seen: first_seen(self.script.id, version), boast: String::new() };
         for &step in &self.script.steps {
             self.take(step, transaction, &mut report)?;
         }

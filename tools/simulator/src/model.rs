@@ -12,7 +12,7 @@ use ledgerline_api::erased::{LedgerTime, TableSchema};
 use ledgerline_protocol::Limits;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
+use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, logic_for, stir};
 
 /// A row is at most 64 KiB, and a text of about that length is stored after three bytes.
 const LONGEST_TEXT: usize = 65_536 - 3;
@@ -36,6 +36,8 @@ pub struct Model {
     pub stored: Tables,
     /// Whether some events are rejected as poison.
     pub has_verdicts: bool,
+    /// As [`Flaw::Hotfix`](crate::Flaw::Hotfix), if such a build runs the next event.
+    pub hotfix: Option<u64>,
     time: LedgerTime,
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
@@ -50,6 +52,7 @@ impl Model {
             rows: BTreeMap::new(),
             stored,
             has_verdicts,
+            hotfix: None,
             time,
             deadlines,
             limits,
@@ -94,7 +97,7 @@ impl Model {
             Content::Oversized => return Err("too_large"),
         };
         let mut draft = Draft { script, before: &self.rows, changes: BTreeMap::new() };
-        let outcome = draft.run(self.application.version());
+        let outcome = draft.run(logic_for(script.id, self.application.version(), self.hotfix));
         if matches!(outcome, Ok(_) | Err("refused")) {
             draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
         }

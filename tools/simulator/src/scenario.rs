@@ -70,6 +70,9 @@ pub struct Scenario {
     pub late_percent: u64,
     /// How the last replica of each shard differs from the others. The run must then halt.
     pub flaw: Option<Flaw>,
+    /// The builds that are deployed in any order during the storm, if there are several. Each is a
+    /// [hotfix](Flaw::Hotfix) for one script in so many, or has the first build's logic.
+    pub builds: Vec<Option<u64>>,
     /// About how long rows live, if two of the three tables expire.
     pub lifetime: Option<Duration>,
     /// Whether an operator has rejected some events as poison.
@@ -99,7 +102,19 @@ pub(crate) enum Course {
     Storm,
     Liveness,
     Failover,
+    Rollout(Rollout),
     FanOut { groups: usize },
+}
+
+/// The order in which a second build replaces the nodes, each as soon as the probes allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rollout {
+    /// One replica of every shard, and then the next.
+    ByReplica,
+    /// Any order.
+    Shuffled,
+    /// It is a hotfix that disagrees, and replaces some replicas, but never a shard's first.
+    Canaries,
 }
 
 /// The longest that things take when nothing is wrong.
@@ -168,6 +183,7 @@ impl Scenario {
             late_percent: dice.pick(&[0, 1, 5]),
             reconfigurations: Vec::new(),
             flaw: None,
+            builds: vec![None],
             lifetime: None,
             wrong_clock: None,
             has_verdicts: false,
@@ -213,6 +229,34 @@ impl Scenario {
             latencies: Latencies { mesh, kafka, job, fetch, store },
             ..Scenario::with_shape(seed, shards, replicas).without_faults()
         }
+    }
+
+    /// Steady traffic with the usual settings, during which a second build is rolled out.
+    /// It has 1 to 4 shards, and the seed modulo 3 gives the order.
+    pub fn any_rollout(seed: u64) -> Scenario {
+        let dice = &mut Dice::new(seed.rotate_left(20) ^ 9);
+        let order = [Rollout::ByReplica, Rollout::Shuffled, Rollout::Canaries][(seed % 3) as usize];
+        let fewest = if order == Rollout::Shuffled { 1 } else { 2 };
+        let (shards, replicas) = (dice.within(1..=4) as u16, dice.pick(&[fewest, 2, 3]));
+        let builds = vec![None, (order == Rollout::Canaries).then_some(40)];
+        Scenario {
+            course: Course::Rollout(order),
+            builds,
+            ..Scenario::failover(seed, shards, replicas)
+        }
+    }
+
+    /// The same scenario with two or three builds, which may disagree, and no flaw.
+    pub fn with_builds(self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(12) ^ 8);
+        let (count, hotfixes) = (dice.pick(&[1, 1, 2]), [None, Some(3), Some(20), Some(150)]);
+        let builds = [None].into_iter().chain((0..count).map(|_| dice.pick(&hotfixes)));
+        Scenario { builds: builds.collect(), flaw: None, ..self }
+    }
+
+    /// Whether some builds disagree.
+    pub(crate) fn has_hotfix(&self) -> bool {
+        self.builds.iter().any(Option::is_some)
     }
 
     /// Two replicas, eight lanes and the usual settings, under traffic that has every shard lend to

@@ -79,3 +79,8 @@ pub fn stir(seen: u64, row: Option<u64>) -> u64 {
 pub fn letter(seen: u64) -> char {
     char::from(b'a' + (seen % 26) as u8)
 }
+
+/// The version whose logic runs a script, under a hotfix that changes one script in so many.
+pub fn logic_for(id: u64, version: u32, hotfix: Option<u64>) -> u32 {
+    version + 100 * u32::from(hotfix.is_some_and(|one_in| id % one_in == one_in - 1))
+}

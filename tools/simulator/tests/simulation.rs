@@ -217,6 +217,37 @@ fn losing_any_one_replica_delays_no_result_by_a_quarter_of_a_second() {
 }
 
 #[test]
+fn no_order_of_deploying_builds_changes_an_answer_or_halts_the_ledger_under_faults() {
+    let coverage = run_all((0..1200).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_builds();
+        match seed % 6 {
+            0 => scenario.with_lane_changes(),
+            1 => scenario.with_lone_survivors(),
+            2 => {
+                let mut scenario = scenario.with_expiry();
+                scenario.has_verdicts = true;
+                scenario
+            }
+            _ => scenario,
+        }
+    }));
+    for what in ["builds on trial", "builds that exit alone", "shadows"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+/// The time is simulated. Only a rollout that takes all of a shard's replicas first makes events wait.
+#[test]
+fn a_rollout_ends_in_any_order_and_neither_it_nor_a_hotfix_delays_a_result_by_a_second() {
+    (0..90).into_par_iter().for_each(|seed| {
+        let wait = Scenario::any_rollout(seed).run().map(|summary| summary.longest_wait);
+        let is_shuffled = seed % 3 == 1;
+        assert!(matches!(wait, Ok(it) if is_shuffled || it.as_secs() < 1), "seed {seed}: {wait:?}");
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (0..40).into_par_iter().for_each(|seed| {
         let [first, second] = [(); 2].map(|()| Scenario::from_seed(seed).run());

@@ -58,6 +58,12 @@ impl Effects {
         self.writes.iter()
     }
 
+    /// The declared key with this index, as it is stored.
+    #[inline]
+    pub fn key(&self, index: usize) -> &[u8] {
+        self.keys.stored(index)
+    }
+
     /// The event's outcome.
     pub fn outcome(&self) -> OutcomeFrame<'_> {
         OutcomeFrame(&self.outcome)

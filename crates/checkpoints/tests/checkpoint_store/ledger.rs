@@ -162,6 +162,7 @@ impl Ledger {
             (
                 shard,
                 SortedPart {
+                    build: Some(Default::default()),
                     epoch,
                     previous,
                     ends_configuration,

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use ledgerline_protocol::{Bundle, Epoch, Hop, Layout, Message, Name, NodeId, Payload, Progress};
 
 use self::peers::Peers;
+pub(crate) use self::peers::TOLD_AT_ONCE;
 use self::relay::{Grid, Relay};
 pub(crate) use self::waiting::Gather;
 use self::waiting::Wanted;
@@ -119,7 +120,9 @@ impl Exchange {
         context: &mut Context,
     ) -> Result<(), Stop> {
         let (sender, receiver) = (name.sender(context.layout()), name.receiver(context.layout()));
-        if sender.0 >= context.layout().shards || receiver != context.shard() {
+        // A shadow is also told the digests of what its sibling sends.
+        let is_for_it = receiver == context.shard() || body.is_none() && sender == context.shard();
+        if sender.0 >= context.layout().shards || !is_for_it {
             return Err(Stop::Corrupt(format!("{from} sent {name}, which is not for this shard")));
         }
         context.learn_begun(name.epoch);

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Layout, NodeId, Progress, ShardId};
 
+use crate::builds::Builds;
 use crate::context::Context;
 
 /// Progress is told to this many peers at a time, so that its cost does not grow with the cluster.
-const TOLD_AT_ONCE: usize = 32;
+pub(crate) const TOLD_AT_ONCE: usize = 32;
 
 /// A peer that has missed this many turns may be dead, and its last word no longer counts.
 const TURNS_TRUSTED: u32 = 3;
@@ -29,8 +30,6 @@ pub(crate) struct Peers {
     most_unsaved_bytes: u64,
     /// The smallest limit that any of them has on that.
     least_limit_bytes: u64,
-    /// The last epoch that every other shard has said that it has done.
-    done_by_other_shards: Epoch,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,7 +55,6 @@ impl Peers {
             next_to_tell: 0,
             most_unsaved_bytes: 0,
             least_limit_bytes: u64::MAX,
-            done_by_other_shards: Epoch(0),
         }
     }
 
@@ -84,7 +82,6 @@ impl Peers {
         if progress.complete >= context.complete {
             self.most_unsaved_bytes = self.most_unsaved_bytes.max(progress.unsaved_bytes);
         }
-        self.note_done(context);
     }
 
     /// Notes that a peer's payload came before there was room for it.
@@ -125,10 +122,10 @@ impl Peers {
     }
 
     /// The best replica of `shard` to ask, if any is past sending its payloads for `epoch`.
-    pub fn best_to_ask(&self, shard: ShardId, epoch: Epoch) -> Option<NodeId> {
+    pub fn best_to_ask(&self, shard: ShardId, epoch: Epoch, builds: &Builds) -> Option<NodeId> {
         let peer = |node: &NodeId| self.peers[self.index(*node)];
         let nodes = (0..self.replicas as u8).map(|replica| NodeId { shard, replica });
-        let past = nodes.filter(|node| peer(node).sent >= epoch);
+        let past = nodes.filter(|node| peer(node).sent >= epoch && builds.is_source(*node));
         past.max_by_key(|node| (peer(node).missed_since.is_none(), peer(node).sent))
     }
 
@@ -137,13 +134,15 @@ impl Peers {
         self.peers[first..][..self.replicas].iter().any(|peer| peer.heard_at.is_some())
     }
 
-    /// This shard's other replicas that have missed their last turn to tell of their progress.
+    /// This shard's other replicas that have missed their last turn to tell of their progress, or
+    /// run another build.
     pub fn silent_siblings(&self, context: &Context) -> Vec<u8> {
         let own = context.setup.node;
         let is_silent = |&replica: &u8| {
             let heard_at = self.peers[self.index(NodeId { replica, ..own })].heard_at;
             replica != own.replica
-                && heard_at.is_none_or(|at| at + self.interval * 2 <= context.now)
+                && (heard_at.is_none_or(|at| at + self.interval * 2 <= context.now)
+                    || context.builds.is_stranger(NodeId { replica, ..own }))
         };
         (0..self.replicas as u8).filter(is_silent).collect()
     }
@@ -152,11 +151,6 @@ impl Peers {
     /// that any has room for.
     pub fn unsaved_bytes_and_limit(&self) -> (u64, u64) {
         (self.most_unsaved_bytes, self.least_limit_bytes)
-    }
-
-    /// The last epoch that some replica of each other shard is known to have done.
-    pub fn done_by_other_shards(&self) -> Epoch {
-        self.done_by_other_shards
     }
 
     /// Stops counting peers that are silent, or that spoke before the last complete checkpoint.
@@ -168,14 +162,6 @@ impl Peers {
             live.clone().map(|it| it.unsaved_limit_bytes).min().unwrap_or(u64::MAX);
         let current = live.filter(|it| it.complete >= context.complete);
         self.most_unsaved_bytes = current.map(|it| it.unsaved_bytes).max().unwrap_or(0);
-        self.note_done(context);
-    }
-
-    fn note_done(&mut self, context: &Context) {
-        let shards = self.peers.chunks(self.replicas).zip(0..);
-        let others = shards.filter(|&(_, shard)| ShardId(shard) != context.shard());
-        let done = others.filter_map(|(peers, _)| peers.iter().map(|it| it.progress.done).max());
-        self.done_by_other_shards = done.min().unwrap_or(Epoch(u64::MAX));
     }
 
     fn index(&self, node: NodeId) -> usize {

@@ -75,12 +75,19 @@ impl Exchange {
     ) -> Result<Vec<Payload>, Stop> {
         let mut remote = Vec::new();
         for payload in all {
-            if payload.name.receiver(context.layout()) == context.shard() {
-                // Each replica makes this for itself, and can make it again.
-                for sibling in context.siblings() {
-                    self.digests.entry(sibling).or_default().push((payload.name, payload.digest));
+            let Payload { name, digest, .. } = payload;
+            let is_local = name.receiver(context.layout()) == context.shard();
+            let is_shadowing = context.builds.is_shadowing();
+            for sibling in context.siblings().filter(|_| !is_shadowing) {
+                if is_local || context.builds.is_shadowed_by(sibling) {
+                    self.digests.entry(sibling).or_default().push((name, digest));
                 }
-                self.record(context.setup.node, payload.name, payload.digest, Some(payload.body))?;
+            }
+            if is_local {
+                // Each replica makes this for itself, and can make it again.
+                self.record(context.setup.node, name, digest, Some(payload.body))?;
+            } else if is_shadowing && !planted!("a-shadow-sends-its-payloads") {
+                self.record(context.setup.node, name, digest, None)?;
             } else {
                 *self.kept.entry(payload.name.epoch).or_default() += payload.body.len() as u64;
                 self.kept_bytes += payload.body.len() as u64;
@@ -112,7 +119,11 @@ impl Exchange {
         let is_large = payload.body.len() / factor >= context.settings().offer_from_bytes
             && payload.name.step != Step::Forward;
         for node in context.layout().nodes_of(payload.name.receiver(context.layout())) {
+            if context.builds.is_stranger(node) && !context.builds.is_shadowed_by(node) {
+                continue;
+            }
             let has_another_source = node.replica != context.setup.node.replica
+                && context.builds.is_source(NodeId { replica: node.replica, ..context.setup.node })
                 && !self.peers.is_covered(node, context.now);
             if self.peers.is_done_with(node, payload.name.epoch) {
                 self.digests.entry(node).or_default().push((payload.name, payload.digest));
@@ -133,6 +144,9 @@ impl Exchange {
     ) -> Result<(), Stop> {
         if to == context.shard() {
             return self.handle_bundle(context.setup.node, bundle, context);
+        }
+        if context.builds.is_shadowing() {
+            return Ok(());
         }
         let forgotten = bundle.epoch.plus(RELAYED_EPOCHS);
         let nodes = context.layout().nodes_of(to);

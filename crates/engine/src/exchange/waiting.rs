@@ -40,14 +40,15 @@ impl Exchange {
             if sender == context.shard() || matches!(content, Some(Content::Arrived(_))) {
                 continue;
             }
-            let ask_at = match (content, self.peers.best_to_ask(sender, name.epoch)) {
-                (Some(Content::Offered(_, ask_at)), _) => *ask_at,
-                (Some(Content::Dropped), _) | (_, Some(_)) => context.now,
-                // The sender is ahead within the epoch, and has probably sent this in vain too.
-                _ if self.was_asked_for_slice_before(name) => context.now,
-                _ if name.epoch <= self.dropped_from_relays => context.now,
-                (_, None) => context.now + context.settings().ask_after,
-            };
+            let ask_at =
+                match (content, self.peers.best_to_ask(sender, name.epoch, &context.builds)) {
+                    (Some(Content::Offered(_, ask_at)), _) => *ask_at,
+                    (Some(Content::Dropped), _) | (_, Some(_)) => context.now,
+                    // The sender is ahead within the epoch, and has probably sent this in vain too.
+                    _ if self.was_asked_for_slice_before(name) => context.now,
+                    _ if name.epoch <= self.dropped_from_relays => context.now,
+                    (_, None) => context.now + context.settings().ask_after,
+                };
             self.wanted.insert(name, Wanted { ask_at, times_asked: 0, asked_only: None });
             self.ask_at = self.ask_at.min(ask_at);
         }
@@ -94,7 +95,7 @@ impl Exchange {
             context.tell([from], Message::Cover);
         }
         let patience = context.settings().hedge_after + PATIENCE_PER_BYTE * bytes;
-        let is_missed = self.peers.is_missed(partner);
+        let is_missed = self.peers.is_missed(partner) || !context.builds.is_source(partner);
         let ask_at = if is_missed { context.now } else { context.now + patience };
         *content = Content::Offered(from, ask_at);
         if let Some(wanted) = self.wanted.get_mut(&name) {
@@ -132,7 +133,7 @@ impl Exchange {
                 // The only one that is known to have it may be dead, and each slice would wait for it.
                 _ => self
                     .peers
-                    .best_to_ask(sender, name.epoch)
+                    .best_to_ask(sender, name.epoch, &context.builds)
                     .filter(|&it| !self.peers.is_missed(it)),
             };
             if let Some(silent) = std::mem::replace(&mut wanted.asked_only, only) {

@@ -76,7 +76,7 @@ pub(crate) struct Ran {
     /// The bytes of the rows and outcomes of its events.
     pub weight: usize,
     /// The sum of its transactions' [digests](Runner::writes).
-    pub writes: u64,
+    pub writes: u128,
 }
 
 /// On whose behalf, and under which guard, a thread calls the application.
@@ -184,7 +184,8 @@ pub(crate) struct Runner {
     pub read_bytes: usize,
     /// A digest of the rows that the last transaction changed, for the caller to take. It goes by
     /// their values and the event's position, so it does not depend on how the epoch was planned.
-    pub writes: u64,
+    /// Its upper half also goes by their keys.
+    pub writes: u128,
 }
 
 impl Runner {
@@ -278,7 +279,9 @@ impl Runner {
         for (key, value) in effects.writes() {
             if rows.get(declared[key]) != value {
                 let seed = id.position << 1 | u64::from(value.is_some());
-                *writes = writes.wrapping_add(xxh3_64_with_seed(value.unwrap_or_default(), seed));
+                let of_value = xxh3_64_with_seed(value.unwrap_or_default(), seed);
+                let of_key = xxh3_64_with_seed(effects.key(key), of_value);
+                *writes = writes.wrapping_add(u128::from(of_key) << 64 | u128::from(of_value));
             }
             rows.set(declared[key], value);
         }

@@ -21,7 +21,6 @@ use crate::executor::run_loop::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran
 use crate::executor::worked::Worked;
 use crate::guard::{Guard, Unfinished};
 use crate::owner::lending::{Ask, Request};
-use crate::planner::placed_keys;
 use crate::planner::plan::Work;
 use crate::planner::remainder::{Remainder, Slice};
 
@@ -69,7 +68,7 @@ pub(crate) struct Trailer {
     /// The bytes of the events' rows and outcomes, by which the sequencer sizes later batches.
     pub weight: u64,
     /// A digest of the rows that they changed.
-    pub writes: u64,
+    pub writes: u128,
     /// Whether the same executor sends more outcomes to this lane.
     pub has_more: bool,
 }
@@ -77,10 +76,10 @@ pub(crate) struct Trailer {
 impl Trailer {
     /// Cuts it off the end of a body.
     pub fn take(body: &mut Bytes) -> Result<Trailer, Malformed> {
-        let at = body.len().checked_sub(16).ok_or(Malformed("outcomes are cut short"))?;
+        let at = body.len().checked_sub(24).ok_or(Malformed("outcomes are cut short"))?;
         let trailer = body.split_off(at);
         let mut reader = Reader(ledgerline_protocol::spilled::check(&trailer));
-        let (writes, bits) = (reader.fixed()?, reader.fixed()?);
+        let (writes, bits) = (reader.fixed_wide()?, reader.fixed()?);
         Ok(Trailer { weight: bits >> 1, writes, has_more: bits & 1 == 1 })
     }
 }
@@ -94,12 +93,11 @@ impl Slices {
             transactions: body.clone(),
         };
         let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
-        let planned =
-            work.uses.map(|uses| Slice { stretches: stretches.clone(), uses, ..Slice::default() });
+        let planned = work.uses.map(|uses| Slice { stretches: stretches.clone(), uses });
         Ok(Slices {
             epoch,
             executor: work.executor,
-            remainder: Remainder { lanes: stretches.into(), is_planned: planned.is_some() },
+            remainder: Remainder { lanes: stretches.into() },
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
             number: 0,
             next: planned.unwrap_or_default(),
@@ -158,13 +156,11 @@ impl Slices {
 
         // Rows go first, since later epochs wait for them.
         let mut payloads = Vec::new();
-        let copied_bytes = self.next.placed_keys.len() * self.lenders.len();
         for (index, owner) in self.lenders.iter().enumerate() {
             let mut body = Vec::new();
             Request::write(requests.get(index), &mut body);
             worked.put_changes(index, &mut body);
-            let payload = setup.payload(self.name(Step::Return, owner.0, self.number), body);
-            payloads.push(placed_keys::spill_if_many(setup, payload, copied_bytes));
+            payloads.push(setup.payload(self.name(Step::Return, owner.0, self.number), body));
         }
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
@@ -187,7 +183,7 @@ impl Slices {
                 continue;
             }
             let has_more = count < self.remainder.count_of(stretch.lane);
-            outcomes.put_fixed(writes);
+            outcomes.extend_from_slice(&writes.to_le_bytes());
             outcomes.put_fixed((weight as u64) << 1 | u64::from(has_more));
             let sent = self.outcomes_sent.filter(|(lane, _)| *lane == stretch.lane);
             let sent = sent.map_or(0, |(_, times)| times);
@@ -222,7 +218,7 @@ impl Slices {
                 Stage::Sizes => Ask::Size,
                 Stage::Whole => Ask::Rows(usize::MAX),
             };
-            Request { ask, keys: keys.into(), placed_keys: self.next.placed_keys.clone() }
+            Request { ask, keys: keys.into() }
         };
         Ok(wanted.into_iter().map(request).collect())
     }

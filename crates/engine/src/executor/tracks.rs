@@ -103,7 +103,7 @@ struct Track {
     /// Its part of each stretch's [weight](Ran::weight).
     weights: Vec<usize>,
     /// Likewise of their [writes](Ran::writes).
-    writes: Vec<u64>,
+    writes: Vec<u128>,
     /// What the rows that it has handed over take. They stay until all tracks end.
     given_bytes: usize,
 }
@@ -303,7 +303,7 @@ impl Tracks {
         let (mut transactions, mut all_ran) = (schedule.transactions.iter(), Vec::new());
         for (index, stretch) in self.stretches.iter().enumerate() {
             let weight = tracks.iter().map(|track| track.weights[index]).sum();
-            let writes = tracks.iter().map(|track| track.writes[index]).fold(0, u64::wrapping_add);
+            let writes = tracks.iter().map(|track| track.writes[index]).fold(0, u128::wrapping_add);
             let room = Vec::with_capacity(stretch.transactions.len());
             let mut ran = Ran { count: stretch.count, outcomes: room, weight, writes };
             for &(track, _) in transactions.by_ref().take(stretch.count as usize) {

@@ -27,26 +27,22 @@ pub(crate) struct Request {
     pub ask: Ask,
     /// The rows' keys, as byte strings.
     pub keys: Bytes,
-    /// The keys of all lenders whose [placement](crate::planner::placed_keys) no plan has had checked.
-    pub placed_keys: Bytes,
 }
 
 impl Request {
     pub fn write(request: Option<&Request>, out: &mut Vec<u8>) {
         out.put_optional(request.map(|request| &request.keys[..]));
-        let Some(Request { ask, placed_keys, .. }) = request else { return };
+        let Some(Request { ask, .. }) = request else { return };
         match ask {
             Ask::Rows(most_bytes) => out.put_count((*most_bytes).max(1)),
             Ask::Size => out.put_count(0),
         }
-        out.put_bytes(placed_keys);
     }
 
     pub fn read(body: &Bytes, reader: &mut Reader) -> Result<Option<Request>, Malformed> {
         let Some(keys) = reader.optional()? else { return Ok(None) };
         let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
-        let [keys, placed_keys] = [keys, reader.bytes()?].map(|it| body.slice_ref(it));
-        Ok(Some(Request { ask, keys, placed_keys }))
+        Ok(Some(Request { ask, keys: body.slice_ref(keys) }))
     }
 }
 

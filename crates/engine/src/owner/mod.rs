@@ -23,7 +23,6 @@ use crate::executor::forwarding;
 use crate::executor::forwarding::Away;
 use crate::owner::lending::Request;
 use crate::owner::loan::Loan;
-use crate::planner::placed_keys;
 use crate::planner::plan::Plan;
 use crate::shard::Shard;
 
@@ -152,6 +151,7 @@ impl Owner {
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
         if !self.planned.contains_key(&epoch)
             || shard.context.is_beyond_configuration(epoch)
+            || shard.context.builds.cut.is_some_and(|cut| epoch > cut)
             || shard.rows.must_await_store(&shard.context)
             // An epoch without a plan may yet write any row, so no later one can fetch ahead.
             || self.reserved.back().is_some_and(|last| {
@@ -245,7 +245,6 @@ impl Lending {
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
             if let Some(request) = request {
-                placed_keys::check(&shard.context.setup, &request.placed_keys)?;
                 loan.renew(request, self.is_planned, shard)?;
                 self.loans.push(loan);
             }

@@ -2,7 +2,6 @@
 
 pub(crate) mod conflicts;
 pub(crate) mod packing;
-pub(crate) mod placed_keys;
 pub(crate) mod plan;
 pub(crate) mod remainder;
 
@@ -30,9 +29,7 @@ pub(crate) fn plan(
 ) -> Result<Planned, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
-    let placed_keys =
-        placed_keys::list(setup, &conflicts.rows).filter(|_| !conflicts.is_incomplete);
-    let (is_planned, placed_keys) = (placed_keys.is_some(), placed_keys.unwrap_or_default());
+    let is_planned = !conflicts.is_incomplete;
     let executors = if is_planned { layout.executors().into() } else { 1 };
     let packing = conflicts.groups().pack(executors, layout);
     let forwards_rows = is_planned
@@ -45,7 +42,6 @@ pub(crate) fn plan(
         time: conflicts.time,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
-        placed_keys: placed_keys.clone(),
         ..Plan::default()
     };
     let mut planner = Planner {
@@ -60,10 +56,9 @@ pub(crate) fn plan(
     layout.all_lanes().for_each(|lane| planner.route(lane));
     (0..packing.bins).for_each(|executor| planner.assign(executor as u16));
 
-    let (from, copied_bytes) = (setup.node.shard.0, placed_keys.len() * planner.plans.len());
+    let from = setup.node.shard.0;
     let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };
     let parts = (0..).zip(&planner.plans).map(|(to, plan)| Payload::new(name(to), plan.encode()));
-    let parts = parts.map(|it| placed_keys::spill_if_many(setup, it, copied_bytes));
     Ok(Planned { parts: parts.collect(), sample: conflicts.sample(epoch) })
 }
 

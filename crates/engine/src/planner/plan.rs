@@ -27,8 +27,6 @@ pub(crate) struct Plan {
     pub routes: Vec<Route>,
     /// What its executors run, if any has work.
     pub works: Vec<Work>,
-    /// The keys whose [placement](crate::planner::placed_keys) every shard checks. They end the payload.
-    pub placed_keys: Bytes,
 }
 
 /// The rows that one range lends to one executor.
@@ -104,7 +102,7 @@ impl Plan {
         let key_bytes: usize = self.loans.iter().map(|loan| loan.keys.len()).sum();
         let route_bytes: usize = self.routes.iter().map(|route| route.executor_of.len()).sum();
         let use_bytes: usize = self.works.iter().flat_map(|work| &work.uses).map(Bytes::len).sum();
-        let all_bytes = key_bytes + route_bytes + use_bytes + self.placed_keys.len();
+        let all_bytes = key_bytes + route_bytes + use_bytes;
         let mut out = Vec::with_capacity(all_bytes + 256);
         out.push(self.boundary as u8);
         out.put_number(self.time.0);
@@ -137,7 +135,6 @@ impl Plan {
             });
             out.put_optional(work.uses.as_deref());
         });
-        out.extend_from_slice(&self.placed_keys);
         out
     }
 
@@ -175,7 +172,6 @@ impl Plan {
                     uses: work.optional()?.map(|uses| body.slice_ref(uses)),
                 })
             })?,
-            placed_keys: body.slice_ref(reader.0),
         })
     }
 }

@@ -16,7 +16,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Setup;
 use crate::executor::run_loop::Stretch;
 use crate::guard::Origin;
-use crate::planner::placed_keys;
 use crate::planner::plan::Use;
 use crate::transaction::{Key, Transaction};
 
@@ -31,8 +30,6 @@ pub(crate) struct Slice {
     pub stretches: Vec<Stretch>,
     /// As in a plan's [`Work`](crate::planner::plan::Work).
     pub uses: Bytes,
-    /// Empty if the epoch's plan has listed them.
-    pub placed_keys: Bytes,
 }
 
 /// How many rows a slice needs of one lender, and their keys.
@@ -41,7 +38,6 @@ pub(crate) type Wanted = (usize, Vec<u8>);
 pub(crate) struct Remainder {
     /// What is left of each lane.
     pub lanes: VecDeque<Stretch>,
-    pub is_planned: bool,
 }
 
 impl Remainder {
@@ -87,8 +83,7 @@ impl Remainder {
         mut most: usize,
         defers_reads: bool,
     ) -> Result<(Slice, Vec<Wanted>), Malformed> {
-        let (mut cutting, mut stretches) =
-            (Cutting::new(setup, lenders, self.is_planned), Vec::new());
+        let (mut cutting, mut stretches) = (Cutting::new(setup, lenders), Vec::new());
         let (mut declaration, mut parcel) = (Declaration::default(), Vec::new());
         for lane in &self.lanes {
             let (mut reader, mut count) = (Reader(&lane.transactions), 0);
@@ -114,9 +109,7 @@ impl Remainder {
             let transactions = transactions.into();
             stretches.extend((count > 0).then_some(Stretch { count, transactions, ..*lane }));
         }
-        let (uses, placed_keys) =
-            (cutting.uses.into(), cutting.placed_keys.unwrap_or_default().into());
-        Ok((Slice { stretches, uses, placed_keys }, cutting.wanted))
+        Ok((Slice { stretches, uses: cutting.uses.into() }, cutting.wanted))
     }
 }
 
@@ -165,19 +158,17 @@ struct Cutting<'a> {
     rows: HashTable<(usize, usize, Range<usize>)>,
     wanted: Vec<Wanted>,
     uses: Vec<u8>,
-    placed_keys: Option<Vec<u8>>,
     keys: usize,
     /// The bytes of the keys, and what events have grown by in being packed.
     bytes: usize,
 }
 
 impl<'a> Cutting<'a> {
-    fn new(setup: &'a Setup, ranges: &[RangeId], is_planned: bool) -> Cutting<'a> {
+    fn new(setup: &'a Setup, ranges: &[RangeId]) -> Cutting<'a> {
         let mut lenders = vec![None; setup.layout.ranges().into()];
         (0..).zip(ranges).for_each(|(index, range)| lenders[usize::from(range.0)] = Some(index));
         let (wanted, (rows, uses)) = (vec![(0, Vec::new()); ranges.len()], Default::default());
-        let placed_keys = (!is_planned).then(Vec::new);
-        Cutting { setup, lenders, rows, wanted, uses, placed_keys, keys: 0, bytes: 0 }
+        Cutting { setup, lenders, rows, wanted, uses, keys: 0, bytes: 0 }
     }
 
     /// A later slice runs serially, so it does no harm to say that every key may be written.
@@ -196,11 +187,6 @@ impl<'a> Cutting<'a> {
         *count += 1;
         keys.put_bytes(key);
         self.bytes += key.len();
-        if let Some(list) = self.placed_keys.as_mut().filter(|_| placed_keys::is_listed(setup, key))
-        {
-            list.put_bytes(key);
-            self.bytes += key.len();
-        }
         let row = (rows.len(), lender, keys.len() - key.len()..keys.len());
         rows.insert_unique(hash(key), row, |it| hash(&wanted[it.1].1[it.2.clone()]));
         Use::NextFrom(lender).write(true, uses);

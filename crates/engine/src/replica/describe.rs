@@ -1,6 +1,6 @@
 //! What a replica says of itself when asked: how far it is, and what it waits for.
 
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Candidacy, Epoch};
 
 use super::Replica;
 use crate::executor::forwarding;
@@ -15,6 +15,7 @@ impl Replica {
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
         let answered_earlier = (self.lanes.iter().zip(in_flight.released()))
             .filter_map(|(lane, (id, released))| Some((id, lane.receipts.beyond(released)?)));
+        let Candidacy { claim, standing, .. } = context.builds.candidacy;
         Report {
             done: context.done,
             released: in_flight.released().collect(),
@@ -22,6 +23,10 @@ impl Replica {
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
+            build: context.setup.issuer.build.to_string(),
+            named_build: (!claim.is_first()).then(|| claim.build.to_string()),
+            standing,
+            awaits_rollout: context.builds.awaits_rollout(context.now),
             caught_up: self.is_caught_up(),
             backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
@@ -53,6 +58,8 @@ impl Replica {
         context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
             && self.lanes.iter().all(|lane| lane.reached_end)
             && others.all(|shard| exchange.peers.has_heard_from(shard))
+            && context.builds.is_settled(context.now)
+            || context.builds.awaits_rollout(context.now)
     }
 
     fn waiting_for(&self) -> Vec<Wait> {

@@ -1,9 +1,10 @@
 //! One replica of one shard, which opens epochs, steps them on, and closes them in order.
 //!
-//! `route` hands each input to the part that it concerns, `posting` carries posted requests, and
-//! `describe` makes the report.
+//! `route` hands each input to the part that it concerns, `posting` carries posted requests,
+//! `naming` acts on the standing of its build, and `describe` makes the report.
 
 mod describe;
+mod naming;
 mod posting;
 mod route;
 
@@ -11,8 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::erased::TableId;
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Message, Progress};
+use ledgerline_protocol::{Candidacy, Checkpoint, Epoch, LaneId, Message, Progress};
 
+use crate::builds::Builds;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
 use crate::groups::Groups;
@@ -55,6 +57,9 @@ pub struct Replica {
     held_back: Duration,
     tell_progress_at: Duration,
     stands_still_at: Duration,
+    beaten_at: Duration,
+    /// What every peer was last told of its build.
+    told_candidacy: Candidacy,
     /// After a stop or a state sync, the replica does nothing more.
     ended: bool,
 }
@@ -70,7 +75,9 @@ impl Replica {
         assert!(keys.is_complete(), "a forgotten key could run a request twice");
         assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
         let done = checkpoint.epoch;
+        let claim = checkpoint.lanes.iter().map(|lane| lane.claim).max().unwrap_or_default();
         let context = Context {
+            builds: Builds::new(&setup, done, claim, now),
             setup: Arc::new(setup),
             now,
             done,
@@ -86,7 +93,7 @@ impl Replica {
         };
         let state_of = |lane: LaneId| checkpoint.lanes[usize::from(lane.0)].clone();
         let lanes = context.layout().lanes_of(context.shard());
-        Replica {
+        let mut replica = Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect(),
             gateway: Courier::default(),
             groups: Groups::new(done),
@@ -100,6 +107,8 @@ impl Replica {
             held_back: Duration::ZERO,
             tell_progress_at: now,
             stands_still_at: Duration::MAX,
+            beaten_at: now,
+            told_candidacy: Candidacy { agreed: Default::default(), ..context.builds.candidacy },
             ended: false,
             shard: Shard {
                 exchange: Exchange::new(&context),
@@ -107,14 +116,16 @@ impl Replica {
                 in_flight: InFlight::new(&context),
                 context,
             },
-        }
+        };
+        replica.review_build();
+        replica
     }
 
     /// Takes in something that happened.
     pub fn handle(&mut self, input: Input, now: Duration) {
         self.shard.context.now = now;
         if !self.ended {
-            self.route(input).unwrap_or_else(|stop| self.stop(stop));
+            self.route(input).unwrap_or_else(|stop| self.stop(self.blame(stop)));
         }
     }
 
@@ -126,7 +137,7 @@ impl Replica {
             match self.step() {
                 Ok(true) => {}
                 Ok(false) => break,
-                Err(stop) => self.stop(stop),
+                Err(stop) => self.stop(self.blame(stop)),
             }
         }
         self.shard.context.outputs.pop_front()
@@ -165,12 +176,12 @@ impl Replica {
         if self.ended {
             return Duration::MAX;
         }
-        let lanes = self.lanes.iter().map(Lane::deadline);
+        let lanes = self.lanes.iter().map(|lane| lane.deadline(&self.shard.context));
         let others =
             [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes
             .chain(others)
-            .chain([self.gateway.deadline(), self.stands_still_at])
+            .chain([self.gateway.deadline(), self.stands_still_at, self.beat_at()])
             .fold(self.tell_progress_at, Duration::min)
     }
 
@@ -197,8 +208,9 @@ impl Replica {
         if self.groups.step(&mut self.shard)? {
             return Ok(true);
         }
+        let bid = self.shard.context.builds.bid;
         self.keep_time();
-        Ok(!self.shard.context.post_replies.is_empty())
+        Ok(!self.shard.context.post_replies.is_empty() || bid != self.shard.context.builds.bid)
     }
 
     fn time_backpressure(&mut self, is_full: bool) {
@@ -252,11 +264,16 @@ impl Replica {
         self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);
         self.stands_still_at = context.now + STANDSTILL;
+        context.builds.note_done(epoch);
         context.output(Output::Done(trace));
         exchange.settle(context);
         let (complete, posts) = (context.complete, self.lanes.iter_mut());
         let keys = posts.filter_map(|lane| lane.sequencer.posts.close(epoch, complete)).collect();
-        self.saving.handle_done(time, lanes, (results, keys), &mut self.shard);
+        if self.saving.handle_done(time, lanes, (results, keys), &mut self.shard) {
+            // Every shard's part waits to hear of this.
+            self.tell_everyone_of_progress();
+        }
+        self.saving.hand_over(self.vouched(), &mut self.shard.context);
         // The sequencer that names checkpoints may have more memory, and see no need for one yet.
         if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {
             self.want_checkpoint(epoch);
@@ -289,6 +306,8 @@ impl Replica {
         if self.saving.state_sync_at(&self.shard.context) <= now {
             self.ended = true;
             self.shard.context.output(Output::StateSync);
+        } else if self.beat_at() <= now {
+            self.beat();
         }
     }
 
@@ -300,9 +319,8 @@ impl Replica {
         let most = context.settings().unsaved_bytes.min(their_limit);
         let enough = context.settings().checkpoint_bytes.min(most / 4);
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
-        let done_elsewhere = self.shard.exchange.peers.done_by_other_shards();
         Pace {
-            finished: context.done.min(done_elsewhere).max(context.complete),
+            finished: context.done.min(context.builds.agreed_through()).max(context.complete),
             interval: self.cadence.interval(context.settings().epoch_interval),
             has_backlog: self.backlog,
             is_full: unsaved_bytes > most,
@@ -318,7 +336,8 @@ impl Replica {
         let Context { done, begun, complete, .. } = self.shard.context;
         let unsaved_bytes = self.saving.unsaved_bytes(&self.shard);
         let unsaved_limit_bytes = self.shard.context.settings().unsaved_bytes;
-        Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes }
+        let candidacy = self.shard.context.builds.candidacy;
+        Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes, candidacy }
     }
 
     fn refresh_progress(&mut self) -> Progress {

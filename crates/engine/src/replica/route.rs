@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::is_stored_key;
-use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Proposal, Read};
+use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Proposal, Read};
 
 use super::Replica;
 use crate::jobs::Product;
@@ -34,9 +34,10 @@ impl Replica {
                 lane.handle_records(records, at_end, context)?;
                 self.shard.in_flight.release(lane.id(), &mut lane.receipts, context)?;
                 self.answer_posts();
+                self.review_build();
             }
-            Input::Peer(from, message) if context.layout().contains(from) => {
-                self.handle_message(from, message)?;
+            Input::Peer(from, pedigree, message) if context.layout().contains(from) => {
+                self.handle_message(from, pedigree, message)?;
             }
             Input::Peer(..) => {}
             Input::Connected(peer) => {
@@ -99,14 +100,21 @@ impl Replica {
             Input::Backlog(backlog) => self.backlog = backlog,
             Input::LogIsFull(is_full) => self.log_is_full = is_full,
             Input::LogEndsAt(last) => self.lanes.iter_mut().for_each(|it| it.ends_at = Some(last)),
-            Input::Stop(stop) => return Err(stop),
+            Input::Stop(stop) => self.stop(stop),
         }
         Ok(())
     }
 
-    fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
+    fn handle_message(
+        &mut self,
+        from: NodeId,
+        pedigree: Pedigree,
+        message: Message,
+    ) -> Result<(), Stop> {
         let Shard { context, exchange, .. } = &mut self.shard;
         match message {
+            Message::Payload(_) | Message::Bundle(_) | Message::Digests(_) | Message::Offer(..)
+                if !context.builds.takes_from(from, pedigree) => {}
             Message::Payload(payload) => {
                 exchange.receive(
                     from,
@@ -126,11 +134,7 @@ impl Replica {
             }
             Message::Cover => exchange.peers.cover(from, context.now),
             Message::Want(names) => exchange.handle_want(from, names, context),
-            Message::Progress(progress) => {
-                context.learn_begun(progress.begun);
-                self.handle_complete(progress.complete);
-                self.shard.exchange.peers.note_progress(from, progress, &self.shard.context);
-            }
+            Message::Progress(progress) => self.handle_progress(from, pedigree, progress),
             Message::Begun(epoch) => context.learn_begun(epoch),
             Message::Appending(lane, epoch) => {
                 context.learn_begun(epoch);
@@ -154,7 +158,7 @@ impl Replica {
             Message::EndConfiguration => self.ends_configuration = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
             Message::Bulletin(_) => {}
-            Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
+            Message::Diverged(reason) => self.stop(Stop::Diverged(reason)),
         }
         Ok(())
     }
@@ -178,6 +182,7 @@ impl Replica {
                 shard.in_flight.handle_answers(epoch, lane.id(), answers, &mut shard.context);
                 shard.in_flight.release(lane.id(), &mut lane.receipts, &mut shard.context)?;
                 self.answer_posts();
+                self.review_build();
                 Ok(())
             }
         }
@@ -200,11 +205,12 @@ impl Replica {
         self.groups.handle_declared(epoch, lane, declared, shard)
     }
 
-    fn handle_complete(&mut self, epoch: Epoch) {
+    pub(super) fn handle_complete(&mut self, epoch: Epoch) {
         if self.saving.handle_complete(epoch, &mut self.shard.context) {
             if planted!("rows-are-dropped-before-they-are-stored") {
                 self.shard.rows.forget_stored(epoch.min(self.shard.context.done));
             }
+            self.saving.hand_over(self.vouched(), &mut self.shard.context);
             self.lanes.iter_mut().for_each(|lane| lane.sequencer.posts.retire(epoch));
             let progress = self.refresh_progress();
             self.shard.exchange.spread_progress(progress, &mut self.shard.context);

@@ -8,7 +8,7 @@ use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::{Epoch, LaneId, NodeId, Reply, Results, Ticket, spilled};
+use ledgerline_protocol::{Digest, Epoch, LaneId, NodeId, Reply, Results, Ticket, spilled};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Setup;
@@ -24,7 +24,7 @@ pub(crate) struct Outcomes {
     /// The bytes of the events' rows and outcomes.
     pub weight: u64,
     /// A digest of the rows that they changed.
-    pub writes: u64,
+    pub writes: u128,
 }
 
 /// All that a batch's clients get.
@@ -33,7 +33,7 @@ pub(crate) struct Answers {
     /// How many events there were, and the bytes of their rows and outcomes.
     pub ran: (usize, usize),
     /// Of the outcomes and the writes. `None` if the batch has no event and no read.
-    pub digest: Option<u64>,
+    pub digest: Option<Digest>,
     pub results: Vec<Results>,
     /// The answers to posted requests, in the order of their pieces.
     pub posted: Vec<Passage>,
@@ -62,7 +62,7 @@ pub(crate) fn answer(
     };
     let ran = (declared.events(), outcomes.weight as usize);
     let mut answers = Answers { ran, ..Answers::default() };
-    let mut digest = outcomes.writes;
+    let (mut digest, mut names) = (outcomes.writes as u64, (outcomes.writes >> 64) as u64);
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
     let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
@@ -90,6 +90,7 @@ pub(crate) fn answer(
                 let start =
                     write_result(&mut json, (offset, envelope.id), epoch, position, &outcome);
                 digest = xxh3_64_with_seed(&json[start..json.len() - 1], digest);
+                names = xxh3_64_with_seed(envelope.id.unwrap_or_default(), names);
                 if !outcome.emitted.is_empty() {
                     digest = xxh3_64_with_seed(outcome.emitted, digest);
                 }
@@ -132,6 +133,7 @@ pub(crate) fn answer(
         answers.reply(ticket, setup.spill_if_huge(body));
     }
     outcomes.bodies.iter().flatten().for_each(|body| _ = spilled::check(body));
+    let digest = Digest { values: digest, names: Some(names) };
     answers.digest = (declared.events() + declared.reads.len() > 0).then_some(digest);
     Ok(answers)
 }

@@ -223,7 +223,7 @@ impl Sequencer {
         self.deadline = Duration::MAX;
         self.clock.handle_finished(pace.finished, context.now);
         self.reads.drop_abandoned(context.now);
-        if head.at_end {
+        if head.at_end && context.builds.is_named() {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It
             // has all the batches that it needs in order to catch up.
             let lags = head.epoch > context.done.plus(context.settings().epochs_in_flight);
@@ -241,7 +241,8 @@ impl Sequencer {
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {
-        !self.under_way.is_empty() || self.leadership.is_this_replica(context)
+        context.builds.is_named()
+            && (!self.under_way.is_empty() || self.leadership.is_this_replica(context))
     }
 
     /// Whether it leads, and no sibling says that it does.

@@ -27,7 +27,7 @@ pub(crate) struct Dispatch {
     /// From sending the transactions until their outcomes are all here.
     executors: Option<Vec<Awaited>>,
     weight: u64,
-    writes: u64,
+    writes: u128,
 }
 
 /// The outcomes that one executor owes, in one body for each slice that ran any of the batch.

@@ -12,7 +12,7 @@ use crate::posted::lines::Passage;
 use crate::sequencer::answer::{Answers, Outcomes};
 use crate::sequencer::declare::Declared;
 use crate::sequencer::lane::Ordered;
-use crate::sequencer::receipts::Receipts;
+use crate::sequencer::receipts::ReceiptBook;
 use crate::sequencer::{answer, declare};
 use crate::{Awaited, LogCommand, Stop};
 
@@ -129,7 +129,7 @@ impl InFlight {
     pub fn release(
         &mut self,
         lane: LaneId,
-        receipts: &mut Receipts,
+        receipts: &mut ReceiptBook,
         context: &mut Context,
     ) -> Result<(), Stop> {
         let released = self.released.get_mut(&lane).expect("the lane is this sequencer's");

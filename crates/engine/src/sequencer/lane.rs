@@ -11,7 +11,8 @@ use bytes::Bytes;
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
-    Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Reply, StreamTopic, Ticket,
+    Claim, Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Receipts, Reply, StreamTopic,
+    Ticket,
 };
 
 use crate::context::Context;
@@ -19,12 +20,12 @@ use crate::posted::lines::Passage;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::cutter::{Pace, Sequencer};
 use crate::sequencer::head::Head;
-use crate::sequencer::receipts::Receipts;
+use crate::sequencer::receipts::ReceiptBook;
 use crate::{LogCommand, Stop};
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,
-    pub receipts: Receipts,
+    pub receipts: ReceiptBook,
     head: Head,
     /// Batches that count, and are beyond the window.
     waiting: VecDeque<Ordered>,
@@ -32,6 +33,8 @@ pub(crate) struct Lane {
     /// as a batch may still be dropped with its configuration.
     proposed: VecDeque<(Epoch, Ticket)>,
     next_offset: i64,
+    /// The highest claim before that offset.
+    claim: Claim,
     reading: bool,
     /// Whether that read passes over the batches, for want of room.
     only_receipts: bool,
@@ -55,8 +58,9 @@ impl Lane {
     pub fn new(state: LaneState, keys: KeyTable, context: &Context) -> Lane {
         Lane {
             sequencer: Sequencer::new(&state, keys, context),
-            receipts: Receipts::new(state.lane, state.log_offset),
+            receipts: ReceiptBook::new(&state),
             next_offset: state.log_offset,
+            claim: state.claim,
             head: Head { epoch: context.done, state, at_end: false, replayed: context.done },
             waiting: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -126,11 +130,14 @@ impl Lane {
                     "the record at offset {offset} of lane {lane} is bad: {error}"
                 ))
             };
-            self.receipts.search((offset, &record), context).map_err(corrupt)?;
+            let receipts =
+                Receipts::decode(context.setup.ledger, lane, &record).map_err(corrupt)?;
+            self.receipts.search(offset, receipts.as_ref(), context);
             if self.only_receipts {
                 continue;
             }
             self.next_offset = offset + 1;
+            receipts.inspect(|it| _ = it.enter(&mut self.claim));
             let batch = Batch::decode(context.setup.ledger, &record).map_err(corrupt)?;
             // Such a batch may hold events of a stream that this configuration does not have.
             context.configuration_is_over |= batch
@@ -179,6 +186,9 @@ impl Lane {
         }
         state.time = batch.header.time;
         state.digest = batch.digest;
+        if !planted!("a-checkpoint-forgets-the-claim") {
+            state.claim = self.claim;
+        }
         state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
         // A batch may be cut just before a topic is replaced, and run after that. Its events count,
         // but its offsets mean nothing in the new topic.
@@ -226,8 +236,8 @@ impl Lane {
     }
 
     /// When to [`advance`](Lane::advance) again at the latest.
-    pub fn deadline(&self) -> Duration {
-        self.sequencer.deadline().min(self.receipts.deadline())
+    pub fn deadline(&self, context: &Context) -> Duration {
+        self.sequencer.deadline().min(self.receipts.deadline(context))
     }
 
     /// Reads on if there is room, and appends if it is time.

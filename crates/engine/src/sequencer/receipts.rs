@@ -4,82 +4,112 @@
 //! something else of them. A batch's answers therefore wait until its lane holds a [`Receipt`] for
 //! it, and leave only if the first such receipt agrees with them.
 //!
-//! Every replica appends the receipts that it misses, so none waits for a sibling. A receipt comes
-//! after its batch, so whatever keeps a batch in the log keeps its receipt too.
+//! Every replica of the [named build](crate::builds) appends the receipts that it misses, so none
+//! waits for a sibling. A receipt comes after its batch, so whatever keeps a batch in the log keeps
+//! its receipt too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, LaneId, Malformed, Receipt};
+use ledgerline_protocol::{Build, Claim, Digest, Epoch, LaneId, LaneState, Receipt, Receipts};
 
 use crate::context::Context;
 use crate::{Awaited, LogCommand, Stop};
 
-pub(crate) struct Receipts {
+/// One lane's receipts and claims, as far as a replica has searched for them.
+pub(crate) struct ReceiptBook {
     lane: LaneId,
     /// The offset after the last record that was searched. It may be far beyond the batches read.
-    pub(crate) next_offset: i64,
+    pub next_offset: i64,
     /// Until the search has reached the lane's end, a missing receipt may only be unread.
-    pub(crate) reached_end: bool,
-    /// Those that count, of epochs that are not done.
-    logged: BTreeMap<Epoch, Receipt>,
+    pub reached_end: bool,
+    /// The highest claim before `next_offset`.
+    pub claim: Claim,
+    /// Those that count, of epochs that are not done, each with the build that gave it.
+    logged: BTreeMap<Epoch, (Digest, Build)>,
+    /// The epochs of those that other builds gave, and that this replica has yet to match.
+    unmatched: BTreeSet<Epoch>,
     /// The newest epoch with a receipt of this build, also from before a verdict on an earlier event.
     newest_own: Epoch,
-    /// Those that answers wait for, each with when to append it next.
-    missing: BTreeMap<Epoch, (Receipt, Duration)>,
+    /// Those that answers wait for.
+    missing: BTreeMap<Epoch, Missing>,
+    /// The claim that was last appended by itself, and when.
+    bid: Option<(Claim, Duration)>,
 }
 
-impl Receipts {
-    pub(crate) fn new(lane: LaneId, next_offset: i64) -> Receipts {
-        let (logged, newest_own, missing) = Default::default();
-        Receipts { lane, next_offset, reached_end: false, logged, newest_own, missing }
+struct Missing {
+    receipt: Receipt,
+    since: Duration,
+    append_at: Duration,
+}
+
+impl ReceiptBook {
+    pub fn new(&LaneState { lane, log_offset, claim, .. }: &LaneState) -> ReceiptBook {
+        let (logged, unmatched, newest_own, missing, bid) = Default::default();
+        let (next_offset, reached_end) = (log_offset, false);
+        ReceiptBook {
+            lane,
+            next_offset,
+            reached_end,
+            claim,
+            logged,
+            unmatched,
+            newest_own,
+            missing,
+            bid,
+        }
     }
 
-    /// Takes the receipts in one of the lane's records.
-    pub(crate) fn search(
-        &mut self,
-        (offset, record): (i64, &[u8]),
-        context: &mut Context,
-    ) -> Result<(), Malformed> {
-        self.next_offset = self.next_offset.max(offset + 1);
-        for receipt in Receipt::decode(context.setup.ledger, self.lane, record)? {
+    /// Takes the receipts in one of the lane's records, unless it has searched that before.
+    pub fn search(&mut self, offset: i64, receipts: Option<&Receipts>, context: &mut Context) {
+        if offset < self.next_offset {
+            return;
+        }
+        self.next_offset = offset + 1;
+        let Some(receipts) = receipts.filter(|it| it.enter(&mut self.claim)) else { return };
+        let build = receipts.claim.build;
+        for &Receipt { epoch, round, digest } in &receipts.list {
             let issuer = &context.setup.issuer;
             // One with more waivers shows that the store has lost count of them.
-            if receipt.round.waivers < issuer.waivers {
+            if round.waivers < issuer.waivers {
                 continue;
             }
-            if receipt.build == issuer.build {
-                self.newest_own = self.newest_own.max(receipt.epoch);
+            if build == issuer.build {
+                self.newest_own = self.newest_own.max(epoch);
             }
-            if receipt.round.verdicts == issuer.round(receipt.epoch).verdicts {
-                self.logged.entry(receipt.epoch).or_insert(receipt);
-                if self.missing.remove(&receipt.epoch).is_some() {
-                    context.note_arrival(receipt.epoch, Awaited::Receipt(self.lane));
+            let counts = round.verdicts == issuer.round(epoch).verdicts;
+            if counts && epoch > context.done && !self.logged.contains_key(&epoch) {
+                self.logged.insert(epoch, (digest, build));
+                self.unmatched.extend((build != issuer.build).then_some(epoch));
+                if self.missing.remove(&epoch).is_some() {
+                    context.note_arrival(epoch, Awaited::Receipt(self.lane));
                 }
             }
         }
-        Ok(())
     }
 
     /// Whether the answers of a batch that came to `digest` may leave. If not yet, its receipt will
     /// be found or appended.
-    pub fn cover(&mut self, epoch: Epoch, digest: u64, context: &Context) -> Result<bool, Stop> {
-        let issuer = &context.setup.issuer;
-        let Some(first) = self.logged.get(&epoch) else {
-            let own = Receipt { epoch, round: issuer.round(epoch), digest, build: issuer.build };
-            self.missing.entry(epoch).or_insert((own, context.now));
-            if planted!("answers-leave-before-their-receipt") {
-                return Ok(true);
-            }
-            return Ok(false);
+    pub fn cover(&mut self, epoch: Epoch, digest: Digest, context: &Context) -> Result<bool, Stop> {
+        let (issuer, now) = (&context.setup.issuer, context.now);
+        let Some(&(first, build)) = self.logged.get(&epoch) else {
+            let receipt = Receipt { epoch, round: issuer.round(epoch), digest };
+            self.missing.entry(epoch).or_insert(Missing { receipt, since: now, append_at: now });
+            return Ok(planted!("answers-leave-before-their-receipt"));
         };
-        if first.digest != digest {
-            let by = if first.build == issuer.build { "this same build" } else { "another build" };
-            return Err(Stop::Changed(format!(
-                "epoch {epoch} gives other results or rows than {by} gave when it first ran"
-            )));
+        let changed = |by| format!("epoch {epoch} gives other results or rows than {by} gave");
+        match digest.matches(first) {
+            true => _ = self.unmatched.remove(&epoch),
+            false if build == issuer.build => {
+                return Err(Stop::Changed(changed("this same build")));
+            }
+            false => return Err(Stop::Disagrees(changed(&format!("build {build}")))),
         }
         Ok(true)
+    }
+
+    pub fn have_matched(&self) -> bool {
+        self.unmatched.is_empty()
     }
 
     /// The oldest epoch whose answers wait for a receipt.
@@ -87,9 +117,18 @@ impl Receipts {
         self.missing.keys().next().copied()
     }
 
-    /// Whether to read on for receipts, though there is no room for batches.
-    pub(crate) fn are_sought(&self, context: &Context) -> bool {
-        !self.missing.is_empty() || (context.setup.issuer.is_fenced && !self.reached_end)
+    /// Since when they have, if the receipt is not merely unread.
+    pub fn missed_since(&self) -> Option<Duration> {
+        self.missing.values().next().map(|it| it.since).filter(|_| self.reached_end)
+    }
+
+    /// Whether to read on for receipts and claims, though there is no room for batches. Such a read
+    /// waits at the lane's end, so it is made there only if a record is sure to come.
+    pub fn are_sought(&self, context: &Context) -> bool {
+        let needs_all = context.setup.issuer.is_fenced || !context.builds.is_named();
+        !self.missing.is_empty()
+            || context.builds.bid.is_some_and(|bid| bid > self.claim)
+            || needs_all && !self.reached_end
     }
 
     /// An epoch after `released` that this build may have answered in an earlier run.
@@ -98,25 +137,35 @@ impl Receipts {
         Some(self.newest_own).filter(|&it| it > released).or(unread)
     }
 
-    /// Appends the receipts that are due, and forgets those of done epochs.
-    pub(crate) fn advance(&mut self, context: &mut Context) {
+    /// Appends the claim or the receipts that are due, and forgets those of done epochs.
+    pub fn advance(&mut self, context: &mut Context) {
         while let Some(done) = self.logged.first_entry().filter(|it| *it.key() <= context.done) {
-            done.remove();
+            self.unmatched.remove(&done.remove_entry().0);
         }
-        if self.deadline() > context.now {
+        if self.deadline(context) > context.now {
             return;
         }
-        let mut due = Vec::new();
-        for (receipt, at) in self.missing.values_mut().filter(|(_, at)| *at <= context.now) {
-            *at = context.now + context.settings().append_again_after;
-            due.push(*receipt);
+        let mut record = Receipts { claim: context.builds.candidacy.claim, list: Vec::new() };
+        if context.builds.is_named() {
+            for missing in self.missing.values_mut().filter(|it| it.append_at <= context.now) {
+                missing.append_at = context.now + context.settings().append_again_after;
+                record.list.push(missing.receipt);
+            }
+        } else if let Some(bid) = context.builds.bid {
+            (record.claim, self.bid) = (bid, Some((bid, context.now)));
         }
-        let record = Receipt::encode(context.setup.ledger, self.lane, &due);
-        context.log(LogCommand::Append { lane: self.lane, batch: record });
+        let batch = record.encode(context.setup.ledger, self.lane);
+        context.log(LogCommand::Append { lane: self.lane, batch });
     }
 
-    pub fn deadline(&self) -> Duration {
-        let times = self.missing.values().map(|(_, at)| *at);
-        times.min().filter(|_| self.reached_end).unwrap_or(Duration::MAX)
+    pub fn deadline(&self, context: &Context) -> Duration {
+        let due_at = match context.builds.is_named() {
+            true => self.missing.values().map(|it| it.append_at).min(),
+            false => context.builds.bid.filter(|&bid| bid > self.claim).map(|bid| match self.bid {
+                Some((last, at)) if last == bid => at + context.settings().append_again_after,
+                _ => context.now,
+            }),
+        };
+        due_at.filter(|_| self.reached_end).unwrap_or(Duration::MAX)
     }
 }

@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use ledgerline::{Placement, Table};
-use ledgerline_local::{Service, TestLedger, log_tail, shut_down};
+use ledgerline_local::{Service, TestLedger, shut_down};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -16,11 +16,10 @@ use crate::replay::{ADD, Embedded, KEY, wait_until};
 use crate::upgrades::{activate, propose};
 use crate::{MARKS, Mark, version};
 
-const MOVING_BUILD: &str = "moving-build";
+pub(crate) const MOVING_BUILD: &str = "moving-build";
 const MOVING_VERSION: &str = "moving-version";
 const HARMLESS_VERSION: &str = "harmless-version";
 const REFUSAL: &str = "would not find some stored rows of table marks";
-const MISPLACED: &str = "puts a key of table marks elsewhere";
 
 pub(crate) fn is_build(name: &str) -> bool {
     std::env::current_exe().unwrap().ends_with(name)
@@ -154,22 +153,4 @@ pub fn a_build_is_refused_for_a_key_of_any_shard() {
     cluster.store_the_rare_key(0);
     assert!(!cluster.accepts_moving_build(0));
     assert!(!cluster.accepts_moving_build(1));
-}
-
-pub fn a_node_stops_at_a_key_that_another_shards_build_places_elsewhere() {
-    let cluster = Rolling::start(2, 1);
-    let (mut moving, old) = (cluster.restart_as_moving_build(0), &cluster.ledger.nodes[1]);
-    // Either node may be the one that declares the event, and then the other stops.
-    let has_stopped = || cluster.says(MISPLACED) || log_tail(old).contains(MISPLACED);
-    std::thread::scope(|threads| {
-        threads.spawn(|| {
-            wait_until("the event is answered or stops a node", || {
-                has_stopped()
-                    || old.request("POST", ADD, &cluster.add()).is_ok_and(|it| it.0 == 200)
-            })
-        });
-        wait_until("a node stops", has_stopped);
-        let _ = (moving.kill(), moving.wait());
-        cluster.ledger.kill_nodes();
-    });
 }

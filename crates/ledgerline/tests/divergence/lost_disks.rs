@@ -54,6 +54,12 @@ impl Cluster {
         fs::remove_file(self.path("store/HALTED")).unwrap();
     }
 
+    /// A rebuild that differs from the build that answered exits, and halts nothing.
+    fn expect_exit_alone(&mut self, node: usize) {
+        let words = self.rebuild(node).unwrap_err();
+        assert!(words.contains(CHANGED) && !self.path("store/HALTED").exists(), "{words}");
+    }
+
     /// Nothing that the node wrote lately is left, on its disk or in the store.
     fn wipe(&self, node: usize) {
         fs::remove_dir_all(self.ledger.nodes[node].dir()).unwrap();
@@ -93,8 +99,7 @@ pub fn no_build_changes_a_result_after_the_loss_of_every_disk() {
     let _ = cluster.ledger.try_launch();
     cluster.lift_halt();
     // The first try must not pass for the run that answered.
-    cluster.rebuild(0).unwrap_err();
-    cluster.lift_halt();
+    cluster.expect_exit_alone(0);
 
     // A rebuild that gives the same results need not wait for the earlier build.
     fs::remove_file(cluster.path("edit")).unwrap();
@@ -118,8 +123,7 @@ pub fn a_node_that_was_down_does_not_change_what_only_its_lost_sibling_answered(
     cluster.kill();
     cluster.wipe(0);
     fs::write(cluster.path("edit"), "row").unwrap();
-    cluster.rebuild(1).unwrap_err();
-    cluster.lift_halt();
+    cluster.expect_exit_alone(1);
     fs::remove_file(cluster.path("edit")).unwrap();
     assert_eq!(cluster.rebuild(1), Ok(1));
 }

@@ -5,6 +5,7 @@
 mod builds;
 mod lost_disks;
 mod replay;
+mod rollouts;
 mod salvage;
 mod upgrades;
 
@@ -95,8 +96,11 @@ fn main() -> ExitCode {
     builds::a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation();
     builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
     builds::a_build_is_refused_for_a_key_of_any_shard();
-    builds::a_node_stops_at_a_key_that_another_shards_build_places_elsewhere();
     println!("test no build hides a row ... ok");
+    rollouts::a_build_that_disagrees_exits_alone_while_the_ledger_goes_on();
+    rollouts::a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on();
+    rollouts::a_build_that_agrees_is_rolled_out_under_load_in_any_order();
+    println!("test no deploy changes an answer ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
     upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();

@@ -11,12 +11,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::builds::is_build;
 use crate::{MARKS, Mark};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const ADD: &str = "/v1/streams/adds/events";
 pub(crate) const CHANGED: &str = "gives other results or rows";
+/// The name of a build that gives other results.
+pub(crate) const HOTFIX: &str = "hotfix";
 
 /// No made-up key is this one.
 pub(crate) const KEY: u32 = 4_711_000;
@@ -38,7 +41,7 @@ impl Event for Add {
         let edit = fs::read_to_string(&self.edit).unwrap_or_default();
         let value = transaction.get(MARKS, &KEY).map_or(0, |it| it.value) + 1;
         transaction.put(MARKS, &KEY, &Mark { value: value + u32::from(edit == "row") });
-        Ok(Mark { value: value + u32::from(edit == "result") })
+        Ok(Mark { value: value + u32::from(edit == "result" || is_build(HOTFIX)) })
     }
 }
 

@@ -105,7 +105,7 @@ impl Site {
         let mesh = Mesh::start_with(
             limits,
             &config,
-            (&self.identity, 0),
+            (&self.identity, 0, Default::default()),
             Bulletins::new(id(shard)),
             &kept,
             sender,
@@ -148,7 +148,7 @@ impl Node {
 
     pub fn next_message(&self) -> (NodeId, Message) {
         loop {
-            if let Input::Peer(peer, message) = self.next_input().unwrap() {
+            if let Input::Peer(peer, _, message) = self.next_input().unwrap() {
                 return (peer, message);
             }
         }

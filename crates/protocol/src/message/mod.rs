@@ -140,6 +140,8 @@ pub struct Progress {
     pub unsaved_bytes: u64,
     /// How much of that it has room for.
     pub unsaved_limit_bytes: u64,
+    /// Where its build stands.
+    pub candidacy: crate::Candidacy,
 }
 
 /// The answer to a ticket.

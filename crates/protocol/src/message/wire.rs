@@ -6,7 +6,9 @@ use super::{Bundle, Hop, Message, Name, Payload, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::posted::Seal;
-use crate::{Epoch, Inquiry, LaneId, Post, PostReply, Proposal, spilled};
+use crate::{
+    Build, Candidacy, Claim, Epoch, Inquiry, LaneId, Post, PostReply, Proposal, Standing, spilled,
+};
 
 /// A message's first byte.
 mod kind {
@@ -59,10 +61,17 @@ impl Message {
             }
             Message::Want(names) => put_list(out, kind::WANT, names, |out, name| name.write(out)),
             Message::Progress(progress) => {
-                let Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes } =
-                    *progress;
+                let Progress {
+                    done,
+                    begun,
+                    complete,
+                    unsaved_bytes,
+                    unsaved_limit_bytes,
+                    candidacy,
+                } = *progress;
                 let numbers = [done.0, begun.0, complete.0, unsaved_bytes, unsaved_limit_bytes];
                 put_numbers(out, kind::PROGRESS, numbers);
+                candidacy.write(out);
             }
             Message::Begun(epoch) => put_numbers(out, kind::BEGUN, [epoch.0]),
             Message::Appending(lane, epoch) => {
@@ -137,6 +146,7 @@ impl Message {
                 complete: Epoch(reader.number()?),
                 unsaved_bytes: reader.number()?,
                 unsaved_limit_bytes: reader.number()?,
+                candidacy: Candidacy::read(reader)?,
             }),
             kind::BEGUN => Message::Begun(Epoch(reader.number()?)),
             kind::APPENDING => {
@@ -184,6 +194,28 @@ fn put_list<T>(out: &mut Vec<u8>, kind: u8, items: &[T], put: impl FnMut(&mut Ve
 fn put_numbers<const N: usize>(out: &mut Vec<u8>, kind: u8, numbers: [u64; N]) {
     out.push(kind);
     numbers.into_iter().for_each(|number| out.put_number(number));
+}
+
+impl Candidacy {
+    fn write(&self, out: &mut Vec<u8>) {
+        let Candidacy { claim, standing, wants_name, is_contested, agreed } = *self;
+        out.put_fixed(claim.build.0);
+        out.put_number(claim.term);
+        out.extend([standing as u8, wants_name.into(), is_contested.into()]);
+        out.put_number(agreed.0.0);
+        out.put_number(agreed.1.0);
+    }
+
+    fn read(reader: &mut Reader) -> Result<Candidacy, Malformed> {
+        use Standing::*;
+        Ok(Candidacy {
+            claim: Claim { build: Build(reader.fixed()?), term: reader.number()? },
+            standing: reader.one_of([Shadowing, Trying, Cleared, Named])?,
+            wants_name: reader.flag()?,
+            is_contested: reader.flag()?,
+            agreed: (Epoch(reader.number()?), Epoch(reader.number()?)),
+        })
+    }
 }
 
 impl Step {

@@ -104,7 +104,10 @@ pub(crate) enum Ending {
     /// Nobody is left to ask for its reports: the node is shutting down.
     Dismissed,
     /// It is too far behind, and must start again from the newest checkpoint.
-    StateSync,
+    StateSync {
+        /// As [`Replica::regroups`].
+        regroups: bool,
+    },
     /// It can't go on. The checkpoint that it stored last is the newest that it can vouch for.
     Stop(Stop, Epoch),
 }
@@ -133,7 +136,8 @@ impl Driver {
     }
 
     /// Drives the replica on a thread of its own. Once this returns, the shell has been dropped.
-    pub async fn run(self) -> Result<Ending> {
+    /// The epoch is the last that the replica has [vouched](Replica::vouched) for.
+    pub async fn run(self) -> Result<(Ending, Epoch)> {
         let (sender, ending) = oneshot::channel();
         let runtime = tokio::runtime::Handle::current();
         let drive = move || {
@@ -145,11 +149,12 @@ impl Driver {
         ending.await.ok().context("the engine panicked. This is a bug; restart the node")?
     }
 
-    fn drive(mut self) -> Result<Ending> {
+    fn drive(mut self) -> Result<(Ending, Epoch)> {
         let ending = self.drive_to_end();
         self.shell.workers.sentry.note_end(&self.replica.report());
+        let vouched = self.replica.vouched();
         self.shell.state_store.take_back_all(self.replica.into_tables());
-        ending
+        Ok((ending?, vouched))
     }
 
     /// Tells the replica which tables should be resident, and how much room they have.
@@ -181,7 +186,7 @@ impl Driver {
         let began = Instant::now();
         while self.shell.is_out_of_room() {
             if began.elapsed() > FULL_DISK_PATIENCE {
-                return ControlFlow::Break(Ending::StateSync);
+                return ControlFlow::Break(Ending::StateSync { regroups: false });
             }
             self.answer_questions()?;
             std::thread::sleep(FULL_DISK_POLL);
@@ -271,6 +276,9 @@ impl Driver {
 
 /// The sibling whose checkpoint differs may be the faulty one, so it must hear at once and stop too.
 fn stop_for_divergence(error: anyhow::Error) -> Result<Input> {
+    if let Some(cause @ CheckpointStoreError::OfAnotherBuild { .. }) = error.downcast_ref() {
+        return Ok(Input::Stop(Stop::Disagrees(cause.to_string())));
+    }
     let Some(CheckpointStoreError::Diverged { shard, epoch, what, .. }) = error.downcast_ref()
     else {
         return Err(error);
@@ -326,7 +334,9 @@ impl Shell {
                 tracing::trace!(?trace);
                 self.gateway.metrics.record_epoch(&trace);
             }
-            Output::StateSync => return ControlFlow::Break(Ending::StateSync),
+            Output::StateSync => {
+                return ControlFlow::Break(Ending::StateSync { regroups: replica.regroups() });
+            }
             Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop, stored)),
         }
         ControlFlow::Continue(())

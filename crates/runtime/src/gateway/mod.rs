@@ -40,7 +40,7 @@ pub use self::window::{Permit, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
-use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, stall};
+use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
@@ -387,6 +387,7 @@ impl Gateway {
         }
         status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
         status.problems.extend(status.engine.as_ref().and_then(stall));
+        status.alerts.extend(status.engine.as_ref().and_then(rollout_alert));
         if status.engine.as_ref().is_some_and(|report| report.lacks_keys) {
             status.alerts.push(crate::checkpoint::lost_keys_alert(&self.name));
         }

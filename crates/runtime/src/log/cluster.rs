@@ -15,7 +15,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
 use ledgerline_engine::{Input, LogCommand};
 use ledgerline_kafka_connector::KafkaLog;
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipt, Results, ShardId, SourceState};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipts, Results, ShardId, SourceState};
 use ledgerline_support::{
     Alert, Bulletins, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
 };
@@ -205,7 +205,7 @@ impl Log for ClusterLog {
                 self.order.read(lane, offset, only_receipts)
             }
             LogCommand::Append { lane, batch } => {
-                let kafka = self.started_kafka().filter(|_| !Receipt::are_in(&batch));
+                let kafka = self.started_kafka().filter(|_| !Receipts::are_in(&batch));
                 self.order.append(lane, batch);
                 kafka.into_iter().for_each(KafkaLog::note_cut);
             }

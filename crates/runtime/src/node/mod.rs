@@ -16,6 +16,7 @@ mod warm_up;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -29,6 +30,7 @@ use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
 use ledgerline_state::{Resources, StateStoreError};
 use ledgerline_support::Inputs;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -63,6 +65,8 @@ pub struct Node {
     memory: MemoryGauge,
     only_replays: bool,
     replay: Replay,
+    /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
+    has_regrouped: AtomicBool,
 }
 
 /// What outlasts a state sync.
@@ -92,6 +96,7 @@ impl Node {
             memory,
             only_replays: false,
             replay: Replay::default(),
+            has_regrouped: AtomicBool::new(false),
         })
     }
 
@@ -332,10 +337,13 @@ impl Node {
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
             let role = Role { identity, id, application, state_store };
-            self.start_replica(&role, &ledger.checkpoint_store).await
+            let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
+            anyhow::Ok(started.map(|started| (started, role.state_store)))
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
+        let Some(((driver, inputs, sentry), state_store)) = started.flatten() else {
+            return Ok(());
+        };
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
@@ -353,16 +361,23 @@ impl Node {
         // A replica's last message tells its peers that it has diverged, and the mesh must outlive
         // the replica to send it.
         let has_diverged = match &ending {
-            Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
-            // Other shards may have saved parts of a checkpoint with what this build has computed.
-            Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
+            Ok((Ending::Stop(Stop::Diverged(_), _), _)) => true,
+            // The replica that gave the receipt may be the faulty one, and may have saved a checkpoint.
+            Ok((Ending::Stop(Stop::Changed(_), _), _)) => {
+                self.config.is_cluster() && !self.only_replays
+            }
             _ => false,
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
-        match ending? {
+        let (ending, vouched) = ending?;
+        match ending {
             Ending::Dismissed => {}
-            Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
+            Ending::StateSync { regroups } => {
+                self.has_regrouped.store(regroups, Relaxed);
+                let company = if regroups { ", along with this build's other nodes" } else { "" };
+                tracing::info!("beginning a state sync to the newest checkpoint{company}");
+            }
             Ending::Stop(stop, trusted) => {
                 if has_diverged {
                     let reason = stop.to_string();
@@ -371,6 +386,9 @@ impl Node {
                 }
                 return Err(stop.into());
             }
+        }
+        if !stopping.is_cancelled() {
+            spawn_blocking(move || state_store.writer().forget_rows_after(vouched)).await??;
         }
         Ok(())
     }

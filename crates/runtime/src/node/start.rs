@@ -2,6 +2,7 @@
 //! state sync.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,7 +13,7 @@ use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Issuer, Replica, Setup, Spill};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Layout, NodeId, Partition};
+use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Pedigree};
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
@@ -80,11 +81,12 @@ impl Node {
             }
         }
 
-        let issuer = issuer(checkpoint_store).await?;
+        let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
+        let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
-        let mesh = self.start_mesh(role, sentry.cases, bulletins, &inputs)?;
+        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins, &inputs)?;
         let spiller = Arc::new(Spiller::new(
             self.own.dir.join(KEPT_PAYLOADS_FOLDER),
             self.budget(role).spill_bytes(),
@@ -199,7 +201,7 @@ impl Node {
     fn start_mesh(
         &self,
         role: &Role,
-        cases: usize,
+        (cases, pedigree): (usize, Pedigree),
         bulletins: Bulletins,
         inputs: &Inputs,
     ) -> Result<Option<Arc<Mesh>>> {
@@ -207,21 +209,28 @@ impl Node {
         let mut config = role.identity.configure(&self.config);
         // The nodes' certificates need not name the loopback address.
         config.security.mesh.take_if(|_| self.only_replays);
-        let start =
-            || Mesh::start(&config, (role.identity, cases), bulletins, &folder, inputs.clone());
+        let start = || {
+            Mesh::start(
+                &config,
+                (role.identity, cases, pedigree),
+                bulletins,
+                &folder,
+                inputs.clone(),
+            )
+        };
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))
     }
 }
 
-async fn issuer(checkpoint_store: &CheckpointStore) -> Result<Issuer> {
+async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Result<Issuer> {
     let changes = patiently(|| checkpoint_store.accepted_changes()).await?;
     let losses = patiently(|| checkpoint_store.log_losses()).await?.accepted;
     let cases = patiently(|| checkpoint_store.cases(&[])).await?;
     let rejected = cases.iter().filter(|case| case.finding == Some(Finding::Poison));
     let verdicts = rejected.map(|case| case.call.epoch).collect();
     let is_fenced = cases.last().is_some_and(|case| case.finding.is_none());
-    let build = crate::poison::build().await?;
-    Ok(Issuer { build, waivers: changes + losses, verdicts, is_fenced })
+    let build = Build(crate::poison::build().await?);
+    Ok(Issuer { build, has_regrouped, waivers: changes + losses, verdicts, is_fenced })
 }
 
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.

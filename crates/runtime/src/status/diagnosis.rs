@@ -3,6 +3,7 @@
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{Report, Wait};
 use ledgerline_mesh::MeshReport;
+use ledgerline_support::Alert;
 
 use super::{NodeOverview, Preparation};
 
@@ -14,7 +15,7 @@ const MOST_NAMES: usize = 4;
 
 /// What a replica has waited for too long, if anything.
 pub fn stall(report: &Report) -> Option<String> {
-    if report.waiting_ms < STALL_MS {
+    if report.waiting_ms < STALL_MS || report.awaits_rollout {
         return None;
     }
     // Waits come in the order of the stages, so the first explains the others.
@@ -24,6 +25,16 @@ pub fn stall(report: &Report) -> Option<String> {
     };
     let (epoch, seconds) = (report.done.next(), report.waiting_ms / 1000);
     Some(format!("epoch {epoch} has waited {seconds} s for {wait}; {cure}"))
+}
+
+/// An alert for a ledger that waits until one build runs in every shard. Its nodes stay ready, or a
+/// rolling update would never get there.
+pub(crate) fn rollout_alert(report: &Report) -> Option<Alert> {
+    let message = "the ledger waits, because no build runs in every shard. Go on with the rollout, \
+        or start the earlier build again. Replace one replica of every shard first, and no event waits";
+    let (kind, subject) =
+        ("rollout_unfinished".into(), report.named_build.clone().unwrap_or_default());
+    report.awaits_rollout.then(|| Alert { kind, subject, message: message.into() })
 }
 
 /// Names another shard of which this node reaches no replica. An idle replica waits for nothing, so
@@ -100,6 +111,11 @@ fn remarks(node: &NodeOverview) -> Vec<String> {
     let Some(status) = &node.status else { return remarks };
     remarks.extend(status.problems.iter().cloned());
     remarks.extend(status.alerts.iter().map(|alert| alert.message.clone()));
+    if let Some(Report { build, named_build: Some(named), .. }) = &status.engine
+        && build != named
+    {
+        remarks.push(format!("runs build {build}, which only compares itself with build {named}"));
+    }
     if let Some(Preparation { stage, .. }) = &status.preparation {
         remarks.push(format!("a reconfiguration is proposed: {stage}"));
     }

@@ -22,8 +22,8 @@ use utoipa::ToSchema;
 
 pub use self::activity::{Activity, HotKey, RecentEpochs};
 pub use self::addressee::{LEDGER_HEADER, accepted, addressed_to};
-pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
+pub(crate) use self::diagnosis::{cut_off, rollout_alert};
 pub(crate) use self::disk::DiskTroubles;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};

@@ -39,6 +39,12 @@ struct Arguments {
     /// Sets one machine's wall clock wrong, with its node, log server and clients.
     #[arg(long, conflicts_with = "failover")]
     wrong_clock: bool,
+    /// Deploys two or three builds in any order during the storm. They may disagree.
+    #[arg(long, conflicts_with = "failover")]
+    builds: bool,
+    /// Rolls a second build out under steady traffic, on 1 to 4 shards, in one of three orders.
+    #[arg(long, conflicts_with_all = ["failover", "builds"])]
+    rollout: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -84,6 +90,12 @@ fn main() -> ExitCode {
 fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     let mut scenario =
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
+    if arguments.rollout {
+        scenario = Scenario::any_rollout(seed);
+    }
+    if arguments.builds {
+        scenario = scenario.with_builds();
+    }
     if arguments.reconfigure {
         scenario = scenario.with_reconfigurations();
     }
@@ -107,7 +119,7 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
         println!("{scenario:#?}");
     }
     scenario.run().inspect(|summary| {
-        if arguments.failover {
+        if arguments.failover || arguments.rollout {
             println!("seed {seed}: the longest wait was {} ms", summary.longest_wait.as_millis());
         }
     })

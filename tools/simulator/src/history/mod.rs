@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::{Epoch, LaneId, Partition, ReadAnswer, Results};
+use ledgerline_protocol::{Digest, Epoch, LaneId, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -79,7 +79,9 @@ pub struct History {
     pub longest_wait: Duration,
     pub times: Times,
     /// What each batch came to, by its lane and epoch.
-    pub digests: BTreeMap<(LaneId, Epoch), u64>,
+    pub digests: BTreeMap<(LaneId, Epoch), Digest>,
+    /// The batches whose receipts a [hotfix](crate::Flaw::Hotfix) gave, and which that was.
+    pub hotfixes: BTreeMap<(LaneId, Epoch), u64>,
     /// Whether clients cannot tell which lane their posted events go to, as over HTTP.
     pub hides_lanes: bool,
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_protocol::{Epoch, ReadAnswer};
+use ledgerline_protocol::batch::POSITIONS_PER_LANE;
+use ledgerline_protocol::{Epoch, LaneId, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
@@ -55,6 +56,8 @@ impl History {
                     let rival = event.rival.and_then(|rival| self.point_of(rival));
                     check!(rival.is_none(), ExactlyOnce, "event {id} ran under a key in use");
                     check!(is_in_turn, InputOrder, "event {id} ran after event {last_id:?}");
+                    let lane = LaneId((fields.position / POSITIONS_PER_LANE as u64) as u16);
+                    model.hotfix = self.hotfixes.get(&(lane, epoch)).copied();
                     check_result(event, json, fields, &mut model, coverage)?;
                 }
             }

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, table_of};
 use ledgerline_engine::RestoredKeys;
 use ledgerline_engine::{Changes, Input, KeyRecords, Part};
-use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout, Partition, Results, ShardId};
+use ledgerline_protocol::{
+    Build, Checkpoint, Epoch, LaneState, Layout, Partition, Results, ShardId,
+};
 use ledgerline_publisher as publisher;
 
 use super::World;
@@ -38,6 +40,7 @@ pub struct CheckpointStore {
 
 struct Saved {
     content: Content,
+    build: Option<Build>,
     is_uploaded: bool,
 }
 
@@ -182,12 +185,15 @@ impl World<'_> {
         check!(distinct && owned, Conduct, "{node} saved a row twice, or another shard's");
         let first = self.checkpoint_store.parts.get(&(epoch, node.shard));
         let agrees = first.is_none_or(|first| first.content == content);
+        if !agrees && first.is_some_and(|first| part.build.is_none() || first.build != part.build) {
+            return self.exit_alone(id, "its part differs");
+        }
         let is_excused = self.scenario.flaw.is_some();
         check!(agrees || is_excused, Agreement, "{node} saved another part of {epoch} than before");
         if !self.publishes() {
             part.results.iter().try_for_each(|results| self.history.saving(results))?;
         }
-        let saved = Saved { content, is_uploaded: false };
+        let saved = Saved { content, build: part.build, is_uploaded: false };
         self.checkpoint_store.parts.entry((epoch, node.shard)).or_insert(saved);
         self.process(id).checkpointer.pending.push_back(epoch);
         self.store_next(id);

@@ -18,6 +18,8 @@ const ADDED_PARTITIONS: u32 = 2;
 
 pub struct Configuration {
     pub application: Arc<Application>,
+    /// How many partitions each of its streams has.
+    pub partitions: Vec<u32>,
     pub layout: Layout,
     /// The checkpoint that it starts from, once that is complete.
     pub began: Option<Epoch>,
@@ -49,7 +51,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             layout = layout.balanced(&all.map(load).collect());
         }
         before = layout.clone();
-        Configuration { application, layout, began: None }
+        Configuration { application, partitions: partitions.clone(), layout, began: None }
     });
     configurations.collect()
 }

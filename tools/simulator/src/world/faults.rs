@@ -170,6 +170,7 @@ impl World<'_> {
         self.coverage.note("twins");
         let twin = self.machines.len();
         self.machines.push(Machine::new(self.machines[of].node));
+        self.machines[twin].build = self.machines[of].build;
         self.trace.note(self.now, twin, format_args!("is a twin of machine {of}"));
         if self.dice.one_in(2) {
             self.network.split(Split {

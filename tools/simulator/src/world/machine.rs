@@ -16,6 +16,10 @@ pub struct Machine {
     /// Rises with every end of a process, which voids a start that is under way.
     boots: u64,
     pub halted: bool,
+    /// Which of the scenario's builds it starts.
+    pub build: usize,
+    /// Whether its last replica ended in order to regroup.
+    pub regroups: bool,
     /// How many faults keep it switched off, paused, and cut off from Kafka and the object store.
     pub downs: u32,
     pub pauses: u32,
@@ -31,6 +35,8 @@ impl Machine {
             process: None,
             boots: 0,
             halted: false,
+            build: 0,
+            regroups: false,
             downs: 0,
             pauses: 0,
             kafka_cuts: 0,
@@ -80,6 +86,7 @@ impl World<'_> {
     pub(super) fn state_sync(&mut self, id: ProcessId) {
         let machine = self.process(id).machine;
         self.coverage.note("state syncs");
+        self.machines[machine].regroups = self.process(id).replica.regroups();
         self.end_process(machine);
         self.start_process(machine);
     }

@@ -5,6 +5,7 @@
 
 mod agenda;
 mod bounds;
+mod builds;
 mod checkpoint_store;
 mod clients;
 mod clocks;
@@ -33,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_protocol::{Layout, NodeId, Partition};
+use ledgerline_protocol::{Claim, Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
 use self::bounds::Sizes;
@@ -72,6 +73,8 @@ pub struct World<'a> {
     layout: Layout,
     configurations: Vec<Configuration>,
     approved_configuration: usize,
+    /// The highest claim under which any receipt has counted.
+    last_to_answer: Claim,
     starting_rows: Vec<(Key, Row)>,
 
     dice: Dice,
@@ -140,6 +143,7 @@ impl<'a> World<'a> {
             layout,
             configurations,
             approved_configuration: 0,
+            last_to_answer: Claim { term: 0, build: builds::name_of(0) },
         }
     }
 

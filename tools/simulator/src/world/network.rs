@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::{Input, MeshCommand};
-use ledgerline_protocol::{Message, Name, NodeId, Payload, Step};
+use ledgerline_protocol::{Message, Name, NodeId, Payload, Pedigree, Step};
 
 use super::World;
 use super::machine::MachineId;
@@ -131,7 +131,8 @@ impl World<'_> {
                 let (delay, message) =
                     (self.delay(self.scenario.latencies.mesh), on_wire(message)?);
                 let message = self.maybe_forge_message(message);
-                self.after(delay, move |world| world.arrive(id, receiver, node, message));
+                let from = (node, self.process(id).pedigree);
+                self.after(delay, move |world| world.arrive(id, receiver, from, message));
             }
         }
         Ok(())
@@ -142,7 +143,7 @@ impl World<'_> {
         &mut self,
         sender: ProcessId,
         id: ProcessId,
-        from: NodeId,
+        (from, pedigree): (NodeId, Pedigree),
         message: Message,
     ) -> Verdict {
         let is_paused = self.machine_of(id).is_some_and(|machine| machine.pauses > 0);
@@ -150,7 +151,7 @@ impl World<'_> {
         if (is_paused || crashed) && self.dice.one_in(2) {
             return Ok(());
         }
-        self.within(id, move |world| world.give(id, Input::Peer(from, message)))
+        self.within(id, move |world| world.give(id, Input::Peer(from, pedigree, message)))
     }
 }
 

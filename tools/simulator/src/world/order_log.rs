@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::Input;
-use ledgerline_protocol::{Epoch, LaneId, Receipt, Results};
+use ledgerline_protocol::{Claim, Epoch, LaneId, Receipt, Receipts, Results};
 
 use super::World;
+use super::builds::number_of;
 use super::process::{LEDGER, ProcessId};
 use crate::dice::millis;
 use crate::verdict::{Verdict, check};
@@ -16,8 +17,9 @@ use crate::verdict::{Verdict, check};
 pub struct Lane {
     /// Each record's offset is its index.
     pub records: Vec<Bytes>,
-    /// The epochs that those hold receipts for.
+    /// The epochs that those hold receipts for, and their highest claim.
     receipts: BTreeSet<Epoch>,
+    claim: Claim,
     /// Appends wait until then, as for a paused broker.
     pub stalled_until: Duration,
     /// Readers at the end, with the offsets that they want.
@@ -50,9 +52,10 @@ impl World<'_> {
 
     /// A batch comes to the same on every replica and in every replay.
     pub(super) fn check_receipts(&mut self, lane: LaneId, record: &Bytes) -> Verdict {
-        for Receipt { epoch, digest, .. } in Receipt::decode(LEDGER, lane, record).unwrap() {
+        let receipts = Receipts::decode(LEDGER, lane, record).unwrap();
+        for Receipt { epoch, digest, .. } in receipts.into_iter().flat_map(|it| it.list) {
             let first = *self.history.digests.entry((lane, epoch)).or_insert(digest);
-            let may_differ = self.scenario.flaw.is_some();
+            let may_differ = self.scenario.flaw.is_some() || self.scenario.has_hotfix();
             check!(first == digest || may_differ, Durable, "lane {lane} changed epoch {epoch}");
         }
         Ok(())
@@ -77,8 +80,15 @@ impl World<'_> {
 
     fn land(&mut self, lane: LaneId, record: Bytes) {
         let state = &mut self.lanes[usize::from(lane.0)];
-        let receipts = Receipt::decode(LEDGER, lane, &record).unwrap_or_default();
-        state.receipts.extend(receipts.iter().map(|it| it.epoch));
+        if let Ok(Some(Receipts { claim, list })) = Receipts::decode(LEDGER, lane, &record) {
+            state.claim = state.claim.max(claim);
+            let counting = list.iter().filter(|_| claim == state.claim);
+            for Receipt { epoch, .. } in counting.filter(|it| state.receipts.insert(it.epoch)) {
+                self.last_to_answer = self.last_to_answer.max(claim);
+                let hotfix = self.scenario.builds.get(number_of(claim.build)).copied().flatten();
+                self.history.hotfixes.extend(hotfix.map(|it| ((lane, *epoch), it)));
+            }
+        }
         state.records.push(record);
         for (reader, offset) in std::mem::take(&mut state.waiting) {
             self.read_log(reader, lane, offset);

@@ -68,7 +68,8 @@ struct Copy {
 impl World<'_> {
     pub(super) fn post_request(&mut self, lines: u64) {
         let is_failover = matches!(self.scenario.course, Course::Failover);
-        let is_keyed = is_failover || !self.dice.one_in(3);
+        let is_rollout = matches!(self.scenario.course, Course::Rollout(_));
+        let is_keyed = is_failover || is_rollout || !self.dice.one_in(3);
         // A clock that leaps shortens the window, and then only a client's time protects it.
         let is_timed = is_keyed && (self.scenario.lifetime.is_some() || self.dice.one_in(2));
         let is_misdated = self.scenario.wrong_clock.is_some()
@@ -85,13 +86,17 @@ impl World<'_> {
             after: Epoch(0),
         };
         let index = self.add_request(request, self.now, is_misdated && is_timed);
-        if is_failover {
-            let live = self.live_processes();
+        let live = self.live_processes();
+        if is_failover || is_rollout && !live.is_empty() {
             let first = self.dice.index(live.len());
-            return (first..first + 2).for_each(|at| self.send_copy(index, live[at % live.len()]));
+            (first..first + 2).for_each(|at| self.send_copy(index, live[at % live.len()]));
         }
+        if is_failover {
+            return;
+        }
+        // In a rollout, both of those nodes may be replaced before they answer.
         self.retry(index);
-        if !is_keyed {
+        if !is_keyed || is_rollout {
             return;
         }
         if self.scenario.has_seals && self.dice.one_in(2) {
@@ -216,7 +221,9 @@ impl World<'_> {
         let copy = Copy { request, post: post.clone(), process: id, machine, answered_lines: 0 };
         self.posting.copies.insert(number, copy);
         self.give_later(id, Duration::ZERO, Input::Post { post, is_new: true });
-        if self.dice.one_in(10) && !matches!(self.scenario.course, Course::Failover) {
+        if self.dice.one_in(10)
+            && !matches!(self.scenario.course, Course::Failover | Course::Rollout(_))
+        {
             let patience = millis(5) + self.dice.any_scale_up_to(RETRY_AFTER);
             self.later(id, patience, move |world| {
                 if world.posting.copies.remove(&number).is_none() {

@@ -6,21 +6,22 @@ use std::time::Duration;
 
 use ledgerline_engine::{Fetch, Input, LogCommand, Output};
 use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
-use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition};
+use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;
 use super::agenda::Action;
+use super::builds::name_of;
 use super::checkpoint_store::Checkpointer;
 use super::filter::Filter;
 use super::machine::{Machine, MachineId};
 use super::network::Kept;
 use super::residence::Residence;
 use super::sources::Reader;
-use crate::application;
 use crate::dice::{Dice, millis};
 use crate::poison::Verdicts;
 use crate::verdict::{Verdict, broken, check};
+use crate::{Scenario, application};
 
 pub(super) const LEDGER: u64 = 0x1ed9_e711;
 /// A process that wakes this often in a row with its deadline still due would spin.
@@ -33,6 +34,7 @@ pub struct Process {
     pub machine: MachineId,
     pub node: NodeId,
     pub configuration: usize,
+    pub pedigree: Pedigree,
     pub replica: Replica,
     pub publisher: Option<Publisher>,
     pub holds: BTreeMap<Partition, publisher::Hold>,
@@ -70,8 +72,8 @@ fn threads_of(seed: u64, id: ProcessId) -> Threads {
 }
 
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
-fn issuer_of(seed: u64, id: ProcessId) -> Issuer {
-    Issuer { waivers: if seed.is_multiple_of(4) { id as u64 / 4 } else { 0 }, ..Issuer::default() }
+fn waivers_of(scenario: &Scenario, id: ProcessId) -> u64 {
+    if scenario.seed.is_multiple_of(4) && scenario.builds.len() == 1 { id as u64 / 4 } else { 0 }
 }
 
 impl World<'_> {
@@ -133,7 +135,7 @@ impl World<'_> {
         let configuration = self.configuration_after(checkpoint.epoch);
         let application = match scenario.flaw.filter(|_| node.replica + 1 == scenario.replicas) {
             Some(flaw) => Arc::new(application::build(1, &scenario.partitions, None, Some(flaw))),
-            None => self.configurations[configuration].application.clone(),
+            None => self.application_on(machine, configuration),
         };
         let layout = self.configurations[configuration].layout.clone();
         let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
@@ -142,6 +144,10 @@ impl World<'_> {
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
         let filter = Filter::new(scenario.seed, id);
         filter.add(self.checkpoint_store.tables(checkpoint.epoch).keys());
+        let pedigree =
+            Pedigree { build: name_of(self.machines[machine].build), since: checkpoint.epoch };
+        let has_regrouped = std::mem::take(&mut self.machines[machine].regroups);
+        let waivers = waivers_of(scenario, id);
         let setup = Setup {
             application,
             ledger: LEDGER,
@@ -152,13 +158,14 @@ impl World<'_> {
             spill: Spill::default(),
             threads: threads_of(scenario.seed, id),
             filter: filter.for_replica(),
-            issuer: issuer_of(scenario.seed, id),
+            issuer: Issuer { build: pedigree.build, has_regrouped, waivers, ..Issuer::default() },
         };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
             machine,
             node,
             configuration,
+            pedigree,
             replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead),
             publisher,
             holds: BTreeMap::new(),
@@ -338,6 +345,9 @@ impl World<'_> {
             Output::Stop(Stop::Diverged(_) | Stop::Changed(_)) if self.scenario.flaw.is_some() => {
                 self.machines[machine].halted = true;
                 self.end_process(machine);
+            }
+            Output::Stop(stop @ Stop::Disagrees(_)) => {
+                return self.exit_alone(id, &stop.to_string());
             }
             Output::Stop(stop) => broken!(Agreement, "{node} stopped: {stop}"),
         }

@@ -60,6 +60,7 @@ impl World<'_> {
             Course::Storm => self.weather_storm()?,
             Course::Liveness => self.survive()?,
             Course::Failover => self.fail_over()?,
+            Course::Rollout(order) => self.roll_out(order)?,
             Course::FanOut { groups } => self.count_fan_out(groups)?,
         }
         self.finish()
@@ -85,6 +86,7 @@ impl World<'_> {
         self.plan_faults();
         self.plan_reconfigurations();
         self.plan_leaps();
+        self.plan_deploys();
     }
 
     fn weather_storm(&mut self) -> Verdict {
@@ -118,7 +120,7 @@ impl World<'_> {
         self.trickle(millis(3_000))
     }
 
-    fn trickle(&mut self, span: Duration) -> Verdict {
+    pub(super) fn trickle(&mut self, span: Duration) -> Verdict {
         let end = self.now + span;
         while self.now < end {
             self.send_burst(2);
@@ -303,7 +305,7 @@ impl World<'_> {
         left.sum::<u64>() + self.reconfigurations_left()
     }
 
-    fn describe(&self) -> String {
+    pub(super) fn describe(&self) -> String {
         let mut text = format!(
             ": {} events, {} results, {} reads, {} requests and {} replies are owed; \
              checkpoint {} is complete, {} wanted",

@@ -92,7 +92,7 @@ fn describe_input(input: &Input) -> String {
             let offsets: Vec<_> = records.iter().map(|(offset, _)| offset).collect();
             format!("Log lane {lane}, at its end {at_end}, {offsets:?}")
         }
-        Input::Peer(peer, message) => format!("{peer}: {}", describe_message(message)),
+        Input::Peer(peer, _, message) => format!("{peer}: {}", describe_message(message)),
         Input::Connected(peer) => format!("Connected {peer}"),
         Input::Finished(_) => "Finished".into(),
         Input::Fetched(fetched) => format!("Fetched {} rows", fetched.rows().count()),

@@ -16,7 +16,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::{Input, LogCommand};
 use ledgerline_order_log::{ReadError, Reader, Records};
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipt};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipts};
 use ledgerline_support::{Inputs, Tasks, supervise};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -84,7 +84,7 @@ impl Log for HaltedLog {
     fn handle(&self, command: LogCommand) {
         match command {
             LogCommand::ReadLog { lane, offset, .. } => _ = self.reads[&lane].send(offset),
-            LogCommand::Append { lane, batch } if Receipt::are_in(&batch) => {
+            LogCommand::Append { lane, batch } if Receipts::are_in(&batch) => {
                 self.receipts[&lane].send_modify(|added| added.push(batch));
             }
             _ => {}

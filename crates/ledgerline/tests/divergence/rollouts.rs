@@ -1,0 +1,142 @@
+//! No deploy changes an answer or halts the ledger, and one that agrees needs no command.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use ledgerline_local::{Service, TestLedger, shut_down};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::builds::{MOVING_BUILD, build};
+use crate::replay::{ADD, CHANGED, HOTFIX, checkpoint_only_on_request, value_in, wait_until};
+
+const DISAGREES: &str = "this build disagrees with the ledger";
+
+/// A cluster whose nodes can each be started from a copy of this executable.
+struct Cluster {
+    ledger: TestLedger,
+}
+
+/// A node that runs such a copy.
+struct Deployed {
+    process: Child,
+    log: PathBuf,
+}
+
+impl Deployed {
+    fn has_exited(&mut self) -> bool {
+        self.process.try_wait().unwrap().is_some()
+    }
+
+    fn says(&self, words: &str) -> bool {
+        fs::read_to_string(&self.log).unwrap().contains(words)
+    }
+}
+
+impl Drop for Deployed {
+    fn drop(&mut self) {
+        let _ = (self.process.kill(), self.process.wait());
+    }
+}
+
+impl Cluster {
+    fn start(shards: u16, replicas: u16) -> Cluster {
+        let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
+        let cluster =
+            Cluster { ledger: TestLedger::create(binary, shards, replicas, no_tables.path()) };
+        checkpoint_only_on_request(&cluster.path("ledgerline.toml"));
+        cluster.ledger.start();
+        cluster
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.ledger.kafka.dir().join(name)
+    }
+
+    fn deploy(&self, node: usize, name: &str) -> Deployed {
+        let TestLedger { nodes, kafka, .. } = &self.ledger;
+        shut_down(&nodes[node..=node], Duration::from_secs(15));
+        let binary = Some(self.path(name)).filter(|it| it.exists());
+        let mut command = Command::new(binary.unwrap_or_else(|| build(kafka.dir(), name)));
+        let log = self.path(&format!("{name}-{node}.log"));
+        kafka
+            .reaper()
+            .adopt(command.args(nodes[node].signature()).stderr(File::create(&log).unwrap()));
+        Deployed { process: command.spawn().unwrap(), log }
+    }
+
+    fn wait_until_all_are_ready(&self) {
+        let is_ok = |answer: std::io::Result<(u16, String)>| answer.is_ok_and(|it| it.0 == 200);
+        let nodes = || self.ledger.nodes.iter();
+        wait_until("every node is ready", || {
+            nodes().all(|it| is_ok(it.request("GET", "/readyz", "")))
+        });
+    }
+
+    /// The answer to the request with this number, from any node. Each new one adds 1.
+    fn add(&self, number: u64) -> u64 {
+        let (key, body) = (number.to_string(), json!({"edit": self.path("edit")}).to_string());
+        let (mut nodes, mut value) = (self.ledger.nodes.iter().cycle(), None);
+        wait_until("a node answers", || {
+            let headers = [("Idempotency-Key", &*key)];
+            let answer = nodes.next().unwrap().request_with("POST", ADD, &headers, body.as_bytes());
+            value = answer.ok().filter(|it| it.0 == 200).map(|it| value_in(&it.1));
+            value.is_some()
+        });
+        value.unwrap()
+    }
+}
+
+/// Nodes are numbered shard by shard, so the second order takes both replicas of a shard first.
+pub fn a_build_that_agrees_is_rolled_out_under_load_in_any_order() {
+    for (replicas, order) in [(2, &[1, 3, 0, 2][..]), (2, &[3, 2, 1, 0]), (1, &[0, 1])] {
+        let (cluster, is_over) = (Cluster::start(2, replicas), AtomicBool::new(false));
+        std::thread::scope(|threads| {
+            let load = threads.spawn(|| {
+                let numbers = (1..).take_while(|_| !is_over.load(Relaxed));
+                numbers.inspect(|&number| assert_eq!(cluster.add(number), number)).count() as u64
+            });
+            let deploy = |&node: &usize| {
+                let deployed = cluster.deploy(node, "agreeing-build");
+                cluster.wait_until_all_are_ready();
+                deployed
+            };
+            let mut all = Vec::from_iter(order.iter().map(deploy));
+            is_over.store(true, Relaxed);
+            let next = load.join().unwrap() + 1;
+            assert_eq!(cluster.add(next), next, "{order:?}");
+            assert!(!all.iter_mut().any(Deployed::has_exited), "{order:?}");
+        });
+    }
+}
+
+/// One gives another result, and the other looks for the row in another slot.
+pub fn a_build_that_disagrees_exits_alone_while_the_ledger_goes_on() {
+    for (shards, name) in [(1, HOTFIX), (2, HOTFIX), (2, MOVING_BUILD)] {
+        let cluster = Cluster::start(shards, 2);
+        let mut canary = cluster.deploy(1, name);
+        cluster.wait_until_all_are_ready();
+        let mut number = 0;
+        wait_until("the build exits", || {
+            number += 1;
+            assert_eq!(cluster.add(number), number);
+            canary.has_exited()
+        });
+        assert!(canary.says(DISAGREES) && !cluster.path("store/HALTED").exists(), "{name}");
+        (1..number + 10).for_each(|number| assert_eq!(cluster.add(number), number));
+    }
+}
+
+pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on() {
+    let cluster = Cluster::start(2, 2);
+    assert_eq!(cluster.add(1), 1);
+    cluster.ledger.kill_nodes();
+    let mut all = Vec::from_iter((0..4).map(|node| cluster.deploy(node, HOTFIX)));
+    wait_until("the build exits", || all.iter().any(|it| it.says(DISAGREES) && it.says(CHANGED)));
+    all.clear();
+    cluster.ledger.start();
+    assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2]);
+}

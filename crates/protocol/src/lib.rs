@@ -28,6 +28,7 @@ pub mod results;
 pub mod settings;
 pub mod source;
 pub mod spilled;
+pub mod topics;
 pub mod trail;
 
 pub use build::{Build, Candidacy, Claim, Pedigree, Standing};

@@ -2,15 +2,26 @@
 //!
 //! ```text
 //! depositions/NODE/NUMBER.json   only the highest number counts, so a request that comes late spoils nothing
+//! depositions/gathered.json      copies of those, which spare each node a request for every other
 //! ```
 
-use ledgerline_protocol::{Epoch, LogPosition};
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
-use super::objects::{Listed, is_number};
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_protocol::{Epoch, LogPosition};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::objects::{Listed, REQUESTS_AT_ONCE, is_number};
 use super::{CheckpointStore, CheckpointStoreError, Result, document};
 
-const DEPOSITIONS: &str = "depositions";
+pub(super) const DEPOSITIONS: &str = "depositions";
+const GATHERED: &str = "depositions/gathered.json";
+/// So many depositions are simply read, one by one.
+const FEW: usize = 6;
+const GATHERING_POLL: Duration = Duration::from_millis(400);
 
 /// What a node knows of the order log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,7 +33,7 @@ pub enum Deposition {
     Reading(Vec<u64>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Document {
     /// How many losses of the order log had been accepted. The next makes the deposition void.
     accepted_losses: u64,
@@ -30,6 +41,33 @@ struct Document {
     /// The last epoch that the node had run, of which every lane must have a batch.
     #[serde(default)]
     ran: Epoch,
+}
+
+impl Document {
+    fn said(self, accepted_losses: u64) -> (Deposition, Epoch) {
+        match self.accepted_losses >= accepted_losses {
+            true => (self.deposition, self.ran),
+            false => NOTHING,
+        }
+    }
+}
+
+const NOTHING: (Deposition, Epoch) = (Deposition::Idle(Vec::new()), Epoch(0));
+const ANYTHING: (Deposition, Epoch) = (Deposition::Reading(Vec::new()), Epoch(0));
+
+/// Depositions that have been read, by path. An object never changes, so a copy is as good as the
+/// original for as long as a listing shows that path with that time.
+#[derive(Default, Serialize, Deserialize)]
+pub struct KnownDepositions(BTreeMap<String, (SystemTime, Document)>);
+
+impl KnownDepositions {
+    fn of(&self, object: &Listed) -> Option<&Document> {
+        self.0.get(&object.path).filter(|it| it.0 == object.written).map(|it| &it.1)
+    }
+}
+
+fn is_deposition(object: &Listed) -> bool {
+    is_number(object.stem(), 20, 10) && object.path.ends_with(&format!("/{}.json", object.stem()))
 }
 
 fn path(node: &str, number: u64) -> String {
@@ -47,19 +85,82 @@ impl CheckpointStore {
     ) -> Result<(Deposition, Epoch)> {
         loop {
             let Some(number) = self.deposition_numbers(node).await?.pop() else {
-                return Ok((Deposition::Idle(Vec::new()), Epoch(0)));
+                return Ok(NOTHING);
             };
             return match self.objects.find::<Document>(&path(node, number)).await {
                 Ok(None) => continue,
-                Ok(Some(it)) if it.accepted_losses >= accepted_losses => {
-                    Ok((it.deposition, it.ran))
-                }
-                Ok(Some(_)) => Ok((Deposition::Idle(Vec::new()), Epoch(0))),
-                Err(CheckpointStoreError::Corrupt { .. }) => {
-                    Ok((Deposition::Reading(Vec::new()), Epoch(0)))
-                }
+                Ok(Some(document)) => Ok(document.said(accepted_losses)),
+                Err(CheckpointStoreError::Corrupt { .. }) => Ok(ANYTHING),
                 Err(error) => Err(error),
             };
+        }
+    }
+
+    /// As [`Self::deposition`] for each of these nodes, but mostly in one or two requests. For as long
+    /// as its `patience`, it waits for another caller to gather what it does not know.
+    pub async fn depositions(
+        &self,
+        nodes: &[&str],
+        accepted_losses: u64,
+        known: &mut KnownDepositions,
+        patience: Duration,
+    ) -> Result<Vec<(Deposition, Epoch)>> {
+        let began = Instant::now();
+        loop {
+            let listed = self.objects.list(DEPOSITIONS).await?;
+            // Of two with one folder the later stays, which has the higher number.
+            let latest = listed.iter().filter(|it| is_deposition(it));
+            let latest = latest.filter_map(|it| Some((it.path.rsplit_once('/')?.0, it)));
+            let latest = BTreeMap::from_iter(latest);
+            // A listing escapes some characters of a name.
+            let of = |node| latest.get(Path::from(format!("{DEPOSITIONS}/{node}")).as_ref());
+            let latest = Vec::from_iter(nodes.iter().map(|node| of(node).copied()));
+            let unknown = |known: &KnownDepositions| {
+                let places = latest.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
+                Vec::from_iter(places.filter(|(_, it)| known.of(it).is_none()))
+            };
+            if unknown(known).len() > FEW && listed.iter().any(|it| it.path == GATHERED) {
+                let gathered = self.objects.find_whole::<KnownDepositions>(GATHERED).await?;
+                known.0.extend(gathered.unwrap_or_default().0);
+            }
+            let unknown = unknown(known);
+            if unknown.len() > FEW && began.elapsed() < patience {
+                sleep(GATHERING_POLL).await;
+                continue;
+            }
+            let named = |(at, it): &(usize, &Listed)| {
+                (
+                    path(nodes[*at], it.stem().parse().unwrap_or(u64::MAX)),
+                    it.path.clone(),
+                    it.written,
+                )
+            };
+            let reads = stream::iter(Vec::from_iter(unknown.iter().map(named))).map(
+                |(path, listed_as, written)| async move {
+                    match self.objects.find::<Document>(&path).await {
+                        Ok(found) => Ok(found.map(|it| (listed_as, (written, it)))),
+                        Err(CheckpointStoreError::Corrupt { .. }) => Ok(None),
+                        Err(error) => Err(error),
+                    }
+                },
+            );
+            let found: Vec<_> = reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+            known.0.extend(found.into_iter().flatten());
+            known.0.retain(|path, _| listed.binary_search_by(|it| it.path.cmp(path)).is_ok());
+            if unknown.len() > FEW
+                && let Err(error) = self.objects.put(GATHERED, document::encode(known)).await
+            {
+                tracing::debug!(%error, "other nodes must gather the depositions themselves");
+            }
+            let mut said = Vec::new();
+            for (node, object) in nodes.iter().zip(latest) {
+                said.push(match object.and_then(|it| known.of(it)) {
+                    Some(document) => document.clone().said(accepted_losses),
+                    // There is none, or it is corrupt, or it was replaced during the listing.
+                    None => self.deposition(node, accepted_losses).await?,
+                });
+            }
+            return Ok(said);
         }
     }
 
@@ -94,9 +195,10 @@ impl CheckpointStore {
     /// Lowest first.
     async fn deposition_numbers(&self, node: &str) -> Result<Vec<u64>> {
         let listed = self.objects.list(&format!("{DEPOSITIONS}/{node}")).await?;
-        let is_ours = |it: &&Listed| {
-            is_number(it.stem(), 20, 10) && it.path.ends_with(&format!("/{}.json", it.stem()))
-        };
-        Ok(listed.iter().filter(is_ours).filter_map(|it| it.stem().parse().ok()).collect())
+        Ok(listed
+            .iter()
+            .filter(|it| is_deposition(it))
+            .filter_map(|it| it.stem().parse().ok())
+            .collect())
     }
 }

@@ -31,6 +31,7 @@
 //! forms/         only if the identity is too old to say so: how the columns are stored
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
+//! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
@@ -61,6 +62,7 @@ mod folder;
 mod forms;
 mod garbage;
 mod genesis;
+mod joining;
 mod keys;
 mod layer;
 mod lineage;
@@ -83,6 +85,7 @@ mod row_file;
 mod rows;
 mod scratch;
 mod sharing;
+mod sightings;
 mod sorter;
 mod sources;
 mod spares;
@@ -96,8 +99,10 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_protocol::Partition;
+use ledgerline_protocol::{Epoch, Partition};
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
@@ -105,7 +110,7 @@ pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
 pub use self::damage::Salvage;
 pub use self::delta::Delta;
-pub use self::depositions::Deposition;
+pub use self::depositions::{Deposition, KnownDepositions};
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
@@ -127,6 +132,7 @@ pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
 pub use self::scratch::Scratch;
+pub use self::sightings::{Poller, Survey, patience_of};
 pub use self::sorter::SlotSorter;
 use self::spares::Spares;
 pub use self::staging::StagedTable;
@@ -164,6 +170,9 @@ pub struct CheckpointStore {
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
+    /// The checkpoint whose joining this process has last tried to claim, and when it first did.
+    first_claim: Arc<Mutex<Option<(Epoch, Instant)>>>,
+    sighting: watch::Sender<Option<u64>>,
     upload_failure: Arc<Mutex<Option<String>>>,
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
@@ -184,6 +193,8 @@ impl CheckpointStore {
             marks,
             bases_asked,
             late_shard,
+            first_claim: Arc::default(),
+            sighting: watch::Sender::default(),
             upload_failure: Arc::default(),
             damage,
             spares,
@@ -208,9 +219,14 @@ impl CheckpointStore {
 
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
-        let Some(reason) = self.objects.get(HALTED).await? else {
-            return self.check_not_disputed().await;
-        };
+        self.check_no_halt_marker().await?;
+        self.check_not_disputed().await
+    }
+
+    /// The cheaper half of [`Self::check_not_halted`]. It misses a halt that has been lifted since,
+    /// and has left checkpoints in doubt.
+    pub async fn check_no_halt_marker(&self) -> Result<()> {
+        let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
         let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(

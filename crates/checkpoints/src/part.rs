@@ -16,6 +16,7 @@ use ledgerline_support::background;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::joining::MOST_SHARDS_UNCLAIMED;
 use super::keys::{KeysFile, digest_keys, write_keys};
 use super::layer::{LayerName, LayerWriter};
 use super::manifest::manifest_path;
@@ -168,12 +169,21 @@ impl CheckpointStore {
         if !self.has_all(&part_paths(&previous, part.epoch), own).await? {
             return Ok(false);
         }
+        // Events wait for a configuration's last checkpoint, so that waits for no claim to lapse.
+        let claims = previous.layout.shards > MOST_SHARDS_UNCLAIMED && !part.ends_configuration;
+        if claims && !self.claim_joining(part.epoch).await? {
+            return Ok(false);
+        }
         // Only the parts of a complete checkpoint are ever deleted.
         match self.join_parts(previous, part.epoch, Some(part.ends_configuration)).await {
             Ok(None) => Ok(true),
             Ok(Some(manifest)) => {
                 let path = manifest_path(part.epoch);
-                self.objects.create(&path, document::encode(&manifest)).await.map(|_| true)
+                self.objects.create(&path, document::encode(&manifest)).await?;
+                if claims && let Err(error) = self.clear_claims(part.epoch).await {
+                    tracing::debug!(%error, "the next checkpoint clears this one's claims");
+                }
+                Ok(true)
             }
             // That part's shard uploads it again.
             Err(error @ CheckpointStoreError::Corrupt { .. }) => {

@@ -29,25 +29,34 @@ pub struct Patrol {
 /// The paths that are yet to be read. Their order is random, so that a node that restarts often
 /// does not always read the same files.
 #[derive(Default)]
-pub(super) struct Pass(Vec<String>);
+pub(super) struct Pass {
+    left: Vec<String>,
+    /// How many passes have begun since the patrol last [began again](Patrol::begin_again).
+    begun: u32,
+}
 
 impl Pass {
+    fn has_read_all(&self) -> bool {
+        self.begun > u32::from(!self.left.is_empty())
+    }
+
     /// The next few of the files whose `sizes` these are. New files wait for the next pass.
     pub fn next_few(
         &mut self,
         sizes: &BTreeMap<&str, u64>,
         step_bytes: impl Fn(u64) -> u64,
     ) -> Vec<String> {
-        self.0.retain(|path| sizes.contains_key(path.as_str()));
-        if self.0.is_empty() {
-            self.0.extend(sizes.keys().map(|&path| path.into()));
-            self.0.shuffle(&mut rand::rng());
+        self.left.retain(|path| sizes.contains_key(path.as_str()));
+        if self.left.is_empty() {
+            self.left.extend(sizes.keys().map(|&path| path.into()));
+            self.left.shuffle(&mut rand::rng());
+            self.begun = self.begun.saturating_add(1);
         }
         let cost = |path: &str| sizes[path].max(LEAST_FILE_BYTES);
         let (mut few, mut left_bytes) =
             (Vec::new(), step_bytes(sizes.keys().map(|it| cost(it)).sum()));
         while left_bytes > 0
-            && let Some(path) = self.0.pop()
+            && let Some(path) = self.left.pop()
         {
             left_bytes = left_bytes.saturating_sub(cost(&path));
             few.push(path);
@@ -70,6 +79,18 @@ impl CheckpointStore {
 }
 
 impl Patrol {
+    /// Counts no pass that has begun so far, as there may be new files.
+    pub fn begin_again(&mut self) {
+        (self.rows.begun, self.spares.begun, self.results.begun) = (0, 0, 0);
+    }
+
+    /// Whether it has read every file since then, and knows of nothing wrong.
+    pub fn has_found_all_whole(&self) -> bool {
+        (self.rows.has_read_all() && self.results.has_read_all())
+            && (self.spares.left.is_empty() || self.spares.has_read_all())
+            && self.store.damage().or(self.store.lost_results()).is_none()
+    }
+
     /// Looks for lost files, and reads the next few against their checksums. `step_bytes` says how
     /// much to read, given the size of them all. Damage to rows is recorded, and other files
     /// are put back from [spares](CheckpointStore::keep_spares), if the store's history includes

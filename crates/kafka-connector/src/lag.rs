@@ -20,6 +20,8 @@ use parking_lot::Mutex;
 use super::topics::{Audit, Topics};
 
 const INTERVAL: Duration = Duration::from_secs(5);
+/// A source's leader that has not answered for this long is out of reach.
+const UNREACHED_AFTER: Duration = Duration::from_secs(8);
 /// An alert is raised once unread events have used 1/N of a source's retention.
 const RETENTION_PARTS: u64 = 4;
 const MOST_REMEMBERED_ENDS: usize = 1024;
@@ -30,6 +32,8 @@ const ONE_BATCH: FetchLimits =
 pub struct Lag {
     answered: Mutex<Vec<SourceState>>,
     found: Mutex<BTreeMap<StreamId, (SourceLag, Option<Alert>)>>,
+    /// The sources whose leaders have not all answered since they were asked at this time.
+    unanswered: Mutex<BTreeMap<String, Instant>>,
 }
 
 /// A partition's unread records, as Kafka's retention sees them.
@@ -44,7 +48,17 @@ struct Backlog {
 impl Lag {
     pub fn at(checkpoint: &Checkpoint) -> Lag {
         let sources = checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
-        Lag { answered: Mutex::new(sources.copied().collect()), found: Mutex::default() }
+        let (found, unanswered) = Default::default();
+        Lag { answered: Mutex::new(sources.copied().collect()), found, unanswered }
+    }
+
+    /// Names a source that this node cannot read, though other brokers may answer it.
+    pub fn unreached(&self) -> Option<String> {
+        let unanswered = self.unanswered.lock();
+        let (topic, _) = unanswered.iter().find(|(_, since)| since.elapsed() > UNREACHED_AFTER)?;
+        Some(format!(
+            "some leader of topic `{topic}` does not answer; check the brokers, and the network to them"
+        ))
     }
 
     pub fn advance(&self, sources: Vec<SourceState>) {
@@ -103,7 +117,13 @@ impl Monitor {
         loop {
             tokio::time::sleep(INTERVAL).await;
             for stream in self.topics.names.streams() {
-                match self.look_at(stream, &lag, &audit).await {
+                let topic = self.topics.names.source(stream).to_owned();
+                lag.unanswered.lock().entry(topic.clone()).or_insert_with(Instant::now);
+                let looked = self.look_at(stream, &lag, &audit).await;
+                if !looked.as_ref().is_err_and(|error| error.is_retriable()) {
+                    lag.unanswered.lock().remove(&topic);
+                }
+                match looked {
                     Ok(Some(found)) => drop(lag.found.lock().insert(stream, found)),
                     Ok(None) => drop(lag.found.lock().remove(&stream)),
                     Err(error) => tracing::debug!("cannot measure a source's lag: {error}"),

@@ -211,11 +211,15 @@ impl KafkaLog {
         self.publishing.held()
     }
 
-    /// It leaves the node ready, as posted events, reads and other partitions do not wait for it.
-    fn outage(&self) -> Option<Alert> {
+    /// Why some partitions are out of this node's reach, if any are. Posted events, reads and other
+    /// partitions do not wait for them.
+    pub fn outage(&self) -> Option<Alert> {
         let message = match self.client.outage() {
             Some(error) => format!("{UNREACHABLE}: {error}"),
-            None => self.topics.stalled(&self.client.metadata(), &self.config)?,
+            None => {
+                let stalled = self.topics.stalled(&self.client.metadata(), &self.config);
+                stalled.or_else(|| self.lag.unreached())?
+            }
         };
         Some(Alert { kind: "kafka_unavailable".into(), subject: "kafka".into(), message })
     }

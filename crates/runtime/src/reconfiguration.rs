@@ -31,6 +31,8 @@ use crate::status::{Preparation, Stage, listening};
 /// The commands that reconfigure a ledger prompt its nodes to look. This is for those that they
 /// miss.
 const IDLE_POLL: Duration = Duration::from_secs(10);
+/// These looks also tell `status` whether this node reaches the store, so they never rest for long.
+const LONGEST_CALM: Duration = Duration::from_secs(15);
 const OPEN_POLL: Duration = Duration::from_millis(500);
 /// Events wait while the switch goes unnoticed, so it is looked for often, for a while.
 const SWITCH_POLL: Duration = Duration::from_millis(40);
@@ -60,6 +62,7 @@ impl Watch<'_> {
     pub async fn until_configuration_ends(&self) {
         // A standby keeps the tables of a part that it once had, unless it was to get a new one.
         let mut has_discarded = self.inputs.is_none() && !self.was_proposed().await;
+        let mut poller = self.checkpoint_store.poller();
         loop {
             let proposal = self
                 .ask(|| self.checkpoint_store.proposal_after(self.identity.configuration.number))
@@ -69,7 +72,14 @@ impl Watch<'_> {
                 if !std::mem::replace(&mut has_discarded, true) {
                     self.discard_other_stores(None).await;
                 }
-                let _ = timeout(IDLE_POLL, self.gateway.prompted()).await;
+                let news = async {
+                    sleep(IDLE_POLL).await;
+                    poller.until_news(LONGEST_CALM).await;
+                };
+                tokio::select! {
+                    () = self.gateway.prompted() => {}
+                    () = news => {}
+                }
                 continue;
             };
             has_discarded = false;

@@ -3,13 +3,53 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use ledgerline_protocol::NodeId;
+use bytes::{Buf, BufMut, Bytes};
+use ledgerline_protocol::{NodeId, ShardId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-/// Begins a bulletin that holds a token of the checkpoint store. Any other is text.
-const TOKEN: u8 = 0;
+/// Begins a bulletin that holds a [`Notice`]. Any other is text.
+const NOTICE: u8 = 0;
+
+/// What a node says about itself twice a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Notice {
+    /// What it has left in its checkpoint store, so that others can tell whether they share that.
+    pub token: u64,
+    /// The node whose token it looks for, and which should look for this one's.
+    pub reference: Option<NodeId>,
+    /// If it has just found no halt in the checkpoint store, the digest of its survey there.
+    pub sighting: Option<u64>,
+    /// Whether it has Kafka, and can use it.
+    pub reaches_kafka: bool,
+}
+
+impl Notice {
+    fn encode(&self) -> Bytes {
+        let Notice { token, reference, sighting, reaches_kafka } = *self;
+        let flags = [reference.is_some(), sighting.is_some(), reaches_kafka].map(u8::from);
+        let mut bytes = [&[NOTICE][..], &flags].concat();
+        bytes.put_u64_le(token);
+        bytes.put_u16_le(reference.map_or(0, |node| node.shard.0));
+        bytes.put_u8(reference.map_or(0, |node| node.replica));
+        bytes.put_u64_le(sighting.unwrap_or(0));
+        bytes.into()
+    }
+
+    /// A later release may add to the end.
+    fn decode(bytes: &[u8]) -> Option<Notice> {
+        let (&[_, has_reference, has_sighting, reaches_kafka], mut rest) =
+            bytes.split_first_chunk()?;
+        let token = rest.try_get_u64_le().ok()?;
+        let (shard, replica) = (ShardId(rest.try_get_u16_le().ok()?), rest.try_get_u8().ok()?);
+        Some(Notice {
+            token,
+            reference: (has_reference == 1).then_some(NodeId { shard, replica }),
+            sighting: (has_sighting == 1).then_some(rest.try_get_u64_le().ok()?),
+            reaches_kafka: reaches_kafka == 1,
+        })
+    }
+}
 
 /// Each node's latest bulletin. The mesh carries them, and may lose any, so a node repeats its own
 /// for as long as it holds.
@@ -19,14 +59,15 @@ pub struct Bulletins {
     pub own: NodeId,
     outgoing: watch::Sender<Bytes>,
     latest: watch::Sender<BTreeMap<NodeId, (Instant, Bytes)>>,
-    tokens: watch::Sender<BTreeMap<NodeId, (Instant, u64)>>,
+    notice: watch::Sender<Notice>,
+    notices: watch::Sender<BTreeMap<NodeId, (Instant, Notice)>>,
 }
 
 impl Bulletins {
     /// None has been sent or heard at first.
     pub fn new(own: NodeId) -> Bulletins {
-        let (outgoing, latest, tokens) = Default::default();
-        Bulletins { own, outgoing, latest, tokens }
+        let (outgoing, latest, notice, notices) = Default::default();
+        Bulletins { own, outgoing, latest, notice, notices }
     }
 
     /// Sends a bulletin to every node, this one included.
@@ -35,14 +76,22 @@ impl Bulletins {
         self.receive(self.own, bulletin);
     }
 
-    /// Tells the other nodes which token this one has left in its checkpoint store.
-    pub fn send_token(&self, token: u64) {
-        self.outgoing.send_replace([&[TOKEN][..], &token.to_le_bytes()].concat().into());
+    /// Changes what this node's next notices say.
+    pub fn amend(&self, change: impl FnOnce(&mut Notice)) {
+        self.notice.send_modify(change);
     }
 
-    /// Each other node's latest token, and when it was last heard.
-    pub fn tokens(&self) -> BTreeMap<NodeId, (Instant, u64)> {
-        self.tokens.borrow().clone()
+    /// Sends this node's notice to the others, once it has a token.
+    pub fn send_notice(&self) {
+        let notice = *self.notice.borrow();
+        if notice.token != 0 {
+            self.outgoing.send_replace(notice.encode());
+        }
+    }
+
+    /// Each other node's latest notice, and when that came.
+    pub fn notices(&self) -> BTreeMap<NodeId, (Instant, Notice)> {
+        self.notices.borrow().clone()
     }
 
     /// The bulletins that the mesh should carry to the other nodes.
@@ -52,10 +101,9 @@ impl Bulletins {
 
     /// Takes a bulletin that has arrived.
     pub fn receive(&self, from: NodeId, bulletin: Bytes) {
-        if let Some((&TOKEN, token)) = bulletin.split_first()
-            && let Ok(token) = token.try_into().map(u64::from_le_bytes)
-        {
-            return self.tokens.send_modify(|all| _ = all.insert(from, (Instant::now(), token)));
+        if bulletin.first() == Some(&NOTICE) {
+            let heard = Notice::decode(&bulletin).map(|notice| (from, (Instant::now(), notice)));
+            return self.notices.send_modify(|all| all.extend(heard));
         }
         self.latest.send_modify(|latest| drop(latest.insert(from, (Instant::now(), bulletin))));
     }

@@ -80,6 +80,7 @@ fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
 fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
     let text = simulate(&["0..60", "--zones"]);
     expect_paths(&text, &["zones crashed", "zones cut off", "zones done without"], 10);
+    expect_paths(&text, &["idle ledgers measured"], 3);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use ledgerline_config::Config;
-use ledgerline_runtime::status::{LaneOverview, NodeOverview, Overview, Phase, Surveyor};
+use ledgerline_runtime::status::{Flow, LaneOverview, NodeOverview, Overview, Phase, Surveyor};
 use ledgerline_support::{BrokerTimes, KafkaTimes, TimeSplit, TripleTimes};
 
 const HEADINGS: [&str; 10] =
@@ -72,16 +72,14 @@ fn describe(overview: &Overview) -> String {
     }
     text.extend(overview.findings.iter().map(|finding| format!("{finding}\n")));
     let are_nodes_ready = overview.nodes.iter().all(|node| node.ready);
-    text + match (overview.healthy, overview.serving) {
-        (true, _) => "Every node is ready.\n",
-        (false, true) if are_nodes_ready => {
-            "The ledger serves, but some log server is not ready.\n"
+    text + &match &overview.results {
+        Flow::Flowing if overview.healthy => "Results flow. Every node is ready.\n".into(),
+        Flow::Flowing if are_nodes_ready => {
+            "Results flow, but some log server is not ready.\n".into()
         }
-        (false, true) => "Every shard has a ready node, but some nodes are not ready.\n",
-        _ if overview.lanes.iter().all(LaneOverview::has_majority) => {
-            "Some shard has no ready node.\n"
-        }
-        _ => "The order log cannot take batches.\n",
+        Flow::Flowing => "Results flow, but some nodes are not ready.\n".into(),
+        Flow::Partial(reason) => format!("Results do not all flow: {reason}.\n"),
+        Flow::Stopped(reason) => format!("Results do not flow: {reason}.\n"),
     }
 }
 

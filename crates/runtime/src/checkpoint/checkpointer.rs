@@ -190,17 +190,17 @@ async fn follow_store(
     mut completions: watch::Receiver<Epoch>,
     inputs: Inputs,
 ) {
+    let mut poller = checkpoint_store.poller();
     loop {
-        match timeout(SLOWEST_POLL, completions.changed()).await {
-            Ok(Ok(())) => continue,
-            Ok(Err(_)) => return,
-            Err(_no_news) => {}
+        tokio::select! {
+            announced = completions.changed() => if announced.is_ok() { continue } else { return },
+            () = poller.next(SLOWEST_POLL) => {}
         }
-        let listed = checkpoint_store.checkpoints().await;
+        let listed = checkpoint_store.checkpoints().await.inspect_err(|_| poller.repeat());
         let known = *completions.borrow();
         // Reading a manifest makes sure that it is durable. After a failure, the next turn looks again.
         if let Some(newest) = listed.unwrap_or_default().pop().filter(|&newest| newest > known)
-            && checkpoint_store.manifest(newest).await.is_ok()
+            && checkpoint_store.manifest(newest).await.inspect_err(|_| poller.repeat()).is_ok()
             && !planted!("a-sleeper-waits-for-a-peers-word")
         {
             inputs.send(Input::CheckpointComplete(newest));

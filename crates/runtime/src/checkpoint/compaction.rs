@@ -13,7 +13,7 @@ use ledgerline_protocol::{Checkpoint, NodeId};
 use ledgerline_state::{Resources, StateStore};
 use ledgerline_support::{Alert, background};
 use tokio::sync::watch::{self, error::RecvError};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,6 +42,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(20);
 /// It reads back at this rate on average, or faster if a pass would take longer than a day.
 const LEAST_PATROL_BYTES_PER_SECOND: u64 = 3 << 20;
 const LONGEST_PATROL_SECONDS: u64 = 24 * 3600;
+/// While a cluster's store does not change, a pass is followed by a rest of so many times its length.
+const REST_PER_PASS: u32 = 10;
+const SHORTEST_REST: Duration = Duration::from_secs(600);
 
 /// The kind of [`damage_alert`].
 pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
@@ -174,17 +177,20 @@ pub(super) async fn trim(
     retire: Retire,
     mut turns: Turns,
 ) -> Result<(), Failure> {
-    let mut retired = None;
+    let (mut retired, mut poller) = (None, checkpoint_store.poller());
     loop {
-        let start = checkpoint_store.start_of_order_log(retention, retired).await;
-        if let Some(start) = unless_passing(start)?.flatten()
+        let start = unless_passing(checkpoint_store.start_of_order_log(retention, retired).await)?;
+        if let Some(Some(start)) = &start
             && unless_passing(checkpoint_store.review_damage(&slots).await)? == Some(false)
         {
             retired = Some(start.epoch());
             retire(&start.checkpoint);
+        } else if !matches!(start, Some(None)) {
+            poller.repeat();
         }
-        if let Ok(Err(_stopped)) = timeout(TRIM_AT_LEAST_EVERY, turns.next(|| false)).await {
-            return Ok(());
+        tokio::select! {
+            turn = turns.next(|| false) => if turn.is_err() { return Ok(()) },
+            () = poller.next(TRIM_AT_LEAST_EVERY) => {}
         }
     }
 }
@@ -200,10 +206,21 @@ pub(super) async fn patrol(
         LEAST_PATROL_BYTES_PER_SECOND.max(all_bytes / LONGEST_PATROL_SECONDS) * interval.as_secs()
     };
     let mut patrol = checkpoint_store.patrol(state_store.slots());
+    let (mut poller, mut began) = (checkpoint_store.poller(), Instant::now());
     loop {
         sleep(interval).await;
+        if poller.take_news() {
+            patrol.begin_again();
+            began = Instant::now();
+        }
         if let Err(error) = patrol.step(state_store.newest(), step_bytes).await {
             tracing::debug!(%error, "cannot look for damage in the checkpoint store");
+            poller.repeat();
+        } else if patrol.has_found_all_whole() {
+            let pass = began.elapsed();
+            let rest_of_day = Duration::from_secs(LONGEST_PATROL_SECONDS).saturating_sub(pass);
+            poller.until_news((pass * REST_PER_PASS).max(SHORTEST_REST).min(rest_of_day)).await;
+            poller.repeat();
         }
     }
 }

@@ -371,6 +371,9 @@ impl Gateway {
                     (Some(*configuration), Some(application.version()));
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
+                // A store that is full still answers every look.
+                let error = &mut status.checkpoint_store_error;
+                *error = error.take().or_else(|| checkpoint_store.upload_failure());
                 status.alerts.extend(log.alerts());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &**log));

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Log;
+use super::kafka_reach::{self, KafkaReach};
 use super::order::OrderLog;
 
 const WAITING_FOR_KAFKA: &str = "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]. If Kafka \
@@ -71,6 +72,7 @@ pub struct ClusterLog {
 struct Kafka {
     started: OnceLock<KafkaLog>,
     early: Mutex<Early>,
+    reach: KafkaReach,
     /// The sources wait once this much of their results does.
     backlog_bytes: u64,
     inputs: Inputs,
@@ -92,8 +94,19 @@ impl ClusterLog {
             let kafka = Arc::new(Kafka {
                 started: OnceLock::new(),
                 early: Mutex::default(),
+                reach: KafkaReach::default(),
                 backlog_bytes: setup.budget.publisher().backlog_bytes,
                 inputs: setup.inputs.clone(),
+            });
+            let (compared, bulletins) = (Arc::downgrade(&kafka), setup.bulletins.clone());
+            tasks.spawn(async move {
+                while let Some(kafka) = compared.upgrade() {
+                    let reaches = kafka.started.get().is_some_and(|log| log.outage().is_none());
+                    kafka.reach.compare(reaches, &bulletins);
+                    drop(kafka);
+                    tokio::time::sleep(kafka_reach::INTERVAL).await;
+                }
+                Ok(())
             });
             let shard = (setup.bulletins.clone(), order.caught_up(), order.provenance());
             let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
@@ -261,6 +274,10 @@ impl Log for ClusterLog {
     /// A node that has never reached Kafka may be set up wrongly, so a rolling restart must wait.
     fn problem(&self) -> Option<String> {
         let is_waiting = self.kafka.as_ref().is_some_and(|kafka| kafka.started.get().is_none());
-        is_waiting.then(|| WAITING_FOR_KAFKA.into()).or_else(|| self.order.problem())
+        let is_alone = || self.kafka.as_ref()?.reach.problem();
+        is_waiting
+            .then(|| WAITING_FOR_KAFKA.into())
+            .or_else(is_alone)
+            .or_else(|| self.order.problem())
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod cluster;
 pub mod embedded;
+mod kafka_reach;
 pub mod order;
 
 use ledgerline_engine::LogCommand;

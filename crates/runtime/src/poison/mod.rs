@@ -29,7 +29,7 @@ use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::deaths::Inquest;
 use self::sentry::Hang;
@@ -252,11 +252,16 @@ impl Quarantine {
     }
 
     async fn follow_cases(&self, checkpoint_store: &CheckpointStore) -> Infallible {
+        let mut poller = checkpoint_store.poller();
         loop {
             let is_open = self.state.lock().open_case().is_some();
-            let _ =
-                timeout(if is_open { OPEN_POLL } else { IDLE_POLL }, self.prompt.notified()).await;
+            tokio::select! {
+                () = self.prompt.notified() => {}
+                () = sleep(OPEN_POLL), if is_open => {}
+                () = poller.next(IDLE_POLL) => {}
+            }
             if let Err(error) = self.read_cases(checkpoint_store).await {
+                poller.repeat();
                 tracing::debug!(%error, "cannot look for verdicts on poison events");
             }
         }

@@ -4,6 +4,7 @@ mod activity;
 mod addressee;
 mod diagnosis;
 mod disk;
+mod flow;
 mod order_log;
 mod overview;
 mod zones;
@@ -25,6 +26,7 @@ pub use self::addressee::{LEDGER_HEADER, accepted, addressed_to};
 pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
 pub(crate) use self::disk::DiskTroubles;
+pub use self::flow::Flow;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
@@ -74,8 +76,8 @@ pub struct Status {
     pub alerts: Vec<Alert>,
     /// The results partitions that wait for `results release`.
     pub held_results: Vec<HeldResults>,
-    /// Why its last look at the checkpoint store failed. It stays ready, as events do not wait for
-    /// that.
+    /// Why its last look at the checkpoint store, or its last upload, failed. It stays ready, as
+    /// events do not wait for that.
     pub checkpoint_store_error: Option<String>,
     /// How much of the last 10 s or so its checkpoints, restores and deletions spent waiting for
     /// their disk. From 60 on, `status` says that the disk is the limit.

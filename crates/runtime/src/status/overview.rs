@@ -19,12 +19,15 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::diagnosis::findings;
+use super::flow::{Flow, is_safe_to_restart};
 use super::{
     LaneOverview, LogServerOverview, Status, ZoneOverview, accepted, addressed_to, order_log,
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
+const NO_STORE: &str = "The checkpoint store cannot be read from here. Restart no node, as none can \
+                        start without it.";
 
 /// Every node's state at about one moment.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -36,6 +39,8 @@ pub struct Overview {
     pub healthy: bool,
     /// Whether every shard has a node that is, and every lane in use a majority.
     pub serving: bool,
+    /// Whether an event that came now would get its result.
+    pub results: Flow,
     /// The newest epoch that any node has done.
     pub epoch: Option<u64>,
     /// What needs attention and what to do, with causes before their symptoms.
@@ -65,7 +70,7 @@ pub struct NodeOverview {
     pub http: String,
     /// Whether clients should be sent to it.
     pub ready: bool,
-    /// Whether it runs, and another replica of its shard is ready.
+    /// Whether it runs, could start again, and has a sibling that would do all its work meanwhile.
     pub safe_to_restart: bool,
     /// How many epochs it is behind the node that is furthest.
     pub lag_epochs: Option<u64>,
@@ -138,16 +143,22 @@ impl Surveyor {
         let lanes = copies.map(|copy| copy.lanes).max().unwrap_or(self.lanes);
         let lanes = (lanes, identity.as_ref().map_or(lanes, |it| it.layout.lanes.min(lanes)));
         let mut overview = Overview::of(nodes, servers, lanes, self.replication.max(replication));
+        let lacks_store = self.checkpoint_store.is_some() && identity.is_none();
         let ended = identity.and_then(|it| it.check_not_ended().err()).map(|it| it.to_string());
-        overview
-            .findings
-            .splice(..0, ended.or(halt).map(|why| format!("No node may run, as {why}.")));
+        let barred = ended.or(halt).map(|why| format!("No node may run, as {why}."));
+        if barred.is_some() {
+            overview.results = Flow::Stopped("no node may run".into());
+        }
+        if let Some(finding) = barred.or(lacks_store.then(|| NO_STORE.into())) {
+            overview.nodes.iter_mut().for_each(|node| node.safe_to_restart = false);
+            overview.findings.insert(0, finding);
+        }
         overview.ledger = self.ledger.get().copied();
         overview
     }
 
     async fn identity(&self) -> Option<Identity> {
-        timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.current_identity()).await.ok()?.ok()
+        timeout(PATIENCE, self.checkpoint_store.as_ref()?.current_identity()).await.ok()?.ok()
     }
 
     /// Why the ledger is halted, if it is. No node is left to say so.
@@ -201,14 +212,9 @@ impl Overview {
         replication: usize,
     ) -> Overview {
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
-        let ready = nodes.iter().filter(|node| node.ready);
-        let ready: Vec<_> = ready.map(|node| (node.shard, node.name.clone())).collect();
-        let mut alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
-        let is_store_damaged = alerts.any(|it| it.kind == crate::checkpoint::DAMAGE_ALERT);
-        for node in &mut nodes {
-            node.safe_to_restart = node.status.is_some()
-                && !is_store_damaged
-                && ready.iter().any(|(shard, name)| *shard == node.shard && *name != node.name);
+        let safe = Vec::from_iter(nodes.iter().map(|node| is_safe_to_restart(node, &nodes)));
+        for (node, is_safe) in nodes.iter_mut().zip(safe) {
+            node.safe_to_restart = is_safe;
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
         }
         let is_served = |shard| nodes.iter().any(|node| node.shard == shard && node.ready);
@@ -226,6 +232,7 @@ impl Overview {
             healthy: nodes.iter().all(|node| node.ready) && is_log_whole,
             serving: nodes.iter().all(|node| is_served(node.shard))
                 && used.iter().all(LaneOverview::has_majority),
+            results: Flow::of(&nodes, &log_servers, used),
             epoch,
             kafka: KafkaTimes::merged(nodes.iter().flat_map(|it| &it.status).map(|it| &it.kafka)),
             findings: [

@@ -11,6 +11,7 @@ mod naming;
 mod odd_sources;
 mod operations;
 mod posted;
+mod readiness;
 mod restarts;
 mod stock;
 

@@ -2,6 +2,7 @@
 
 mod files;
 mod lanes;
+mod verdicts;
 mod zones;
 
 use std::fs::{self, File};

@@ -35,6 +35,8 @@ pub struct Bucket {
     pub past: Vec<Objects>,
     /// How many faults make it refuse all requests.
     pub outages: u32,
+    /// How many requests it has served.
+    pub requests: u64,
 }
 
 struct Request {
@@ -80,6 +82,7 @@ async fn answer(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Re
 
 impl World {
     fn serve_object(&mut self, request: Request) -> Response {
+        self.bucket.requests += 1;
         let (Request { key, body, .. }, bucket) = (&request, &mut self.bucket);
         let is_create = request.headers.contains_key(header::IF_NONE_MATCH);
         match request.method {

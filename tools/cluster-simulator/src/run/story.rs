@@ -120,6 +120,9 @@ async fn finish(scenario: &'static Scenario) {
     reach("the last traffic", work_left).await;
     if scenario.lifetime.is_none() {
         expect_rest().await;
+        if scenario.has_zones && scenario.brokers == 0 && world(|world| world.dice.one_in(2)) {
+            expect_few_requests(scenario).await;
+        }
     } else if world(|world| world.dice.one_in(8)) {
         expect_time_to_pass().await;
     }
@@ -168,6 +171,26 @@ async fn expect_rest() {
         }
     }
     world(|world| world.fail(Promise::Conduct, "epochs keep running with no traffic".into()));
+}
+
+/// One node watches the store for all, so an idle one asks it hardly anything.
+async fn expect_few_requests(scenario: &Scenario) {
+    sleep(IDLE * 2).await;
+    let before = world(|world| world.bucket.requests);
+    sleep(IDLE).await;
+    world(|world| {
+        let rate = (world.bucket.requests - before) as f64 / IDLE.as_secs_f64();
+        let nodes = scenario.shapes[world.configuration].nodes().count();
+        let others = world.machines.iter().filter(|it| it.is_node()).count() - nodes;
+        let most = 2.0 + 0.15 * nodes as f64 + 0.3 * others as f64 + scenario.log_servers as f64;
+        world.note("idle ledgers measured");
+        if rate > most * 1.1 {
+            world.fail(
+                Promise::Conduct,
+                format!("{nodes} idle nodes made {rate} requests a second"),
+            );
+        }
+    });
 }
 
 /// With no traffic at all, epochs must still show the time passing if tables expire.

@@ -7,6 +7,7 @@
 mod halted;
 mod judge;
 mod last_read;
+mod lookout;
 mod packing;
 mod reader;
 mod recover;
@@ -47,7 +48,7 @@ pub(crate) use self::replicas::stand_down;
 pub use self::replicas::{awaited_replicas, go_on_without_node};
 pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
 use self::store_copies::Elsewhere;
-use self::witnesses::{Witnesses, watch_for_halt};
+use self::witnesses::Witnesses;
 use super::cluster::Setup;
 
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
@@ -124,7 +125,9 @@ impl OrderLog {
         tasks.spawn(last_read.keep((provenance.clone(), witnesses.ran.subscribe())));
         tasks.spawn(witnesses.clone().run(on_disk, resumptions));
         tasks.spawn(witnesses.clone().testify_on_other_lanes());
-        tasks.spawn(watch_for_halt(checkpoint_store.clone()));
+        let (sharers, own_setup) = (watch::Sender::default(), setup.clone());
+        let found = sharers.subscribe();
+        tasks.spawn(async move { lookout::keep(&own_setup, found).await });
 
         let caught_up = CaughtUp::new(identity.layout.lanes);
         let mark = rand::random();
@@ -154,7 +157,7 @@ impl OrderLog {
             tasks.spawn(store_copies::announce(setup.clone(), token.clone()));
             tasks.spawn(twins::undo(witnesses.clone(), token));
         }
-        tasks.spawn(store_copies::compare(setup.clone(), compared));
+        tasks.spawn(store_copies::compare(setup.clone(), compared, sharers));
         let (missed, missing_marks) = watch::channel(Vec::new());
         // A replay may be of a backup, whose checkpoints the real store never gets.
         if !setup.only_replays {
@@ -204,6 +207,9 @@ impl OrderLog {
 
     /// A replica that could not append cannot stand in for its sibling, though it may be idle.
     pub(super) fn problem(&self) -> Option<String> {
+        if self.witnesses.are_awaited() {
+            return Some("its lanes have resumed, and wait for their witnesses".into());
+        }
         let lane = self.lanes.keys().find(|lane| !self.client.reaches_leader(lane.0))?;
         Some(format!(
             "it reaches no leader of lane {lane} of the order log; check the log servers, and the \
@@ -301,7 +307,9 @@ async fn trim_retired(
         missing_marks.send_replace(
             store_moves::signs_of_a_move(&witnesses.client, own, checkpoint_store).await?,
         );
-        if !missing_marks.borrow().is_empty() {
+        // Another node may have noted a split since this one last read the notes.
+        let is_split = !store_copies::noted_elsewhere(&witnesses.setup).await?.is_empty();
+        if is_split || !missing_marks.borrow().is_empty() {
             tokio::time::sleep(TRIM_RETRY).await;
             retired.mark_changed();
             continue;

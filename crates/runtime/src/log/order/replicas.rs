@@ -16,15 +16,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
-use ledgerline_checkpoints::{CheckpointStore, Deposition, patiently};
+use ledgerline_checkpoints::{
+    CheckpointStore, Deposition, KnownDepositions, patience_of, patiently,
+};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_order_log::{Client, History};
 use ledgerline_protocol::{Epoch, LaneId, LogPosition, ShardId};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::connect;
 use super::last_read::{LAST_READ_FILE, LastRead, Notes};
+use crate::log::cluster::Setup;
 use crate::status::listening;
 
 const LEADER_PATIENCE: Duration = Duration::from_secs(60);
@@ -45,25 +49,31 @@ impl Hearing {
     /// one that has none may be about to resume.
     pub async fn of_all(
         client: &Client,
-        identity: &Identity,
-        store: &CheckpointStore,
+        Setup { identity, checkpoint_store: store, bulletins, .. }: &Setup,
+        known: &mut KnownDepositions,
     ) -> Result<Hearing> {
         let histories = join_all(identity.layout.all_lanes().map(|it| client.history(it.0))).await;
         let shards = Vec::from_iter(identity.layout.all_shards());
-        Hearing::of((identity, &shards), &histories, store).await
+        let rank = identity.layout.all_nodes().filter(|&node| node < bulletins.own).count();
+        Hearing::of((identity, &shards), &histories, store, (known, patience_of(rank))).await
     }
 
     async fn of(
         (identity, shards): (&Identity, &[ShardId]),
         histories: &[History],
         store: &CheckpointStore,
+        (known, patience): (&mut KnownDepositions, Duration),
     ) -> Result<Hearing> {
         let accepted = patiently(|| store.log_losses()).await?.accepted;
         let unused = histories.iter().filter(|it| is_unused(it)).map(History::timeline);
         let members = identity.configuration.members.iter();
         let names = members.filter(|it| shards.contains(&it.id.shard)).map(|it| &it.name);
-        let ask = |name| patiently(move || store.deposition(name, accepted));
-        let said = try_join_all(names.clone().map(String::as_str).map(ask)).await?;
+        let (asked, known) =
+            (&Vec::from_iter(names.clone().map(String::as_str)), &Mutex::new(known));
+        let ask = || async move {
+            store.depositions(asked, accepted, *known.lock().await, patience).await
+        };
+        let said = patiently(ask).await?;
         let mut hearing = Hearing::default();
         for (name, (deposition, ran)) in names.zip(said) {
             hearing.ran = hearing.ran.max((ran, name.clone()));
@@ -107,7 +117,8 @@ pub async fn awaited_replicas(
         history.with_context(|| format!("lane {lane} has no leader"))
     };
     let histories = try_join_all(identity.layout.all_lanes().map(ask)).await?;
-    Ok(Hearing::of((identity, &[shard]), &histories, store).await?.awaited)
+    let alone = (&mut KnownDepositions::default(), Duration::ZERO);
+    Ok(Hearing::of((identity, &[shard]), &histories, store, alone).await?.awaited)
 }
 
 /// Tells the store what the disk of a node remembers, while that node has no replica.

@@ -46,11 +46,13 @@ pub async fn follow_servers(
     store: &CheckpointStore,
     configure: impl Fn(Option<Vec<Member>>),
 ) -> Infallible {
+    let mut poller = store.poller();
     loop {
-        if let Ok(servers) = store.log_servers().await {
-            configure(servers.map(|servers| members(&servers.update(listed))));
+        match store.log_servers().await {
+            Ok(servers) => configure(servers.map(|servers| members(&servers.update(listed)))),
+            Err(_) => poller.repeat(),
         }
-        sleep(FOLLOW_EVERY).await;
+        poller.next(FOLLOW_EVERY).await;
     }
 }
 

@@ -13,7 +13,6 @@ use futures::future::join_all;
 use ledgerline_checkpoints::Deposition;
 use ledgerline_protocol::LaneId;
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 use super::witnesses::Witnesses;
 use crate::log::cluster::Setup;
@@ -26,9 +25,12 @@ pub(super) async fn undo(
     token: watch::Sender<Option<u64>>,
 ) -> Result<()> {
     let _ = token.subscribe().wait_for(Option::is_some).await;
+    // A twin begins by replacing the deposition, which a survey of the store shows.
+    let mut poller = witnesses.setup.checkpoint_store.poller();
     loop {
-        sleep(INTERVAL).await;
+        poller.next(INTERVAL).await;
         if let Err(error) = look(&witnesses, &token).await {
+            poller.repeat();
             tracing::debug!("cannot check this node's own records in the store: {error:#}");
         }
     }

@@ -17,12 +17,12 @@ use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
-use ledgerline_checkpoints::{CheckpointStore, Lost, patiently};
+use ledgerline_checkpoints::{CheckpointStore, KnownDepositions, Lost, patiently};
 use ledgerline_kafka_connector::{Provenance, Published};
 use ledgerline_order_log::{Client, History, Origin};
 use ledgerline_protocol::{Epoch, LaneId, LogPosition};
 use tokio::sync::{Mutex, mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::judge::{Judge, Loss, Saved};
@@ -33,8 +33,9 @@ use crate::log::cluster::Setup;
 const HEARING: Duration = Duration::from_secs(1);
 /// How long a replay waits for a Kafka that an operator has said may be gone for good.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
-const HALT_POLL: Duration = Duration::from_secs(1);
 const SIBLING_POLL: Duration = Duration::from_millis(250);
+/// A long wait is for a dead node, so the polls are a quarter of it apart, up to this.
+const SLOWEST_SIBLING_POLL: Duration = Duration::from_secs(2);
 const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
                          until it has been checked against Kafka and the checkpoint store; bring \
                          back every results partition and the store, as \"When old disks come back\" \
@@ -92,6 +93,12 @@ impl Witnesses {
             false => UNCHECKED.to_owned(),
         });
         unchecked.into_iter().chain((!replicas.is_empty()).then(|| waiting_for(replicas))).collect()
+    }
+
+    /// Whether some lane that has resumed takes no events yet.
+    pub fn are_awaited(&self) -> bool {
+        let Awaited { kafka_or_store, replicas } = &*self.awaited.borrow();
+        *kafka_or_store || !replicas.is_empty()
     }
 
     fn note(&self, position: LogPosition) {
@@ -217,7 +224,7 @@ impl Witnesses {
 
     /// Returns once Kafka and the store are `heard`, and every replica has spoken on every lane.
     async fn until_all_heard(&self, heard: &CancellationToken, judge: &Mutex<Judge>) -> Result<()> {
-        let Setup { identity, own, checkpoint_store, replay, .. } = &*self.setup;
+        let Setup { own, replay, .. } = &*self.setup;
         let others = async {
             let patience = if replay.spares_kafka { REPLAY_PATIENCE } else { Duration::MAX };
             let _ = timeout(patience, heard.cancelled()).await;
@@ -225,9 +232,10 @@ impl Witnesses {
             Ok(())
         };
         let replicas = async {
+            let (mut known, began) = (KnownDepositions::default(), Instant::now());
             loop {
                 let Hearing { read, ran, mut awaited } =
-                    Hearing::of_all(&self.client, identity, checkpoint_store).await?;
+                    Hearing::of_all(&self.client, &self.setup, &mut known).await?;
                 for (position, node) in read {
                     judge.lock().await.read(position, &format!("node {node}")).await?;
                 }
@@ -244,7 +252,7 @@ impl Witnesses {
                 if is_done {
                     return Ok(());
                 }
-                sleep(SIBLING_POLL).await;
+                sleep((began.elapsed() / 4).clamp(SIBLING_POLL, SLOWEST_SIBLING_POLL)).await;
             }
         };
         tokio::try_join!(others, replicas).map(drop)
@@ -291,14 +299,6 @@ impl Witnesses {
         patiently(|| self.setup.checkpoint_store.halt_for_order_log(why, lost)).await?;
         patiently(|| self.setup.checkpoint_store.check_not_halted()).await?;
         bail!("the order log has lost records: {why}")
-    }
-}
-
-/// Stops this node soon after another has halted the ledger.
-pub(super) async fn watch_for_halt(checkpoint_store: CheckpointStore) -> Result<()> {
-    loop {
-        sleep(HALT_POLL).await;
-        fail_if_halted(&checkpoint_store, Duration::MAX).await?;
     }
 }
 

@@ -73,11 +73,13 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
 - [raft-libraries](raft-libraries.md): two bugs of the pinned Raft libraries, and a verdict on each of their later fixes.
+- [zones](zones.md): who knows the zones, and steps that each bear the loss of one.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.
 
 ## Storage
 
+- [one-node-watches-the-store](one-node-watches-the-store.md): requests grew as the square of the nodes; a lookout, and a cache of depositions.
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
 - [archive-listings](archive-listings.md): many shards swamped the S3 server by listing each other's parts.

@@ -113,6 +113,11 @@ impl CheckpointStore {
         self.upload_failure.lock().clone()
     }
 
+    /// Says that the failed upload will not be tried again, as its replica has ended.
+    pub fn forget_upload_failure(&self) {
+        *self.upload_failure.lock() = None;
+    }
+
     async fn try_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let newest = self.newest_manifest().await?;
         let is_complete = newest.epoch() >= part.epoch;

@@ -82,6 +82,7 @@ impl Checkpointer {
             setup;
         let epoch =
             state_store.epoch().expect("the state store is restored before checkpoints are saved");
+        checkpoint_store.forget_upload_failure();
         let (parts, unsaved) = mpsc::unbounded_channel();
         let (complete, completions) = watch::channel(epoch);
         let (to_ingest, uploaded) = mpsc::unbounded_channel();

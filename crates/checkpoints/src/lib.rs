@@ -31,6 +31,7 @@
 //! forms/         only if the identity is too old to say so: how the columns are stored
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
+//! tickets/       one per clean stop of a log server, by which its folder is told from a backup
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
@@ -87,6 +88,7 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
+mod tickets;
 mod uploads;
 mod vacancy;
 

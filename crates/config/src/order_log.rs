@@ -1,6 +1,6 @@
 //! The `[order_log]` section and the `[[log_servers]]` that hold it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_order_log::{Client, ClientConfig, Member};
@@ -24,6 +24,9 @@ pub struct OrderLogConfig {
     /// How many log servers hold each lane: 3 by default, or 5. A ledger with one log server is
     /// for trials only. After a change, run `order-log apply`.
     pub replication: Option<usize>,
+    /// A folder in tmpfs that outlives a log server's process, `/dev/shm` by default. Each server notes
+    /// there what it has acknowledged, so that it counts at once after a crash.
+    pub tmpfs: Option<PathBuf>,
 }
 
 /// One log server.
@@ -99,6 +102,11 @@ pub(super) fn usual_lanes() -> u16 {
 }
 
 impl OrderLogConfig {
+    /// Where log servers keep their notes.
+    pub fn tmpfs(&self) -> &Path {
+        self.tmpfs.as_deref().unwrap_or(Path::new("/dev/shm"))
+    }
+
     pub(super) fn is_default(&self) -> bool {
         *self == OrderLogConfig::default()
     }

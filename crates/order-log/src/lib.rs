@@ -3,11 +3,12 @@
 //! Records are opaque bytes, and a record's offset is its Raft index. Offsets rise but have gaps,
 //! because Raft's own entries take some. A record is committed once a majority has fsynced it.
 //!
-//! A server cannot tell an old disk from a restart, so **a Raft id never outlives its process**.
-//! A server that starts is a new member which happens to hold much of the log already. The leader
-//! adds it as a learner and, once it has caught up, swaps it for its former id. If too many ids
-//! are gone for that, the group is founded again on the most up-to-date log, once every member
-//! runs. docs/order-log.md explains the whole design.
+//! An old disk looks as sound as the true one, so **a Raft id outlives its process only with a
+//! proof**: a note, kept apart from the disk, of all that the id has promised. Without one, a server
+//! that starts is a new member which happens to hold much of the log already. The leader adds it as a
+//! learner and, once it has caught up, swaps it for its former id. If too many ids are gone for
+//! that, the group is founded again on the most up-to-date log, once every member runs.
+//! docs/order-log.md explains the whole design.
 
 #[macro_use]
 extern crate ledgerline_planted;
@@ -15,6 +16,7 @@ extern crate ledgerline_planted;
 mod client;
 mod error;
 mod history;
+mod notes;
 mod raft;
 mod server;
 mod status;
@@ -26,7 +28,8 @@ use serde::{Deserialize, Serialize};
 pub use client::{Client, ClientConfig, Plan, Reader, Records, Recovered};
 pub use error::{Error, ReadError};
 pub use history::{History, Origin};
-pub use server::{Server, ServerConfig, Tls, Tuning};
+pub use notes::notes_path;
+pub use server::{Server, ServerConfig, Tickets, Tls, Tuning};
 pub use status::{LaneStatus, LaneSummary, LogStatus, Role, ServerReport, ServerStatus};
 
 /// The size of the largest record.

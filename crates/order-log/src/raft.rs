@@ -12,7 +12,7 @@ use crate::{History, Label, Member};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), Node = Node);
 
-/// Drawn at random whenever a copy of a lane is opened, and never used again.
+/// Drawn at random whenever a copy of a lane is opened without a [note](crate::notes) that proves it.
 pub(crate) type RaftId = u64;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type LeaderId = alias::LeaderIdOf<Types>;

@@ -17,7 +17,7 @@ use super::copy::{Fate, LEASE, LaneCopy, Raft, WEDGED_AFTER};
 use super::folder::Room;
 use super::follower::Follower;
 use super::leader::Leader;
-use super::{Shared, membership, resume};
+use super::{Shared, membership, resume, start};
 use crate::raft::{LeaderId, StoredMembership, Types, is_majority};
 use crate::store::{Store, files};
 use crate::wire::Channel;
@@ -31,7 +31,7 @@ const BACK_OFF_WINDOW: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: usize = 4;
 const NOTE_COMMITTED_EVERY: Duration = Duration::from_secs(1);
 
-/// Opens the lane's copy, and opens it again under a new id whenever it is retired.
+/// Opens the lane's copy, and opens it again whenever it is retired or has failed.
 pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
     let dir = shared.folder.lane(lane);
     while !shared.stopped.is_cancelled() {
@@ -41,7 +41,7 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
             Err(error) => Err(error),
         };
         let outcome = match ended {
-            Ok(Fate::Reopen) => Ok(()),
+            Ok(Fate::Continue | Fate::Reopen) => Ok(()),
             Ok(Fate::SetAside) => {
                 tracing::warn!(
                     lane,
@@ -64,14 +64,16 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
             wait_out(&shared, lane, &error).await;
             continue;
         }
-        let is_full =
-            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        if !is_full && !files::is_damage(&error) {
+        if !is_out_of_space(&error) && !files::is_damage(&error) {
             return shared.fail_on_disk(error);
         }
         tracing::warn!(lane, "this copy failed, and will be opened again: {error}");
         shared.stopped.run_until_cancelled(sleep(REOPEN_PAUSE)).await;
     }
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Does something to a lane's folder, and tries again after each shortage until the server stops.
@@ -107,6 +109,11 @@ async fn run(shared: &Arc<Shared>, copy: Arc<LaneCopy>) -> io::Result<Fate> {
     if let Some(damage) = &copy.store.damage {
         tracing::warn!(lane, "this copy is damaged ({damage}); the group will fill it again");
     }
+    if copy.is_awake() {
+        tracing::info!(lane, "this copy holds all that it has acknowledged, and keeps its vote");
+    } else if shared.notebook.get(lane).is_some_and(|note| note.last.is_some()) {
+        tracing::warn!(lane, "this is not the copy that the server last used; it must catch up");
+    }
     let publish = |copy| {
         shared.lanes.write().entry(lane).or_default().copy = copy;
         shared.publish_view();
@@ -122,17 +129,19 @@ async fn run(shared: &Arc<Shared>, copy: Arc<LaneCopy>) -> io::Result<Fate> {
     };
     publish(None);
     copy.close().await;
-    copy.store.take_failure().map_or(ended, Err).map(|()| *copy.fate.lock())
+    let (ended, fate) = (copy.store.take_failure().map_or(ended, Err), *copy.fate.lock());
+    // Any other failure may lie in Raft's state, which a new id leaves behind.
+    let is_passing = |error| is_out_of_space(error) || is_shortage(error);
+    let is_sound = ended.as_ref().err().is_none_or(is_passing);
+    if copy.is_awake() && !(fate == Fate::Continue && is_sound) {
+        shared.notebook.set(lane, None)?;
+    }
+    ended.map(|()| fate)
 }
 
 /// Acts on every change of role and every piece of news, until Raft fails.
 async fn steer(shared: &Arc<Shared>, copy: &LaneCopy) -> io::Result<()> {
-    let raft = loop {
-        if let Some(raft) = copy.raft() {
-            break raft;
-        }
-        _ = tokio::time::timeout(CALM_TICK, copy.poke.notified()).await;
-    };
+    let raft = start::until_awake(shared, copy).await?;
     let (mut changes, mut news) = (raft.server_metrics(), shared.heartbeats.news.subscribe());
     let mut keeper = Keeper::default();
     loop {

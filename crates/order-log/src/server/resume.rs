@@ -368,6 +368,9 @@ fn is_lost(node: &Node, reports: &Reports) -> bool {
 /// Gives the highest term that any has seen.
 async fn quiesce(shared: &Shared, copy: &LaneCopy, reports: &Reports) -> Result<u64, Obstacle> {
     let lane = copy.lane;
+    if let Some(why) = shared.open_ticket() {
+        return Err(Obstacle::Stuck(why));
+    }
     let awake: Vec<_> = reports.iter().filter(|(_, report)| report.awake).collect();
     let others = awake.iter().filter(|(_, report)| report.id != copy.id);
     let retirements = others.map(|(name, report)| {
@@ -407,9 +410,10 @@ async fn found(
 ) -> Result<(), Obstacle> {
     let (leader_id, mut is_founded) = (LeaderId { term, node_id: copy.id }, false);
     let woken = copy.wake_after(shared, || {
-        copy.store.save_vote(Vote { leader_id, committed: false });
+        copy.store.save_vote(Vote { leader_id, committed: false })?;
         write(leader_id);
         is_founded = true;
+        Ok(())
     });
     let raft = woken.await.or_else(passing)?;
     if !is_founded {

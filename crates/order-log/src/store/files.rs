@@ -135,6 +135,14 @@ pub(super) fn purge(wal: &mut Wal, last: LogId) -> io::Result<()> {
     Ok(())
 }
 
+/// The end of what has been written. A snapshot is acknowledged before the purge that follows it.
+pub(super) fn end(wal: &Wal) -> Option<LogId> {
+    let state = wal.log_state();
+    let snapshot = state.user_data.as_ref().and_then(|it| it.0.snapshot.0.last_log_id);
+    let ends = snapshot.into_iter().chain(state.last().map(|last| last.0));
+    ends.max_by_key(|last| last.index)
+}
+
 /// Oldest first.
 fn segments(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut segments = Vec::new();

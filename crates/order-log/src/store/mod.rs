@@ -7,6 +7,7 @@
 
 pub(crate) mod files;
 mod memory;
+mod proof;
 mod raft_storage;
 #[cfg(test)]
 mod replaced_tail_tests;
@@ -28,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::files::{Stored, Summary, Wal};
 use self::memory::Memory;
+use self::proof::Pen;
 pub(crate) use self::raft_storage::RaftStorage;
 use crate::raft::{Command, Entry, LogId, Snapshot, Vote, end_of, record_bytes};
 use crate::wire::frame::{BATCH_BYTES, invalid};
@@ -41,7 +43,8 @@ type Then = Box<dyn FnOnce() + Send>;
 enum Change {
     Append(Vec<Entry>, Then),
     Vote(Vote),
-    Truncate(u64),
+    /// Keeps the entries up to this one.
+    Truncate(Option<LogId>),
     Purge(LogId),
     Snapshot(Snapshot, Option<LogId>),
     Then(Then),
@@ -57,6 +60,7 @@ pub(crate) struct Store {
     /// While this is set, trims also free the last segment, without waiting for it to fill.
     pub is_short_of_room: AtomicBool,
     appended: Notify,
+    pen: Mutex<Option<Pen>>,
     state: Mutex<State>,
     wal: RwLock<Option<Wal>>,
 }
@@ -124,9 +128,9 @@ impl Store {
             failure: None,
         });
         let (closed, wal) = (CancellationToken::new(), RwLock::new(Some(wal)));
-        let (is_short_of_room, appended) = Default::default();
+        let (is_short_of_room, appended, pen) = Default::default();
         let store =
-            Arc::new(Store { disk, damage, closed, is_short_of_room, appended, state, wal });
+            Arc::new(Store { disk, damage, closed, is_short_of_room, appended, pen, state, wal });
         let (writer, dir) = (store.clone(), dir.to_owned());
         std::thread::Builder::new().name("log-writer".to_owned()).spawn(move || {
             let _closed = writer.closed.clone().drop_guard();
@@ -159,13 +163,15 @@ impl Store {
                 if let Change::Append(entries, _) = &change {
                     bytes += record_bytes(entries);
                 }
+                self.announce(&change)?;
                 waiting.extend(apply(wal, change).map_err(|error| cause_of(wal, error))?);
             }
-            let (wait, disk_bytes) = (files::sync(wal), wal.on_disk_size());
+            let (wait, disk_bytes, end) = (files::sync(wal), wal.on_disk_size(), files::end(wal));
             drop(guard);
             wait.and_then(|wait| wait()).map_err(|error| {
                 cause_of(self.wal.read().as_ref().expect("only this thread closes it"), error)
             })?;
+            self.note_durable(end)?;
             waiting.into_iter().for_each(|then| then());
             if is_trim && self.is_short_of_room.load(Relaxed) {
                 let mut guard = self.wal.write();
@@ -219,17 +225,21 @@ impl Store {
         }
     }
 
-    pub fn save_vote(&self, vote: Vote) {
+    /// The vote is noted at once, and written in its turn.
+    pub fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        self.amend_note(|note| note.vote = Some(vote.leader_id))?;
         let mut state = self.state.lock();
         (state.vote, state.voted_at) = (Some(vote), Instant::now());
         state.queue(Change::Vote(vote));
+        Ok(())
     }
 
     /// Drops the entries from `end` on.
     pub fn truncate(&self, end: u64) {
         let mut state = self.state.lock();
         state.memory.truncate(end);
-        state.queue(Change::Truncate(end));
+        let kept = state.memory.last();
+        state.queue(Change::Truncate(kept));
     }
 
     /// Drops the entries up to `last`, which a snapshot must cover.
@@ -397,7 +407,7 @@ fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
         // An earlier process may have seen this leader elected, which counts as a greater vote.
         Change::Vote(vote) if wal.log_state().vote() >= Some(&Stored(vote)) => return Ok(None),
         Change::Vote(vote) => wal.save_vote(Stored(vote))?,
-        Change::Truncate(end) => wal.truncate(end)?,
+        Change::Truncate(kept) => wal.truncate(end_of(kept))?,
         Change::Purge(last) => return files::purge(wal, last).map(|()| None),
         Change::Snapshot(snapshot, committed) => {
             wal.save_user_data(Some(Stored(Summary::new(snapshot, committed))))?

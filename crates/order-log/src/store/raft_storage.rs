@@ -57,11 +57,12 @@ impl RaftLogStorage<Types> for RaftStorage {
         self.clone()
     }
 
-    /// No id survives a crash, so none can vote twice. Terms must still never repeat. For that it
-    /// is enough that a vote for another is durable before it is granted, and that any vote is
-    /// written before the entries of its term. An election then waits for one fsync, and not four.
+    /// An id survives a crash only with its note, which has the vote at once, so none can vote twice.
+    /// Terms must not repeat when the ids are gone either. For that it is enough that a vote for another
+    /// is durable before it is granted, and that any vote is written before the entries of its term.
+    /// An election then waits for one fsync, and not four.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.store.save_vote(*vote);
+        self.store.save_vote(*vote)?;
         let is_granted = !vote.committed && vote.leader_id.node_id != self.id;
         if is_granted { self.store.synced().await } else { Ok(()) }
     }

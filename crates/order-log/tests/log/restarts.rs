@@ -10,7 +10,7 @@ use crate::harness::{Cluster, Load, Order, PATIENCE, Settings, read_to_end};
 
 /// Commits records that the third server, which is left cut off, does not have. The second's
 /// backup is from before them.
-async fn leave_one_behind(cluster: &Cluster, load: &Load, [_, second, third]: [usize; 3]) {
+pub async fn leave_one_behind(cluster: &Cluster, load: &Load, [_, second, third]: [usize; 3]) {
     cluster.back_up(second).await;
     cluster.isolate(third);
     load.progresses().await;

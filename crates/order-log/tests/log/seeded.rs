@@ -19,18 +19,29 @@ const FAULTS_PER_ROUND: usize = 14;
 
 #[test]
 fn no_committed_record_is_lost_or_changed_and_progress_resumes() {
+    run_seeds(false);
+}
+
+/// Here servers keep their ids through most restarts, and some of those are clean stops.
+#[test]
+fn no_proof_lets_a_committed_record_be_lost_or_changed() {
+    run_seeds(true);
+}
+
+fn run_seeds(has_proofs: bool) {
     let seeds = std::env::var("ORDER_LOG_SEEDS").unwrap_or("0..4".to_owned());
     let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(2).enable_all().build().unwrap().block_on(run(seed));
+        runtime.worker_threads(2).enable_all().build().unwrap().block_on(run(seed, has_proofs));
     }
 }
 
-async fn run(seed: u64) {
+async fn run(seed: u64, has_proofs: bool) {
     let (servers, group_size) = [(3, 3), (4, 3), (3, 3), (6, 5)][seed as usize % 4];
     println!("seed {seed}: {servers} servers in groups of {group_size}");
-    let mut cluster = Cluster::created(servers, group_size, 2, Settings::default()).await;
+    let settings = Settings { has_proofs, ..Settings::default() };
+    let mut cluster = Cluster::created(servers, group_size, 2, settings).await;
     cluster.configured = (0..servers).collect();
     cluster.client = cluster.new_client();
     cluster.random = StdRng::seed_from_u64(seed);
@@ -42,6 +53,9 @@ async fn run(seed: u64) {
     for _ in 0..ROUNDS {
         let mut faults = Faults { random: &mut random, group_size, bad_disks: BTreeSet::new() };
         for _ in 0..FAULTS_PER_ROUND {
+            if has_proofs && faults.random.random_bool(0.3) {
+                faults.stop_cleanly(&mut cluster).await;
+            }
             faults.strike(&mut cluster, &load).await;
             let pause = *[0, 5, 30, 100, 300].choose(faults.random).unwrap();
             sleep(Duration::from_millis(pause)).await;
@@ -59,6 +73,7 @@ async fn run(seed: u64) {
 
 fn mend(cluster: &mut Cluster) {
     cluster.heal();
+    cluster.set_register_up(true);
     cluster.start_all();
     for server in 0..cluster.members.len() {
         cluster.resume(server);
@@ -85,6 +100,27 @@ struct Faults<'a> {
 }
 
 impl Faults<'_> {
+    async fn stop_cleanly(&mut self, cluster: &mut Cluster) {
+        let server = self.random.random_range(0..cluster.members.len());
+        let [backs_up, reboots, is_register_up] =
+            [0.5, 0.5, 0.8].map(|p| self.random.random_bool(p));
+        println!(
+            "  stop, log-{server}: backup {backs_up}, reboot {reboots}, register {is_register_up}"
+        );
+        if cluster.pid(server).is_some() {
+            cluster.resume(server);
+            cluster.stop(server).await;
+        }
+        if backs_up {
+            cluster.back_up(server).await;
+        }
+        if reboots {
+            cluster.lose_power(&[server]);
+        }
+        cluster.set_register_up(is_register_up);
+        cluster.start(server);
+    }
+
     async fn strike(&mut self, cluster: &mut Cluster, load: &Load) {
         let (random, servers) = (&mut *self.random, cluster.members.len());
         let server = random.random_range(0..servers);

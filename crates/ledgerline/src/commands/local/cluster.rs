@@ -232,7 +232,7 @@ impl Cluster {
                     password: files.kafka_password(),
                 }),
             }),
-            order_log: OrderLogConfig { lanes: Some(self.shape.lanes), replication: None },
+            order_log: OrderLogConfig { lanes: Some(self.shape.lanes), ..Default::default() },
             log_servers: self.log_servers.iter().map(LogServer::config).collect(),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,

@@ -4,6 +4,7 @@ pub mod disk;
 mod load;
 mod network;
 mod process;
+mod tickets;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -12,7 +13,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_order_log::{Client, ClientConfig, Lane, LogStatus, Member, Plan, Role};
+use ledgerline_order_log::{Client, ClientConfig, Lane, LogStatus, Member, Plan, Role, notes_path};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::{Pid, Signal, kill_process};
@@ -49,6 +50,7 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     conditions: watch::Sender<Conditions>,
     dir: TempDir,
+    tmpfs: TempDir,
 }
 
 impl Cluster {
@@ -93,6 +95,7 @@ impl Cluster {
             processes: (0..servers).map(|_| None).collect(),
             conditions,
             dir: tempfile::tempdir().unwrap(),
+            tmpfs: tempfile::tempdir_in("/dev/shm").unwrap(),
         };
         (0..servers).for_each(|server| cluster.start(server));
         cluster
@@ -108,6 +111,16 @@ impl Cluster {
 
     pub fn folder(&self, server: usize) -> PathBuf {
         self.dir.path().join(&self.members[server].name)
+    }
+
+    /// The file of the server's notes, which only a loss of power takes.
+    pub fn notes(&self, server: usize) -> PathBuf {
+        notes_path(self.tmpfs.path(), LEDGER, &self.members[server].name)
+    }
+
+    pub fn set_register_up(&self, is_up: bool) {
+        let outage = self.dir.path().join(tickets::OUTAGE);
+        _ = if is_up { fs::remove_file(outage) } else { fs::write(outage, "") };
     }
 
     /// All that the server has logged.
@@ -129,6 +142,7 @@ impl Cluster {
         let launch = process::Launch {
             name: self.members[server].name.clone(),
             dir: self.folder(server),
+            tmpfs: self.tmpfs.path().to_owned(),
             listen: self.addresses[server],
             servers: self.pick(&known),
             settings: self.settings.clone(),
@@ -172,6 +186,7 @@ impl Cluster {
         servers.iter().for_each(|&server| self.pause(server));
         for &server in servers {
             self.kill(server);
+            _ = fs::remove_file(self.notes(server));
             disk::lose_unsynced(&self.folder(server), &mut self.random);
         }
     }

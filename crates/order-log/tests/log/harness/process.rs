@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
 
+use super::tickets::FolderTickets;
 use super::{LEDGER, disk, network};
 
 pub const VARIABLE: &str = "ORDER_LOG_TEST_SERVER";
@@ -29,6 +30,9 @@ pub struct Settings {
     pub names_fsyncs: bool,
     /// No proxies, and real fsyncs.
     pub is_bare: bool,
+    /// Whether servers have a tmpfs and a register of clean stops. Without them, each start is like
+    /// one after a power cut.
+    pub has_proofs: bool,
 }
 
 impl Default for Settings {
@@ -42,6 +46,7 @@ impl Default for Settings {
             fails_to_read_id: false,
             names_fsyncs: false,
             is_bare: false,
+            has_proofs: false,
         }
     }
 }
@@ -50,6 +55,7 @@ impl Default for Settings {
 pub struct Launch {
     pub name: String,
     pub dir: PathBuf,
+    pub tmpfs: PathBuf,
     pub listen: SocketAddrV4,
     pub servers: Vec<Member>,
     pub settings: Settings,
@@ -67,7 +73,7 @@ pub enum Order {
 #[ignore = "the other tests start it"]
 fn server() {
     let Ok(launch) = std::env::var(VARIABLE) else { return };
-    let Launch { name, dir, listen, servers, settings, sync_millis } =
+    let Launch { name, dir, tmpfs, listen, servers, settings, sync_millis } =
         serde_json::from_str(&launch).unwrap();
     let filter = std::env::var("RUST_LOG").unwrap_or("ledgerline_order_log=info".to_owned());
     let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
@@ -105,7 +111,11 @@ fn server() {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(3).enable_all().build().unwrap().block_on(async {
         let (listener, tls) = (TcpListener::bind(listen).await.unwrap(), Tls::default());
-        let config = ServerConfig { ledger: LEDGER, name, dir, listener, servers, tls, tuning };
+        let register = FolderTickets(dir.parent().unwrap().to_owned());
+        let tickets = settings.has_proofs.then(|| Box::new(register) as _);
+        let (ledger, tmpfs) = (LEDGER, settings.has_proofs.then_some(tmpfs));
+        let config =
+            ServerConfig { ledger, name, dir, listener, servers, tls, tuning, tmpfs, tickets };
         let server = Server::start(config).await.unwrap();
         tokio::select! {
             failure = server.failed() => panic!("{failure}"),

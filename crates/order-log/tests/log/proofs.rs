@@ -1,0 +1,258 @@
+//! A server that can prove its disk whole keeps its vote through a restart, and no other does.
+
+use std::fs;
+use std::time::Duration;
+
+use ledgerline_order_log::ServerReport;
+use tokio::time::sleep;
+
+use crate::harness::{A_WHILE, Cluster, Load, Order, PATIENCE, Settings, disk};
+use crate::restarts::leave_one_behind;
+
+async fn with_proofs(servers: usize, lanes: u16) -> Cluster {
+    let settings = Settings { has_proofs: true, ..Settings::default() };
+    Cluster::created(servers, servers, lanes, settings).await
+}
+
+async fn timeline(cluster: &Cluster) -> u64 {
+    cluster.client.history(0).await.timeline()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_server_dead_the_others_can_be_killed_in_turn_or_together() {
+    let mut cluster = with_proofs(3, 2).await;
+    let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
+    cluster.lose_power(&[2]);
+    // Slow disks leave writes half done at each kill, and leaders' entries on followers only.
+    cluster.sync_millis = 30;
+    for killed in [&[0][..], &[1], &[0, 1], &[1], &[0], &[0, 1]] {
+        load.progresses().await;
+        killed.iter().for_each(|&server| cluster.kill(server));
+        killed.iter().for_each(|&server| cluster.start(server));
+    }
+    load.progresses().await;
+    cluster.start(2);
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clean_stop_outlasts_a_reboot_and_needs_no_register_without_one() {
+    let mut cluster = with_proofs(3, 2).await;
+    let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
+    cluster.lose_power(&[2]);
+    for is_register_up in [true, false, true] {
+        cluster.set_register_up(is_register_up);
+        for server in [0, 1] {
+            load.progresses().await;
+            cluster.stop(server).await;
+            if is_register_up {
+                cluster.lose_power(&[server]);
+            }
+            cluster.start(server);
+        }
+        load.progresses().await;
+    }
+    cluster.start(2);
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_was_full_counts_again_while_another_server_is_dead() {
+    let mut cluster = with_proofs(3, 1).await;
+    let load = Load::start(&cluster).await;
+    cluster.lose_power(&[2]);
+    load.progresses().await;
+    cluster.order(1, Order::Full(true));
+    load.stalls().await;
+    cluster.order(1, Order::Full(false));
+    load.progresses().await;
+    cluster.start(2);
+    load.check(&cluster).await;
+}
+
+#[derive(Clone, Copy, Debug)]
+enum BadDisk {
+    Empty,
+    BackupOfARunningServer,
+    BackupOfAKilledServer,
+    BackupOfACleanStop,
+}
+
+/// The third lacks committed records, and the first is dead. If the second voted, they would be lost.
+async fn makes_no_majority_with_a_server_that_is_behind(bad_disk: BadDisk, reboots: bool) {
+    println!("{bad_disk:?}, with a reboot: {reboots}");
+    let mut cluster = with_proofs(3, 1).await;
+    let load = Load::start(&cluster).await;
+    let [first, second, third] = cluster.roles(0).await;
+    match bad_disk {
+        BadDisk::BackupOfAKilledServer => cluster.kill(second),
+        BadDisk::BackupOfACleanStop => cluster.stop(second).await,
+        _ => {}
+    }
+    cluster.back_up(second).await;
+    cluster.start(second);
+    cluster.isolate(third);
+    load.progresses().await;
+    sleep(Duration::from_millis(200)).await;
+    load.progresses().await;
+    cluster.kill(first);
+    if reboots {
+        cluster.lose_power(&[second]);
+    }
+    match bad_disk {
+        BadDisk::Empty => cluster.wipe(second),
+        _ => cluster.restore(second),
+    }
+    cluster.heal();
+    // The third must not learn from its sockets what it has missed.
+    cluster.cut(first, third);
+    cluster.start(second);
+    load.stalls().await;
+    cluster.until_problem(&format!("waits for log server log-{first}")).await;
+    cluster.heal();
+    cluster.start(first);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_note_proves_no_old_or_empty_disk() {
+    use BadDisk::*;
+    for bad_disk in [BackupOfARunningServer, BackupOfAKilledServer, Empty] {
+        makes_no_majority_with_a_server_that_is_behind(bad_disk, false).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_of_a_clean_stop_does_not_look_clean() {
+    for reboots in [true, false] {
+        makes_no_majority_with_a_server_that_is_behind(BadDisk::BackupOfACleanStop, reboots).await;
+    }
+}
+
+/// The server moves to another machine and goes on, so a note left on the first would be behind.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clean_stop_leaves_no_note_in_tmpfs() {
+    let mut cluster = with_proofs(3, 1).await;
+    cluster.whole().await;
+    assert!(cluster.notes(0).exists());
+    cluster.stop(0).await;
+    assert!(!cluster.notes(0).exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_of_backups_begins_a_new_timeline_so_that_witnesses_are_heard() {
+    let mut cluster = with_proofs(3, 1).await;
+    let first = timeline(&cluster).await;
+    for server in 0..3 {
+        cluster.stop(server).await;
+        cluster.back_up(server).await;
+    }
+    cluster.start_all();
+    let load = Load::start(&cluster).await;
+    load.progresses().await;
+    assert_eq!(timeline(&cluster).await, first);
+    drop(load);
+    (0..3).for_each(|server| cluster.restore(server));
+    cluster.start_all();
+    cluster.whole().await;
+    assert_ne!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_lane_is_founded_while_a_ticket_is_open_and_it_goes_on_once_the_register_is_back() {
+    let mut cluster = with_proofs(3, 1).await;
+    let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
+    for server in 0..3 {
+        cluster.stop(server).await;
+    }
+    cluster.set_register_up(false);
+    cluster.start_all();
+    cluster.until_problem("must confirm its last clean stop").await;
+    load.stalls().await;
+    cluster.set_register_up(true);
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_takes_in_a_server_whose_ticket_is_open() {
+    let mut cluster = with_proofs(3, 1).await;
+    let load = Load::start(&cluster).await;
+    cluster.stop(0).await;
+    cluster.set_register_up(false);
+    cluster.start(0);
+    assert_eq!(cluster.whole().await.problems, [""; 0]);
+    // The notes of the stop come late, and must not take the place of the new id's.
+    cluster.set_register_up(true);
+    while cluster.folder(0).join("stopped").exists() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.lose_power(&[1]);
+    cluster.kill(0);
+    cluster.start(0);
+    load.progresses().await;
+    cluster.start(1);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_disk_or_note_proves_nothing() {
+    for is_note_damaged in [false, true] {
+        let mut cluster = with_proofs(3, 1).await;
+        let load = Load::start(&cluster).await;
+        cluster.kill(2);
+        load.progresses().await;
+        cluster.kill(1);
+        if is_note_damaged {
+            let mut bytes = fs::read(cluster.notes(1)).unwrap();
+            bytes[3] ^= 1;
+            fs::write(cluster.notes(1), bytes).unwrap();
+        } else {
+            cluster.damaged.push(1);
+            disk::damage(&disk::segments(&cluster.folder(1))[0], &mut cluster.random);
+        }
+        cluster.start(1);
+        load.stalls().await;
+        cluster.start(2);
+        load.check(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_proven_servers_take_in_a_third_whose_disk_is_old() {
+    let mut cluster = with_proofs(3, 1).await;
+    let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
+    let roles = cluster.roles(0).await;
+    leave_one_behind(&cluster, &load, roles).await;
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.restore(roles[1]);
+    cluster.heal();
+    cluster.start_all();
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn servers_that_a_recovery_left_out_elect_no_leader_of_their_own() {
+    let mut cluster = with_proofs(3, 1).await;
+    cluster.whole().await;
+    (0..3).for_each(|server| cluster.kill(server));
+    cluster.start(0);
+    cluster.client.recover_accepting_data_loss(PATIENCE).await.unwrap();
+    // They can ask the survivor, but it cannot reach them to end their ids.
+    [1, 2].into_iter().for_each(|server| cluster.refuse(0, server));
+    cluster.start_all();
+    sleep(A_WHILE).await;
+    let leads = |it: &ServerReport| {
+        it.status
+            .iter()
+            .flat_map(|it| &it.lanes)
+            .any(|it| it.leader == Some(it.members[0].name.clone()) || it.counts)
+    };
+    let status = cluster.client.status().await;
+    assert!(!status.servers[1..].iter().any(leads), "{}", crate::harness::brief(&status));
+    cluster.heal();
+    cluster.whole().await;
+}

@@ -230,6 +230,11 @@ class Powered(Stage):
             time.sleep(self.random.uniform(0, stagger_s))
         send(pids := self.pids(processes) + commands(), signal.SIGSTOP)
         await_still(pids)
+        for server in (process for process in processes if process["role"] == "log"):
+            # Its notes in tmpfs go with the power.
+            with suppress(FileNotFoundError):
+                ledger = Path(server["dir"], "ledger-id").read_text().strip()
+                Path(f"/dev/shm/ledgerline-{ledger}-{server['name']}.notes").unlink()
         for disk in (self.disks[name] for name in sorted(disks)):
             loss = self.random.choice(("all unsynced", "all unsynced", "only data", "torn", "torn"))
             if loss == "only data":

@@ -24,6 +24,7 @@ impl Config {
         for server in &mut config.log_servers {
             server.dir = folder.join(&server.dir).components().collect();
         }
+        config.order_log.tmpfs.iter_mut().for_each(|tmpfs| *tmpfs = folder.join(&tmpfs));
         config.security.start_at(&folder);
         let lane_count = config.lanes();
         if let Some(KafkaConfig { tls, sasl, lanes, .. }) = &mut config.kafka {

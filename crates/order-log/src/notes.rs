@@ -68,7 +68,7 @@ struct NotesFile {
 /// The file in `tmpfs` where a log server notes what it has acknowledged. Deleting it has the effect
 /// of a reboot.
 pub fn notes_path(tmpfs: &Path, ledger: u64, server: &str) -> PathBuf {
-    tmpfs.join(format!("ledgerline-{ledger:016x}-{:016x}.notes", xxh3_64(server.as_bytes())))
+    tmpfs.join(format!("ledgerline-{ledger}-{}.notes", server.replace('/', "%2F")))
 }
 
 impl Notebook {

@@ -120,6 +120,11 @@ impl Cluster {
         }
     }
 
+    fn cut_power(&mut self, names: &[&str]) {
+        self.kill(names);
+        names.iter().for_each(|it| ledgerline_local::lose_notes(&self.root.path().join(it), it));
+    }
+
     fn wipe(&mut self, name: &str) {
         self.kill(&[name]);
         fs::remove_dir_all(self.root.path().join(name)).unwrap();
@@ -207,12 +212,12 @@ impl Cluster {
         ledgerline_local::sorted_rows(&self.root.path().join("export"), "entries").len()
     }
 
-    /// With log2 gone, log1 restarts, and the lanes wait.
+    /// With log2 gone, log1 loses power and returns, and the lanes wait.
     fn stall_without_log2(&mut self) {
         self.kill(&["log2"]);
         self.takes_events();
         self.until("only nodes may restart", |it| it.safe_to_restart() == ["node0", "node1"]);
-        self.kill(&["log1"]);
+        self.cut_power(&["log1"]);
         self.start(&["log1"]);
         self.until("status names the way out", |it| {
             it.status()["findings"].to_string().contains("--without log2")
@@ -359,7 +364,7 @@ fn a_server_that_was_given_up_never_votes_again_and_one_of_another_name_takes_it
 #[test]
 fn going_on_without_a_server_is_refused_if_another_has_lost_even_one_lane() {
     let mut cluster = Cluster::serving();
-    cluster.kill(&LOG_SERVERS);
+    cluster.cut_power(&LOG_SERVERS);
     fs::remove_dir_all(cluster.root.path().join("log1/lanes/lane-5")).unwrap();
     cluster.start(&["log0", "log1"]);
     let refusal = cluster.run("order-log recover --without log2").unwrap_err();

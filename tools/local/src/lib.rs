@@ -25,6 +25,8 @@ mod jars;
 #[cfg(feature = "harness")]
 mod ledger;
 mod mend;
+#[cfg(feature = "harness")]
+mod notes;
 mod ports;
 mod process;
 mod secured;
@@ -45,6 +47,8 @@ pub use jars::{JARS_VARIABLE, Jars};
 #[cfg(feature = "harness")]
 pub use ledger::{TestLedger, TestNode, sorted_rows};
 pub use mend::mend_kafka;
+#[cfg(feature = "harness")]
+pub use notes::lose_notes;
 pub use ports::{Ports, port_is_free};
 pub use process::{Process, Reaper};
 pub use secured::KAFKA_USER;

@@ -16,6 +16,8 @@ use crate::ProcessId;
 use crate::calls::{Arguments, Outcome, path_at, real};
 use crate::kernel::{self, kernel};
 
+/// A folder with this in its name passes for a tmpfs, and has room while the disk is full.
+pub const TMPFS_MARK: &str = "in-memory";
 const BLOCK_BYTES: i64 = 4096;
 const DISK_BLOCKS: u64 = 1 << 24;
 
@@ -60,12 +62,13 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
             SYS_write | SYS_writev | SYS_pwrite64 if machine.is_full && descriptor > 2 => {
                 let error = if machine.limits_files { EFBIG } else { ENOSPC };
                 // A file without a name is most likely in memory.
-                return (status_of(descriptor).st_nlink > 0).then_some(Err(error));
+                let is_on_disk = status_of(descriptor).st_nlink > 0
+                    && !path_of(descriptor)?.to_string_lossy().contains(TMPFS_MARK);
+                return is_on_disk.then_some(Err(error));
             }
             SYS_write | SYS_writev | SYS_pwrite64 if descriptor > 2 => {
                 let part = machine.limited_files?;
-                let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
-                return path.to_string_lossy().contains(part).then_some(Err(EFBIG));
+                return path_of(descriptor)?.to_string_lossy().contains(part).then_some(Err(EFBIG));
             }
             // Programs hash their own file, which is slow, and differs from build to build.
             SYS_open if path_at(a) == b"/proc/self/exe" => {
@@ -88,6 +91,9 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
                 let disk = &mut *(b as *mut statfs);
                 *disk = std::mem::zeroed();
                 let free = if machine.is_full && !machine.limits_files { 0 } else { DISK_BLOCKS };
+                if String::from_utf8_lossy(path_at(a)).contains(TMPFS_MARK) {
+                    disk.f_type = TMPFS_MAGIC;
+                }
                 (disk.f_bsize, disk.f_frsize) = (BLOCK_BYTES, BLOCK_BYTES);
                 (disk.f_blocks, disk.f_bfree, disk.f_bavail) = (DISK_BLOCKS, free, free);
             }
@@ -102,6 +108,10 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
         }
     }
     Some(Ok(0))
+}
+
+fn path_of(descriptor: c_int) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()
 }
 
 fn status_of(descriptor: c_int) -> stat {

@@ -32,7 +32,7 @@ mod thread;
 
 use std::time::Duration;
 
-pub use self::disk::{count_as_synced, files_under, lose_unsynced_writes};
+pub use self::disk::{TMPFS_MARK, count_as_synced, files_under, lose_unsynced_writes};
 use self::kernel::{Kernel, TERMINATION, kernel};
 pub use self::network::Cut;
 

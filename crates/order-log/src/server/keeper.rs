@@ -131,7 +131,9 @@ async fn run(shared: &Arc<Shared>, copy: Arc<LaneCopy>) -> io::Result<Fate> {
     copy.close().await;
     let (ended, fate) = (copy.store.take_failure().map_or(ended, Err), *copy.fate.lock());
     // Any other failure may lie in Raft's state, which a new id leaves behind.
-    let is_passing = |error| is_out_of_space(error) || is_shortage(error);
+    let is_passing = |error: &io::Error| {
+        is_out_of_space(error) || is_shortage(error) || error.kind() == io::ErrorKind::FileTooLarge
+    };
     let is_sound = ended.as_ref().err().is_none_or(is_passing);
     if copy.is_awake() && !(fate == Fate::Continue && is_sound) {
         shared.notebook.set(lane, None)?;

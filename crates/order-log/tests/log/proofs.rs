@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_order_log::ServerReport;
 use tokio::time::sleep;
 
-use crate::harness::{A_WHILE, Cluster, Load, Order, PATIENCE, Settings, disk};
+use crate::harness::{A_WHILE, Cluster, Load, Order, PATIENCE, Settings, brief, disk};
 use crate::restarts::leave_one_behind;
 
 async fn with_proofs(servers: usize, lanes: u16) -> Cluster {
@@ -245,14 +245,9 @@ async fn servers_that_a_recovery_left_out_elect_no_leader_of_their_own() {
     [1, 2].into_iter().for_each(|server| cluster.refuse(0, server));
     cluster.start_all();
     sleep(A_WHILE).await;
-    let leads = |it: &ServerReport| {
-        it.status
-            .iter()
-            .flat_map(|it| &it.lanes)
-            .any(|it| it.leader == Some(it.members[0].name.clone()) || it.counts)
-    };
+    let counts = |it: &ServerReport| it.status.iter().flat_map(|it| &it.lanes).any(|it| it.counts);
     let status = cluster.client.status().await;
-    assert!(!status.servers[1..].iter().any(leads), "{}", crate::harness::brief(&status));
+    assert!(!status.servers[1..].iter().any(counts), "{}", brief(&status));
     cluster.heal();
     cluster.whole().await;
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_checkpoints::{CheckpointStore, Deposition, block_on};
 use ledgerline_config::Config;
-use ledgerline_local::{Ports, Process, Reaper};
+use ledgerline_local::{Ports, Process, Reaper, lose_notes};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -92,8 +92,14 @@ impl Cluster {
         names.iter().filter_map(|name| self.process(name)).for_each(|process| process.kill());
     }
 
-    pub fn restart(&self, names: &[&str]) {
+    /// Log servers then cannot prove their disks whole.
+    pub fn cut_power(&self, names: &[&str]) {
         self.kill(names);
+        names.iter().for_each(|name| lose_notes(&self.path(name), name));
+    }
+
+    pub fn reboot(&self, names: &[&str]) {
+        self.cut_power(names);
         self.launch(names);
     }
 

@@ -27,7 +27,7 @@ fn a_node_that_keeps_running_and_has_seen_nothing_that_is_lost_checks_a_resumed_
     let (cluster, [sleeper, sibling]) = (Cluster::start(1), NODES);
     cluster.transfer(sleeper, "first");
     cluster.process(sleeper).unwrap().pause();
-    cluster.kill(&LOGS);
+    cluster.cut_power(&LOGS);
     cluster.back_up("old");
     cluster.launch(&LOGS);
     cluster.give_up(sleeper).unwrap();
@@ -69,7 +69,7 @@ fn a_whole_log_waits_for_kafka_only_until_it_has_been_checked_once() {
     let (cluster, node) = (Cluster::start(1), NODES[0]);
     cluster.transfer(node, "first");
     cluster.signal_broker("-STOP");
-    cluster.restart(&LOGS);
+    cluster.reboot(&LOGS);
     cluster.assert_waits_for_kafka(node);
     cluster.signal_broker("-CONT");
     cluster.transfer(node, "second");

@@ -4,6 +4,7 @@ mod cluster;
 mod exports;
 mod kafka;
 mod nodes;
+mod proofs;
 mod sleepers;
 mod store;
 

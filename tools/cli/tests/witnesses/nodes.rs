@@ -37,7 +37,7 @@ fn a_node_that_returns_after_the_restored_log_has_grown_and_been_trimmed_still_h
     (0..60).for_each(|round| cluster.transfer(wiped, &format!("other-{round}")));
     cluster.trim(wiped);
     // A second resumption must not make it forget the first.
-    cluster.restart(&LOGS);
+    cluster.reboot(&LOGS);
     cluster.transfer(wiped, "resumed");
     assert_says(&cluster.start_and_halt(late), "which node node-0-1 shows");
 
@@ -161,18 +161,18 @@ fn a_whole_log_waits_for_a_dead_replica_until_that_returns_or_is_given_up() {
         cluster.transfer(dead, round);
         eventually("it reads", || matches!(cluster.deposition(dead), Deposition::Reading(_)));
         cluster.kill(&[dead]);
-        cluster.restart(&LOGS);
+        cluster.reboot(&LOGS);
         cluster.assert_waits(node, &format!("--without {dead}"));
     };
     lose_replica("first");
     assert_says(&cluster.give_up(node).unwrap_err(), "still runs");
     // The two replicas must meet in the same timeline.
-    cluster.restart(&LOGS);
+    cluster.reboot(&LOGS);
     cluster.launch(&[dead]);
     lose_replica("second");
     cluster.give_up(dead).unwrap();
     cluster.transfer(node, "third");
-    cluster.restart(&LOGS);
+    cluster.reboot(&LOGS);
     cluster.transfer(node, "fourth");
     cluster.launch(&[dead]);
     lose_replica("fifth");
@@ -190,7 +190,7 @@ fn a_whole_log_does_not_wait_for_a_replica_that_has_stopped_cleanly() {
         cluster.process(stopped).unwrap().stop(PATIENCE);
         matches!(cluster.deposition(stopped), Deposition::Idle(read) if !read.is_empty())
     });
-    cluster.restart(&LOGS);
+    cluster.reboot(&LOGS);
     cluster.transfer(node, "second");
 }
 
@@ -205,14 +205,14 @@ fn a_log_that_lacks_nothing_resumes_by_itself_whatever_became_of_the_nodes_notes
     torn[17] ^= 1;
     for (round, bytes) in [&old[..], &torn, &old[..20], &[0; 4096]].into_iter().enumerate() {
         cluster.transfer(NODES[0], &format!("round-{round}"));
-        cluster.kill(&everybody);
+        cluster.cut_power(&everybody);
         fs::write(&note, bytes).unwrap();
         cluster.launch(&everybody);
     }
     NODES.iter().for_each(|node| cluster.transfer(node, node));
 
     // The resumption after this backup is lost, but no record is.
-    cluster.kill(&everybody);
+    cluster.cut_power(&everybody);
     cluster.back_up("whole");
     cluster.launch(&LOGS);
     eventually("it has resumed", || cluster.status()["lanes"][0]["leader"].is_string());

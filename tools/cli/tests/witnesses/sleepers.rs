@@ -10,7 +10,7 @@ fn go_on_without(cluster: &Cluster, sleeper: &str, other: &str) {
     cluster.transfer(sleeper, "first");
     cluster.process(sleeper).unwrap().pause();
     // New processes have no connection to the sleeper, so nothing waits in its sockets.
-    cluster.restart(&[&LOGS[..], &[other]].concat());
+    cluster.reboot(&[&LOGS[..], &[other]].concat());
     cluster.give_up(sleeper).unwrap();
     cluster.transfer(other, "second");
 }

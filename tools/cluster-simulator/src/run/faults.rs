@@ -218,7 +218,6 @@ impl World {
             Fault::FullDisk => {
                 self.witness.say(format_args!("=== the disk of {} is full", self.name_of(any)));
                 self.machines[any].fillings += 1;
-                self.machines[any].starts += 1;
                 let limits_files = self.dice.one_in(2);
                 os::with_machine(any_id, |it| (it.is_full, it.limits_files) = (true, limits_files));
                 remedies.push(Remedy::MakeRoom(any));
@@ -301,6 +300,9 @@ impl World {
             Role::Node(_) => self.scenario.log_servers > 0,
             Role::LogServer(number) => self.scenario.log_servers == 3 && number == 0,
         };
+        if cuts_power {
+            machine.lose_memory();
+        }
         if cuts_power && os::lose_unsynced_writes(&disk) > 0 {
             self.witness.note("unsynced writes lost");
         }
@@ -308,11 +310,13 @@ impl World {
             0 if may_lose_disk => {
                 replace_folder(&disk, Path::new("nothing"));
                 machine.has_lost_disk = true;
+                machine.doubts += 1;
                 "disks emptied"
             }
             1 | 2 if may_lose_disk && old_disk.exists() => {
                 replace_folder(&disk, &old_disk);
                 machine.has_lost_disk = true;
+                machine.doubts += 1;
                 "old disks"
             }
             3 if may_lose_disk && machine.is_node() => {
@@ -348,9 +352,10 @@ impl World {
         });
     }
 
-    fn ask_to_stop(&mut self, index: usize) -> Remedy {
+    pub(super) fn ask_to_stop(&mut self, index: usize) -> Remedy {
         self.witness.say(format_args!("=== {} is asked to stop", self.name_of(index)));
         self.machines[index].downs += 1;
+        self.machines[index].doubts += 1;
         if let Some(process) = &mut self.machines[index].process {
             process.is_asked_to_end = true;
             os::terminate(process.id);

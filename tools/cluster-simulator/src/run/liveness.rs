@@ -17,7 +17,7 @@ use super::faults::Remedy;
 use super::machines::Role;
 use super::scenario::Scenario;
 use super::story::{describe, log_servers_left, reach, say, weather_storm, work_left};
-use super::{World, operator, world};
+use super::{World, operator, proofs, world};
 
 /// Machines are named by their place in `World::machines`.
 struct Cast {
@@ -34,7 +34,7 @@ struct Fates {
 /// Takes the place of a run's first two steps.
 pub async fn survive(scenario: &'static Scenario) {
     // A new order log is created only once every log server is there.
-    reach("creating the order log", log_servers_left).await;
+    reach("creating the order log", async || log_servers_left(&[]).await).await;
     let Cast { nodes, log_servers } = world(World::draw_cast);
     // One peer that is awake, or only half dead, can tell the rest what they have missed. So in a
     // harsh run every survivor sleeps through many checkpoints, and all others then die.
@@ -100,7 +100,7 @@ pub async fn survive(scenario: &'static Scenario) {
         world(|world| world.apply_all(remedies));
     }
     regain_majority(&log_servers, loss).await;
-    tokio::spawn(operator::go_on_without_replicas(nodes.doomed.clone()));
+    let giving_up = tokio::spawn(operator::go_on_without_replicas(nodes.doomed.clone()));
     // A lane that has resumed needs Kafka once, as a witness, and after that no longer.
     if is_kafka_lost && world(|world| world.has_resumed()) {
         world(|world| world.apply_all(std::mem::take(&mut kafka)));
@@ -116,9 +116,14 @@ pub async fn survive(scenario: &'static Scenario) {
 
     // One that was only cut off may have helped so far.
     say("the doomed machines die");
-    let doomed = nodes.doomed.into_iter().chain(log_servers.doomed);
+    let doomed = nodes.doomed.into_iter().chain(log_servers.doomed.clone());
     world(|world| doomed.for_each(|index| _ = world.crash(index, true)));
     expect_answers().await;
+
+    giving_up.abort();
+    let kafka = world(|world| if is_kafka_lost { world.lose_kafka() } else { Vec::new() });
+    proofs::restart_log_servers(&log_servers.doomed, expect_answers).await;
+    world(|world| world.apply_all(kafka));
 }
 
 fn later<T: Send + 'static>(
@@ -133,18 +138,18 @@ fn later<T: Send + 'static>(
 
 /// What became of the log servers when the doomed ones were lost.
 struct Loss {
-    /// How often the survivors had started, if each of them counted toward its lanes' majorities then.
+    /// The doubts about the survivors so far, if each of them counted toward its lanes' majorities then.
     counting: Option<Vec<u32>>,
     remedies: Vec<Remedy>,
 }
 
 async fn lose_log_servers(Fates { survivors, doomed }: &Fates) -> Loss {
-    let mut counting = world(|world| world.starts_of(survivors));
+    let mut counting = world(|world| world.doubts_of(survivors));
     for &index in survivors {
         let (starts, role) = world(|it| (it.machines[index].starts, it.machines[index].role));
         let probe = world(|world| world.request(Method::GET, role, "/readyz"));
-        // A first process has counted from the start, also if it sleeps now.
-        if starts > 1 && success_of(probe).await.is_none() {
+        // A first process has counted from the start, also if it sleeps now. So has one with proofs.
+        if starts > 1 && world(|world| world.has_doubts()) && success_of(probe).await.is_none() {
             counting = None;
         }
     }
@@ -155,11 +160,11 @@ async fn lose_log_servers(Fates { survivors, doomed }: &Fates) -> Loss {
     Loss { counting, remedies }
 }
 
-/// A log server that has restarted counts only once a majority has taken it in. If the survivors
+/// A log server without proofs counts only once a majority has taken it in. If the survivors
 /// are therefore no majority, this does what guarantee 7 then asks for. Otherwise they get no help.
 async fn regain_majority(fates: &Fates, Loss { counting, remedies }: Loss) {
     let is_majority =
-        counting.is_some() && counting == world(|world| world.starts_of(&fates.survivors));
+        counting.is_some() && counting == world(|world| world.doubts_of(&fates.survivors));
     if fates.doomed.is_empty() {
         return;
     } else if is_majority {
@@ -176,7 +181,7 @@ async fn regain_majority(fates: &Fates, Loss { counting, remedies }: Loss) {
         fates.doomed.iter().for_each(|&index| world.machines[index].is_doomed = false);
         world.apply_all(remedies);
     });
-    reach("the log servers' return", log_servers_left).await;
+    reach("the log servers' return", async || log_servers_left(&[]).await).await;
     lose_log_servers(fates).await;
 }
 
@@ -199,7 +204,7 @@ async fn go_on_without(doomed: &[usize], remedies: Vec<Remedy>) {
 }
 
 /// A posted event needs no result, as its client may give up. So this posts until one gets one.
-async fn expect_answers() {
+pub async fn expect_answers() {
     let first = world(|world| world.history.next_id());
     let has_answer = move |world: &mut World| {
         let mut posted = world.clients.requests.iter().map(|request| request.ids.start);
@@ -256,14 +261,13 @@ impl World {
         }
     }
 
-    /// How often each machine has started, if each has a process that is not about to start over.
-    fn starts_of(&mut self, machines: &[usize]) -> Option<Vec<u32>> {
-        let starts_of = |&index: &usize| {
-            self.check_ending(index);
+    /// The doubts about each machine so far, unless one is down or stopping and there are any.
+    fn doubts_of(&self, machines: &[usize]) -> Option<Vec<u32>> {
+        let doubts_of = |&index: &usize| {
             let machine = &self.machines[index];
             let runs = machine.process.as_ref().is_some_and(|it| !it.is_asked_to_end);
-            (runs && machine.fillings == 0).then_some(machine.starts)
+            (runs || !self.has_doubts()).then_some(machine.doubts)
         };
-        machines.iter().map(starts_of).collect()
+        machines.iter().map(doubts_of).collect()
     }
 }

@@ -14,6 +14,7 @@ use ledgerline_simulated_os::{self as os, MachineId, ProcessId};
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{Dice, millis};
 
+use super::disks::replace_folder;
 use super::scenario::{Scenario, Shape};
 use super::{World, address, kafka, object_store, world};
 
@@ -52,9 +53,11 @@ pub struct Machine {
     pub has_lost_disk: bool,
     /// Whether it is lost for good, so that nothing is expected of it.
     pub is_doomed: bool,
-    /// How often a process has started, or its disk has filled. A log server opens a copy whose write
-    /// has failed as it does at a start, so that the copy must be taken in again.
+    /// How often a process has started.
     pub starts: u32,
+    /// How often a log server here may have lost its proofs: in a power cut, with its disk, or in a
+    /// clean stop that a storm could disturb.
+    pub doubts: u32,
 }
 
 pub struct Process {
@@ -106,6 +109,7 @@ impl Machine {
             has_lost_disk: false,
             is_doomed: false,
             starts: 0,
+            doubts: 0,
         }
     }
 
@@ -115,6 +119,10 @@ impl Machine {
 
     pub fn disk(&self) -> PathBuf {
         format!("machine-{}", self.id).into()
+    }
+
+    pub fn tmpfs(&self) -> PathBuf {
+        self.disk().with_extension(os::TMPFS_MARK)
     }
 
     /// Where a copy of its disk is kept, to come back to.
@@ -243,6 +251,10 @@ impl World {
             return;
         };
         let role = machine.role;
+        // No backup looks more trustworthy than that of a clean stop.
+        if process.is_asked_to_end && role == Role::LogServer(0) {
+            replace_folder(&machine.old_disk(), &machine.disk());
+        }
         let waits_for_room = machine.is_node() && self.scenario.log_servers > 0;
         let may_retire = machine.is_node()
             && self.scenario.shapes.iter().any(|shape| !shape.nodes().any(|it| it == role));
@@ -264,7 +276,8 @@ impl World {
 
     fn start_process(&mut self, index: usize) {
         let (scenario, witness, machine) = (self.scenario, self.witness, &mut self.machines[index]);
-        let (role, disk) = (machine.role, machine.disk());
+        let (role, disk, tmpfs) = (machine.role, machine.disk(), machine.tmpfs());
+        std::fs::create_dir_all(&tmpfs).expect("a simulated tmpfs can be written");
         // A node's file may be of any layout that it has had by now, or else of its first.
         let lists = |shape: &&Shape| !machine.is_node() || shape.nodes().any(|it| it == role);
         let (so_far, later) = scenario.shapes.split_at(self.configuration + 1);
@@ -279,7 +292,8 @@ impl World {
             witness.watch_process(&name);
             let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
             let runtime = runtime.expect("a runtime starts");
-            let config = scenario.config(shape, tuning, &disk);
+            let mut config = scenario.config(shape, tuning, &disk);
+            config.order_log.tmpfs = Some(tmpfs);
             let ended = runtime.block_on(serve(scenario, config, role));
             runtime.shutdown_background();
             witness.say(format_args!("=== {name} ends with {ended:?}"));

@@ -11,6 +11,7 @@ mod machines;
 mod object_store;
 mod operator;
 mod posting;
+mod proofs;
 mod scenario;
 mod story;
 mod witness;

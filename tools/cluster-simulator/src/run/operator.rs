@@ -164,6 +164,7 @@ async fn add_lanes(
     if next.layout.lanes <= running.layout.lanes_ever() {
         return Ok(());
     }
+    world(World::doubt_log_servers);
     let add = async {
         let store = CheckpointStore::open(&config.checkpoints)?;
         order::add_lanes(config, &store, running, &next.layout).await?;
@@ -209,7 +210,7 @@ pub async fn go_on_without_replicas(lost: Vec<usize>) {
 impl World {
     /// Whether any lane has begun a new timeline.
     pub(super) fn has_resumed(&self) -> bool {
-        ["order logs resumed", "log servers given up"].iter().any(|it| self.witness.has_noted(it))
+        [super::proofs::RESUMED, "log servers given up"].iter().any(|it| self.witness.has_noted(it))
     }
 
     /// A node that misses this finds out by itself, later.

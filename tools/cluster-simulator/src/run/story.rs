@@ -21,7 +21,7 @@ use super::machines::{self, Role};
 use super::operator::{self, status_of};
 use super::posting::{MOST_SKEW, outwait_listeners};
 use super::scenario::Scenario;
-use super::{World, audit, kafka, liveness, object_store, world};
+use super::{World, audit, kafka, liveness, object_store, proofs, world};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(100);
@@ -54,6 +54,8 @@ pub async fn tell() {
     // Some storms strike a ledger that is starting for the first time.
     if scenario.flaw.is_some() || !world(|world| world.dice.one_in(5)) {
         reach("starting", catching_up_left).await;
+    } else if !scenario.tests_liveness {
+        world(World::doubt_log_servers);
     }
     if scenario.flaw.is_some() {
         return expect_halt().await;
@@ -65,6 +67,7 @@ pub async fn tell() {
         do_without_replicas(scenario).await;
     }
     finish(scenario).await;
+    world(|world| world.check_foundings());
     audit::check(scenario).await;
 }
 
@@ -93,16 +96,19 @@ pub async fn weather_storm(scenario: &'static Scenario) {
 
 async fn do_without_replicas(scenario: &'static Scenario) {
     // A log server that has restarted counts only once it has caught up.
-    reach("the log servers' return", log_servers_left).await;
+    reach("the log servers' return", async || log_servers_left(&[]).await).await;
     let (lost, remedies) =
         world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Default::default() });
-    let giving_up = tokio::spawn(operator::go_on_without_replicas(lost));
+    let giving_up = tokio::spawn(operator::go_on_without_replicas(lost.clone()));
     world(|world| world.plan_traffic(scenario.storm_events / 4, scenario.storm / 4));
     reach("finishing with the replicas that are left", work_left).await;
     world(|world| world.plan_traffic(scenario.lull.as_secs(), scenario.lull));
     sleep(scenario.lull).await;
 
     giving_up.abort();
+    if scenario.log_servers > 0 && !lost.is_empty() && world(|world| world.dice.one_in(3)) {
+        proofs::restart_log_servers(&lost, liveness::expect_answers).await;
+    }
     say("every replica is back");
     world(|world| {
         world.apply_all(remedies);
@@ -115,7 +121,7 @@ async fn do_without_replicas(scenario: &'static Scenario) {
 }
 
 async fn finish(scenario: &'static Scenario) {
-    reach("catching up", async || catching_up_left().await + log_servers_left().await).await;
+    reach("catching up", async || catching_up_left().await + log_servers_left(&[]).await).await;
     world(|world| world.plan_traffic(scenario.storm_events / 10, millis(100)));
     reach("the last traffic", work_left).await;
     if scenario.lifetime.is_none() {
@@ -220,13 +226,14 @@ pub async fn work_left() -> u64 {
     })
 }
 
-pub async fn log_servers_left() -> u64 {
+/// Log servers come first among the machines, so `spared` names them by their numbers too.
+pub async fn log_servers_left(spared: &[usize]) -> u64 {
     // A new order log is created only once every log server is there.
     let mut left = world(|world| {
         u64::from(world.scenario.log_servers > 0 && !world.bucket.objects.contains_key(CREATED))
     });
-    let servers = (0..world(|world| world.scenario.log_servers) as u16).map(Role::LogServer);
-    for role in servers.filter(is_expected) {
+    let servers = (0..world(|world| world.scenario.log_servers)).filter(|it| !spared.contains(it));
+    for role in servers.map(|it| Role::LogServer(it as u16)).filter(is_expected) {
         let request = world(|world| world.request(Method::GET, role, "/readyz"));
         left += u64::from(success_of(request).await.is_none());
     }

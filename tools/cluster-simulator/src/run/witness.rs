@@ -20,7 +20,7 @@ use crate::seeds::{REPORT_FILE, Report};
 const EPOCH_FIELD: &str = "trace";
 const LINE_CHARACTERS: usize = 400;
 /// Lines of the log that show a rare path being taken, and the name that each is counted under.
-const RARE_PATHS: [(&str, &str); 28] = [
+const RARE_PATHS: [(&str, &str); 30] = [
     ("a table becomes resident", "tables made resident"),
     ("a resident table was evicted", "resident tables evicted"),
     ("forgetting rows from after", "rows from after a checkpoint"),
@@ -45,7 +45,9 @@ const RARE_PATHS: [(&str, &str); 28] = [
     ("was removed from the layout", "nodes retired"),
     ("the leader is silent", "elections"),
     ("changing the membership", "log memberships changed"),
-    ("all members run", "order logs resumed"),
+    ("all members run", super::proofs::RESUMED),
+    ("and keeps its vote", "log copies proven"),
+    ("has been used already", "tickets refused"),
     ("this copy is damaged", "log copies damaged"),
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),
@@ -104,6 +106,10 @@ impl Witness {
 
     pub fn has_noted(&self, what: &str) -> bool {
         self.seen().coverage.0.contains_key(what)
+    }
+
+    pub fn count(&self, what: &str) -> u64 {
+        self.seen().coverage.0.get(what).copied().unwrap_or(0)
     }
 
     pub fn newest_epoch(&self) -> Epoch {

@@ -234,6 +234,10 @@ impl Cluster {
         self.conditions.send_modify(|now| _ = now.cut.insert((from, to)));
     }
 
+    pub fn refuse(&self, from: usize, to: usize) {
+        self.conditions.send_modify(|now| _ = now.refused.insert((from, to)));
+    }
+
     /// Cuts the server off from the other servers and from the clients.
     pub fn isolate(&self, server: usize) {
         for other in (0..self.members.len()).chain([CLIENTS]) {

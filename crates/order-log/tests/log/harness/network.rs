@@ -37,6 +37,8 @@ unsafe extern "C" fn connect(fd: c_int, to: *const sockaddr, length: socklen_t) 
 pub struct Conditions {
     /// Nothing passes from the first to the second, not even the end of a connection.
     pub cut: BTreeSet<(usize, usize)>,
+    /// The first cannot dial the second, which can still dial the first.
+    pub refused: BTreeSet<(usize, usize)>,
     /// Added to all that a server sends.
     pub delay: BTreeMap<usize, Duration>,
 }
@@ -55,7 +57,9 @@ pub async fn proxy(
         let mut conditions = conditions.clone();
         tokio::spawn(async move {
             let is_open = |now: &Conditions| {
-                !now.cut.contains(&(from, server)) && !now.cut.contains(&(server, from))
+                !now.cut.contains(&(from, server))
+                    && !now.cut.contains(&(server, from))
+                    && !now.refused.contains(&(from, server))
             };
             _ = conditions.wait_for(is_open).await;
             let Ok(listener) = TcpStream::connect(address).await else { return };

@@ -47,6 +47,7 @@ impl Operator<'_> {
         self.expect_service(&format!("without {}", all[0]))?;
         let restarted = &all[1..self.random.random_range(2..=LOG_SERVERS)];
         self.stage.act(Act::Kill, restarted)?;
+        self.stage.lose_notes();
         self.start_and_await_life(restarted)?;
         let go_on = ["order-log", "recover", "--without", &all[0]];
         let has_successor: bool = self.random.random();

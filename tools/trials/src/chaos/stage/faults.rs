@@ -76,6 +76,9 @@ impl Stage {
                 let synced = self.note_synced(self.shape.unsynced_sources, 0..1_500, random)?;
                 let kafka = [&self.servers.brokers[..], &self.servers.controllers].concat();
                 self.kill_at_once(&kafka, |_| fault == PowerLoss);
+                if fault == PowerLoss {
+                    self.lose_notes();
+                }
                 synced.into_iter().try_for_each(SyncedLengths::lose_the_rest)?;
                 return Ok("all".into());
             }

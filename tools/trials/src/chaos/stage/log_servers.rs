@@ -25,15 +25,24 @@ impl Stage {
             FullLogDisk => process.fill_disk()?,
             KillLogMajority => {
                 self.kill_at_once(&[], |it| it.shard.is_none() && it.name() != name);
+                self.lose_notes();
                 return Ok(format!("all but {name}"));
             }
             KillLogsAndWipeOne => {
                 self.kill_at_once(&[], |it| it.shard.is_none());
+                self.lose_notes();
                 self.log_servers[index].wipe()?;
             }
             _ => self.strike_log_links(fault, &self.log_servers[index]),
         }
         Ok(name)
+    }
+
+    /// Reboots the machines of the log servers that are down, which then cannot prove their disks whole.
+    pub fn lose_notes(&self) {
+        for server in self.log_servers.iter().filter(|it| it.pid().is_none()) {
+            ledgerline_local::lose_notes(&server.dir, server.name());
+        }
     }
 
     fn strike_log_links(&self, fault: Fault, server: &Process) {

@@ -30,11 +30,11 @@ We read the fixes up to openraft `60979c5d9`, raft-log 0.4.10 and chunked-wal 0.
 | raft-log `6e84d2f`: evict by segment | **Worked around.** |
 | openraft `da57e448e`: truncate a shorter tail of a later term | **Worked around.** openraft's own list of ids and its membership go by index, and come out right. A debug build would trip an assertion there. |
 | openraft `6185951eb`: reconcile the log with the snapshot at startup | Votes, truncations and snapshots share one ordered log, so a snapshot is never durable before them. Opening purges up to the snapshot. |
-| openraft `891475533`, `65a496296`: the vote and the log read at startup may not be durable | Opening fsyncs, and no Raft id outlives its process. |
+| openraft `891475533`, `65a496296`: the vote and the log read at startup may not be durable | Opening fsyncs the log before anything reads it. An id that [outlives its process](order-log-proofs.md) takes its vote from its note, and waking waits until that is on disk. |
 | openraft `896affedf`, `20f0c3c39`: entries that do not follow `prev_log_id` | `RaftMessage::is_well_formed` refuses them, and our reader returns a run from the start or nothing. |
 | openraft `729b48758`: a late build replaces a newer snapshot | `Store::save_snapshot` keeps the later one, under one lock. |
 | openraft `184a90254`: a conflicting snapshot truncates the committed membership | Only a debug assertion fails. The snapshot covers what is truncated. |
-| openraft `e99529bfe`: a former leader campaigns at its restart | A restarted copy has a new id, and so was never the leader. |
+| openraft `e99529bfe`: a former leader campaigns at its restart | It takes a committed vote, and a store gives every vote back as uncommitted. So a former leader starts as a follower, and our keeper asks for pre-votes. |
 | openraft `8ca365747`, `bae03a47e`: replication spins without progress | It takes a transport that ends its answers early or delivers part of a request. Ours reports an error. |
 | openraft `33e945524`: a success does not end a back-off | It costs a returning follower one back-off, which we cap at 100 ms. |
 | openraft `cce681fdb`: work that became ready waits for the next event | A delay of one tick at most, under 200 ms, and only on a lane with no other traffic. |

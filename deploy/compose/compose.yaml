@@ -22,6 +22,8 @@ x-log-server: &log-server
     - ./ledgerline.toml:/etc/ledgerline/ledgerline.toml:ro
     - store:/var/lib/ledgerline-store
     - order-log:/var/lib/ledgerline
+    # A container's own /dev/shm ends with it, and a server's notes must outlive a crash.
+    - notes:/dev/shm
 
 services:
   # One broker has no follower to forget and no other copy to erase, so it needs neither the mend nor
@@ -84,6 +86,8 @@ services:
     command: node --config /etc/ledgerline/ledgerline.toml --name node-1-1 --listen 0.0.0.0:7070
 
 volumes:
+  notes:
+    driver_opts: { type: tmpfs, device: tmpfs, o: "size=16m,mode=1777" }
   kafka:
   nodes:
   order-log:

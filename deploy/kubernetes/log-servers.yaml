@@ -4,7 +4,7 @@ metadata: { name: ledgerline-log }
 spec:
   serviceName: log
   replicas: 3 # as many as ledgerline.toml lists
-  # After a majority has restarted, none is ready until all run, so they must start together.
+  # After a majority has lost power, none is ready until all run, so they must start together.
   podManagementPolicy: Parallel
   minReadySeconds: 10
   selector:
@@ -13,6 +13,8 @@ spec:
     metadata:
       labels: { app.kubernetes.io/name: ledgerline-log }
     spec:
+      # A server proves its disk whole by notes in the pod's /dev/shm, which outlives a container. To
+      # carry them to the next pod it needs a clean stop, so don't shorten this or force a deletion.
       terminationGracePeriodSeconds: 15
       enableServiceLinks: false
       securityContext:
@@ -73,7 +75,7 @@ spec:
           requests: { storage: 50Gi }
 ---
 # With one log server down at a time, every lane keeps its majority. An evicted server's restart
-# would stop the ledger while another is down, and this budget refuses that eviction.
+# would pause the ledger while another is down, and this budget refuses that eviction.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: { name: ledgerline-log }

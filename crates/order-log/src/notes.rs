@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Lane;
-use crate::raft::{LeaderId, LogId, RaftId};
+use crate::raft::{LeaderId, LogId, NOBODY, RaftId};
 
 /// Every checksum covers it, so a note in another format counts as none.
 const VERSION: u64 = 1;
@@ -35,6 +35,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// What one Raft id has promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Note {
+    /// It is [`NOBODY`] in what a clean stop leaves behind, which proves nothing.
     pub id: RaftId,
     /// The identity of the copy that it runs on.
     pub disk: u64,
@@ -100,11 +101,11 @@ impl Notebook {
     }
 
     pub fn get(&self, lane: Lane) -> Option<Note> {
-        self.0.lock().notes.get(&lane).copied()
+        self.0.lock().notes.get(&lane).copied().filter(|note| note.id != NOBODY)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().notes.is_empty()
+        self.0.lock().notes.values().all(|note| note.id == NOBODY)
     }
 
     /// Replaces or deletes a lane's note. After an error the earlier one may still be there, so the
@@ -115,7 +116,8 @@ impl Notebook {
 
     /// Adds the notes of a clean stop, unless the lane has got further since.
     pub fn adopt(&self, notes: Notes) -> io::Result<()> {
-        let (mut pages, progress) = (self.0.lock(), |note: &Note| (note.vote, note.last));
+        let mut pages = self.0.lock();
+        let progress = |note: &Note| (note.vote, note.last, note.id != NOBODY);
         for (lane, note) in notes {
             if pages.notes.get(&lane).map(progress) < Some(progress(&note)) {
                 pages.set(lane, Some(note))?;
@@ -124,11 +126,16 @@ impl Notebook {
         Ok(())
     }
 
-    /// Removes all notes from tmpfs, so that they may be kept elsewhere.
+    /// Takes the ids out of tmpfs, so that their notes may be kept elsewhere. The rest stays, so that
+    /// this machine adopts no earlier stop, even if the register of tickets is restored too.
     pub fn take(&self) -> io::Result<Notes> {
         let mut pages = self.0.lock();
-        pages.delete_file()?;
-        Ok(std::mem::take(&mut pages.notes))
+        let mut notes = pages.notes.clone();
+        notes.retain(|_, note| note.id != NOBODY);
+        for (&lane, &note) in &notes {
+            pages.set(lane, Some(Note { id: NOBODY, ..note }))?;
+        }
+        Ok(notes)
     }
 
     /// Leaves the file to the next process. Every copy must be closed.

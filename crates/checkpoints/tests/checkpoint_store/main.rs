@@ -11,3 +11,4 @@ mod ledger;
 mod locations;
 mod s3;
 mod sizes;
+mod tickets;

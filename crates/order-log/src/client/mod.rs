@@ -270,7 +270,7 @@ impl Shared {
 fn no_leader(lane: Lane) -> String {
     format!(
         "lane {lane} of the order log has no leader; start its log servers, of which it needs a \
-         majority, and all after a majority has restarted"
+         majority, and all after a majority has lost power"
     )
 }
 

@@ -8,6 +8,8 @@
 pub(crate) mod files;
 mod memory;
 mod proof;
+#[cfg(test)]
+mod proof_tests;
 mod raft_storage;
 #[cfg(test)]
 mod replaced_tail_tests;

@@ -8,16 +8,16 @@ use super::tests::{SEGMENT_BYTES, close};
 use super::*;
 use crate::raft::{LeaderId, record_of};
 
-fn id(term: u64, index: u64) -> LogId {
+pub(super) fn id(term: u64, index: u64) -> LogId {
     LogId::new(LeaderId { term, node_id: term }, index)
 }
 
-fn entry(term: u64, index: u64, bytes: usize) -> Entry {
+pub(super) fn entry(term: u64, index: u64, bytes: usize) -> Entry {
     let record = Command::Record(vec![7; bytes].into());
     Entry { log_id: id(term, index), payload: EntryPayload::Normal(record) }
 }
 
-fn snapshot_at(last: LogId) -> Snapshot {
+pub(super) fn snapshot_at(last: LogId) -> Snapshot {
     let mut snapshot = Snapshot { first: last.index + 1, ..Snapshot::default() };
     snapshot.meta.last_log_id = Some(last);
     snapshot

@@ -133,12 +133,40 @@ async fn a_backup_of_a_clean_stop_does_not_look_clean() {
 
 /// The server moves to another machine and goes on, so a note left on the first would be behind.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_clean_stop_leaves_no_note_in_tmpfs() {
+async fn the_machine_that_a_server_has_left_proves_no_backup_of_its_clean_stop() {
     let mut cluster = with_proofs(3, 1).await;
-    cluster.whole().await;
-    assert!(cluster.notes(0).exists());
+    let load = Load::start(&cluster).await;
+    let first_machine = cluster.notes(1).with_extension("first");
+    cluster.stop(1).await;
+    cluster.back_up(1).await;
+    fs::rename(cluster.notes(1), &first_machine).unwrap();
+    cluster.kill(2);
+    cluster.start(1);
+    load.progresses().await;
+    cluster.restore(1);
+    fs::rename(first_machine, cluster.notes(1)).unwrap();
+    cluster.start(1);
+    load.stalls().await;
+    cluster.start(2);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_that_has_seen_a_later_stop_distrusts_a_backup_though_its_ticket_is_open_again() {
+    let mut cluster = with_proofs(1, 1).await;
+    let first = timeline(&cluster).await;
     cluster.stop(0).await;
-    assert!(!cluster.notes(0).exists());
+    cluster.back_up(0).await;
+    let tickets = cluster.open_tickets();
+    assert_eq!(tickets.len(), 1);
+    cluster.start(0);
+    drop(Load::start(&cluster).await);
+    cluster.stop(0).await;
+    cluster.restore(0);
+    fs::write(&tickets[0], "").unwrap();
+    cluster.start(0);
+    cluster.whole().await;
+    assert_ne!(timeline(&cluster).await, first);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

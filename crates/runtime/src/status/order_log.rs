@@ -158,7 +158,7 @@ pub(super) fn findings(
     let stuck = stuck.map(|lanes| {
         format!(
             "The order log has no leader with a majority in {lanes}, so the ledger waits. Start \
-             every log server: after a majority has restarted, a lane needs all its members once. \
+             every log server: after a majority has lost power, a lane needs all its members once. \
              If one is gone for good, `order-log recover --without NAME` goes on without it; see \
              \"Losing a majority\" in docs/order-log.md."
         )

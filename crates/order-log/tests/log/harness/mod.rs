@@ -118,6 +118,11 @@ impl Cluster {
         notes_path(self.tmpfs.path(), LEDGER, &self.members[server].name)
     }
 
+    pub fn open_tickets(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());
+        files.filter(|path| path.extension().is_some_and(|it| it == "ticket")).collect()
+    }
+
     pub fn set_register_up(&self, is_up: bool) {
         let outage = self.dir.path().join(tickets::OUTAGE);
         _ = if is_up { fs::remove_file(outage) } else { fs::write(outage, "") };

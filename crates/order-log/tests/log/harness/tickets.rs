@@ -18,7 +18,7 @@ impl FolderTickets {
         while self.0.join(OUTAGE).exists() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        self.0.join(ticket.to_string())
+        self.0.join(format!("{ticket}.ticket"))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Checking a replica's lanes against their witnesses: when it starts, and whenever one resumes.
 //!
-//! Log servers cannot tell a restart from disks that were restored from a backup. So a replica neither
+//! Log servers cannot tell a power cut from disks that were restored from a backup. So a replica neither
 //! reads nor appends in a lane's new timeline until the lane has been checked against this node's disk,
 //! the checkpoint store and Kafka, and [every replica](super::replicas) has been heard. A proven loss
 //! halts the ledger, and each node looks for that halt.

@@ -65,7 +65,8 @@ async fn a_disk_that_was_full_counts_again_while_another_server_is_dead() {
     cluster.lose_power(&[2]);
     load.progresses().await;
     cluster.order(1, Order::Full(true));
-    load.stalls().await;
+    let has_failed_twice = |_: &_| cluster.log(1).matches("No space left").count() >= 2;
+    cluster.until("its writes fail", has_failed_twice).await;
     cluster.order(1, Order::Full(false));
     load.progresses().await;
     cluster.start(2);

@@ -94,6 +94,12 @@ impl Heartbeats {
         heard.beat.filter(|_| heard.silence < self.election_timeout)
     }
 
+    /// Whether the peer's connection has failed or timed out. One that is only slow, or has not been
+    /// asked yet, is neither [live](Self::live) nor down.
+    pub fn is_down(self: &Arc<Self>, name: &str, lane: Lane) -> bool {
+        self.heard(name, lane).silence >= RECONNECT_AFTER
+    }
+
     /// The round trip to the nearest peer. It is long only if this server is the slow one.
     pub fn round_trip(&self) -> Duration {
         let watched = self.watched.lock();

@@ -87,14 +87,15 @@ async fn next_change(
     let matched = |id: RaftId| *metrics.replication.as_ref()?.get(&id)?;
     // Four voters in three zones would not bear the loss of one zone. So a group goes between three
     // and five in one step, unless a newcomer is down.
-    let is_answering = |server: &&Member| {
-        let heard = shared.heartbeats.heard(&server.name, copy.lane);
-        heard.has_answered && heard.silence < shared.config.tuning.election_timeout
+    let is_down = |name: &str| shared.heartbeats.is_down(name, copy.lane);
+    let stays = |id| {
+        let is_replaced = || live_id(name_of(id)).is_some_and(|successor| successor != id);
+        is_assigned(id) && (id == copy.id || !(is_down(name_of(id)) || is_replaced()))
     };
     let newcomers = assigned.iter().filter(|it| current.iter().all(|&id| name_of(id) != it.name));
     let grows_by_two = (current.len(), assigned.len()) == (3, 5)
-        && current.iter().all(|&id| is_live(id) && is_assigned(id))
-        && newcomers.filter(is_answering).count() == 2;
+        && current.iter().all(|&id| stays(id))
+        && newcomers.filter(|it| !is_down(&it.name)).count() == 2;
     let joining = if grows_by_two { 2 } else { 1 };
     let leaving = if (current.len(), assigned.len()) == (5, 3) { 2 } else { 1 };
 

@@ -89,6 +89,7 @@ mod sources;
 mod spares;
 mod staging;
 mod tickets;
+pub mod topics;
 mod uploads;
 mod vacancy;
 
@@ -142,6 +143,7 @@ const MANIFESTS: &str = "manifests";
 const PARTS: &str = "parts";
 const LAYERS: &str = "layers";
 const DATA: &str = "data";
+const TOPICS: &str = "topics";
 const PINS: &str = "pins";
 const STAGED: &str = "staged";
 const CONFIGURATIONS: &str = "configurations";

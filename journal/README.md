@@ -54,6 +54,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [naming-a-slow-broker](naming-a-slow-broker.md): three nodes time requests that write nothing, and two must agree.
+- [deleting-sidelining](deleting-sidelining.md): the nodes only name a slow broker, and an operator stops it.
 - [slow-brokers](slow-brokers.md): a slow broker is held out of sync by Kafka's throttles, and fed one fetch at a time; a reassignment lost. `kafka lost-disk` keeps Kafka from electing an empty broker.
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [http-edges-review](http-edges-review.md): what an independent review of HTTP, the order log and the commands found, and what it left.

@@ -76,7 +76,7 @@ After that we ran `chaos` many at a time, with fresh seeds and a few faults deal
 
 ## Slow and sidelined brokers
 
-**The problem.** [Sidelining](../docs/sidelining.md) acts on brokers that are slow but alive, and no test could make one without privileges, except by `strace`.
+**The problem.** Sidelining acts on brokers that are slow but alive, and no test could make one without privileges, except by `strace`.
 `tools/local/src/brakes` (`4ee39b4`) has three ways. A relay in front of each broker delays bytes, and tells a follower's connections by their client id, so that
 replication is slow both ways. A thread freezes and wakes the process. A preloaded library delays fsyncs and nothing else, whereas `strace` slows every system call and
 needs the right to trace. A round that begins with a slow or sidelined broker always has a second fault. Lists of faults without the new ones keep their schedules.
@@ -104,4 +104,4 @@ requests in turn, so Kafka dropped the broker from one partition after another.
 | killed, and nobody was sidelined | nothing lost | nothing lost |
 
 Kafka elects the empty broker, as the last that was in sync, and the others truncate. No client can prevent that, and it is the same whenever a broker is down. So the nodes
-bring the sidelined broker back at once, and [the docs](../docs/sidelining.md#what-two-copies-risk) say how to recover without a loss.
+bring the sidelined broker back at once, and [the docs](../docs/brokers.md#what-two-copies-risk) say how to recover without a loss.

@@ -6,5 +6,5 @@ cd "$(dirname "$0")/.."
 scripts/setup.sh
 # The skipped test stages the election of a replica that is not in sync, which only Kafka 4 can hold.
 LEDGERLINE_KAFKA=3.9 cargo test --release --locked --workspace --no-fail-fast \
-  --test brokers --test kafka_log --test results --test init --test deployment --test local --test secured --test cluster --test sidelining \
+  --test brokers --test kafka_log --test results --test init --test deployment --test local --test secured --test cluster --test lost_disks \
   -- --skip a_deposed_leader_gets_back_in_sync "$@"

@@ -22,7 +22,7 @@ fi
 quick=(checkpointing state_store tables mesh forgery publisher batches transactions versions
   config backpressure hand_over admission embedded_order_log hosts contract parser tutorial reference model load verify)
 # These take longest, and so start first.
-longest=(cluster real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
+longest=(cluster lost_disks real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
   kafka_log divergence log results)
 
 # Cargo runs one test binary at a time, and most spend their time waiting for a last test or two.
@@ -86,13 +86,7 @@ if command -v go >/dev/null; then
 else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
-# These tests tell a slow broker from healthy ones, and brokers that starve for CPU are not healthy.
-# So they have the machine to themselves.
-alone=sidelining status=0
-(RUST_TEST_THREADS=$((($(nproc) + 5) / 6)) run_suites $alone) || status=1
-mapfile -t all < <(printf '%s\n' "${all[@]}" | grep -vx $alone)
 run_suites operations independent "${longest[@]}" power_cuts random_programs doc "${all[@]}" lib bins
 echo "These bugs are still open. The README's known issues describe them."
 checks/known-bugs/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
-((status == 0)) || { echo "FAILED $alone" && exit 1; }
 echo "All checks passed in $SECONDS s."

@@ -26,7 +26,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --versions N        the nodes hold Tallyway as versions 1 to N, for `activate`  [1]
   --unsynced-sources  brokers do not fsync the sources, so a power cut can lose events
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
-  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated  [dedicated=true]
+  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
   --set NAME=VALUE    a setting for Kafka's brokers and controllers; may be repeated
   --untuned-kafka     brokers and controllers run with Kafka's own defaults
   --ports N           the first of the ports  [9000]
@@ -79,14 +79,13 @@ while [[ ${1:-} == --* ]]; do
     --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
     --untuned-kafka) broker_settings+=(--untuned) && shift && continue ;;
     --tune) tuning+=$2$'\n' ;;
-    --kafka) kafka+=$2$'\n' ;;
+    --kafka) [[ $2 == dedicated* ]] && echo "Ignoring $2: brokers are no longer sidelined." >&2 || kafka+=$2$'\n' ;;
     --set) broker_settings+=(--set "$2") ;;
     *) usage && exit 2 ;;
   esac
   shift 2
 done
 (($#)) || { usage && exit 2; }
-[[ $kafka == *dedicated* ]] || kafka+=$'dedicated = true\n'
 export LEDGERLINE_JARS=$jars
 [[ -v controllers ]] || controllers=("${brokers[@]:0:3}")
 [[ -v stores ]] || stores=("${loaders[0]}")

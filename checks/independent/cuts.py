@@ -124,12 +124,6 @@ def with_lost_disks(cluster, _clients, target):
     cluster.do("wipe", [cluster.any("log"), *cluster.one_of_each_shard()])
 
 
-def beside_sideline(cluster, _clients, target):
-    cluster.order("strike", "sideline-broker")
-    time.sleep(cluster.random.uniform(1, 8))
-    strike(cluster, target)
-
-
 def with_bad_broker(act):
     """One broker, each in turn, comes back with an empty or old disk, and is simply started."""
 
@@ -154,7 +148,6 @@ MOMENTS = {
     "@crash": after_crash,
     "@export": then_export,
     "@lost-disk": with_lost_disks,
-    "@sideline": beside_sideline,
     "@empty-broker": with_bad_broker("wipe"),
     "@old-broker": with_bad_broker("restore"),
 }

@@ -90,7 +90,7 @@ def draw_steps(options):
     if not options.embedded:
         targets = targets * 4 + ["ledger", "ledger", "logs", "log-majority", "any", "any", "nodes", "shard", "node", "log"]
         targets += ["store", "nodes-and-store"] * (options.store == "s3") + ["kafka", "two-brokers", "broker"] * bool(options.brokers)
-        moments += ["@lost-disk", "@log-apply"] + ["@lanes"] * 4 + ["@resize"] * 2 + ["@sideline"] * bool(options.brokers)
+        moments += ["@lost-disk", "@log-apply"] + ["@lanes"] * 4 + ["@resize"] * 2
     return [draw.choice(targets) + draw.choice(options.moments or moments) for _ in range(options.draw)]
 
 
@@ -193,7 +193,6 @@ def parse_options():
     parser.add_argument("--lying", nargs="+", default=[], choices=("log", "node", "s3"), help="their fsyncs do nothing, so the check must fail")
     parser.add_argument("--embedded", action="store_true", help="one process, in place of a cluster")
     parser.add_argument("--store", choices=("s3", "folder"), default="folder", help="S3 takes much CPU to start")
-    parser.add_argument("--dedicated", action="store_true", help="the nodes may sideline a broker")
     parser.add_argument("--quick-fencing", action="store_true", help="leaves Kafka's timeouts as they are, which may need idle cores")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     for name, default, meaning in (

@@ -72,7 +72,7 @@ class Powered(Stage):
         self.tuning |= {"checkpoint_interval_ms": options.checkpoint_ms} | dict(line.split("=") for line in options.tune)
         self.processes, self.started, self.ports = [], {}, free_ports()
         self.leaving = []  # Those that the configuration no longer lists.
-        self.disks, self.mounted, self.backed_up, self.sidelined = {}, ExitStack(), set(), None
+        self.disks, self.mounted, self.backed_up = {}, ExitStack(), set()
         self.cuts, self.numbers = Counter(), Counter()
         for name in ("logs", "images", "files"):
             (folder / name).mkdir(parents=True)
@@ -163,7 +163,7 @@ class Powered(Stage):
         if stores:
             text = f'[checkpoints]\nurl = "s3://ledgerline/ledger"\nendpoint = "{self.s3}"\nregion = "local"\nanonymous = true\n'
         if brokers:
-            text += f"[kafka]\nbrokers = {json.dumps(brokers)}\ndedicated = {json.dumps(self.options.dedicated)}\n"
+            text += f"[kafka]\nbrokers = {json.dumps(brokers)}\n"
         text += f"[order_log]\nlanes = {self.lanes}\nreplication = {self.options.copies}\n" + self.tuning_table()
         common = 'name = "{name}"\ndir = "{dir}"\nhttp = "{http}"\n'
         for server in self.every("log"):
@@ -287,18 +287,12 @@ class Powered(Stage):
     def strike(self, fault):
         if fault in ("lose-result-tails", "power-loss", "kill-everything"):
             return self.do("kill", self.processes)
-        if fault == "sideline-broker":
-            broker = self.any("broker")
-            self.command("kafka", "sideline", broker["number"], "--config", self.config)
-            self.sidelined = broker["name"]
-            say("sidelined", self.sidelined)
-            return self.sidelined
         if not (found := re.fullmatch(r"(kill|pause|wipe)-(node|log|broker|nodes|shard)", fault)):
             raise RuntimeError(f"this stage cannot bring about {fault}")
         act, victim = found.groups()
         if victim in ("nodes", "shard"):
             return self.do(act, self.every("node") if victim == "nodes" else self.any_shard())
-        self.do(act, [self.random.choice([process for process in self.every(victim) if process["name"] != self.sidelined])])
+        self.do(act, [self.random.choice(self.every(victim))])
 
     def unasked_stops(self):
         """Describes each process that has ended by itself, unless it has left the ledger as it should."""
@@ -343,9 +337,6 @@ class Powered(Stage):
 
     def up(self):
         self.start_all()
-        if self.sidelined:
-            self.sidelined = None
-            self.insist("kafka", "restore")
         # While a reconfiguration is under way, new processes are not ready. Its step waits for it.
         if not self.leaving and not wait_until(lambda: not self.unready(), PATIENCE_S):
             report = subprocess.run([self.binary, "status", "--config", self.config], capture_output=True, text=True).stdout

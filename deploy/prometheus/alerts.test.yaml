@@ -75,10 +75,6 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="unsynced_transactions",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
-      - series: ledgerline_alert{kind="broker_sidelined",subject="broker 1",job="ledgerline",instance="a"}
-        values: _x6 1x30
-      - series: ledgerline_alert{kind="cannot_sideline",subject="broker 1",job="ledgerline",instance="a"}
-        values: _x6 1x30
       - series: ledgerline_alert{kind="source_not_trimmed",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -89,8 +85,6 @@ tests:
           - { labels: '{alertname="LedgerlineInputAboutToExpire"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsafeTopic"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsyncedTransactions"}', value: 1 }
-          - { labels: '{alertname="LedgerlineBrokerSidelined"}', value: 1 }
-          - { labels: '{alertname="LedgerlineCannotSideline"}', value: 1 }
           - { labels: '{alertname="LedgerlineSourceNotTrimmed"}', value: 1 }
 
   - interval: 1m

@@ -96,22 +96,6 @@ groups:
           summary: "A power cut can undo producers' committed transactions."
           runbook: docs/operations.md#ledgerlineunsyncedtransactions
 
-      - alert: LedgerlineBrokerSidelined
-        expr: max by (job, subject) (ledgerline_alert{kind="broker_sidelined"}) == 1
-        for: 15m
-        labels: { severity: warning }
-        annotations:
-          summary: "A broker has been sidelined for a while, so its partitions have two copies in sync."
-          runbook: docs/operations.md#ledgerlinebrokersidelined
-
-      - alert: LedgerlineCannotSideline
-        expr: max by (job, subject) (ledgerline_alert{kind="cannot_sideline"}) == 1
-        for: 1m
-        labels: { severity: warning }
-        annotations:
-          summary: "A broker is slow, and the nodes cannot sideline it."
-          runbook: docs/operations.md#ledgerlinecannotsideline
-
       - alert: LedgerlineSourceNotTrimmed
         expr: max by (job, subject) (ledgerline_alert{kind="source_not_trimmed"}) == 1
         labels: { severity: warning }
@@ -162,7 +146,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Kafka's {{ $labels.subject }} is slow, and delays every partition that it holds."
-          description: "To take it out of the in-sync replicas, run `ledgerline kafka sideline BROKER --config FILE`."
+          description: "If the other brokers of its partitions are in sync, stop it with `kafka-server-stop.sh` until it is repaired."
           runbook: docs/operations.md#ledgerlineslowbroker
 
       - alert: LedgerlineSplitStore

@@ -68,7 +68,7 @@ Four runs at a time had 12 cores of a 32-core VM, which they shared with builds,
   They refused writes, and `init --start export` failed 11 times with `OffsetNotAvailable`, which names no way out. `kafka restore` brought all replicas back within 9 s.
   The leaders' throttle holds back any replica that is out of sync, and not only the sidelined one, for as long as other partitions have traffic. A running node lifts it, but none can start before `init`.
   A script showed the same stall once, with both other brokers crashed and one of them 30 MB behind, and showed none while a node ran. Its first form, which restarted only one broker, showed none either. Two tries of a second form staged nothing, as Kafka waited for the other broker.
-  [The documents](../../docs/sidelining.md#what-you-can-rely-on) advise `kafka restore` before the nodes stop for long, but at this commit the runbook for starting over does not.
+  The documents advise `kafka restore` before the nodes stop for long, but at this commit the runbook for starting over does not.
 - **43007.** `cluster.py` excuses no lost source record, and its producers give up when a broker forgets what it has acknowledged. The same record was judged again as by `machines.py --power-cuts`.
   That left the five dead producers, and 183 events that "were never sent". Each of those bears a producer's stamp and ran once, so we take them for sends that the dead producers had not yet noted. 43038 and 44012 are the sound form of this run.
 - **What held** did so within the limits that its line states. The times of D51 and D76 were not measured, nor the waits of D36. D63 was not taken to the memory bound, nor D66 through its 12 minutes, and D94 ran without containers. A7 was tried in two of its nine ways.

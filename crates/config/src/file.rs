@@ -65,11 +65,16 @@ fn parse_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<(String, T)> {
     Ok((text, parsed))
 }
 
+const NO_LONGER_DEDICATED: &str = "`dedicated` is gone, as the nodes no longer sideline brokers. \
+    If one may be sidelined now, first run `kafka restore` with the earlier release. Then delete \
+    this line, and run `doctor`, which names any throttle that is left";
+
 /// Where and why parsing failed. The parser's own text quotes the line and the value, and either
 /// could be a secret that was written in the wrong place.
 fn without_values(text: &str, error: &toml::de::Error) -> String {
     let problem = match error.message().rsplit_once(", expected ") {
         Some((found, expected)) if found.starts_with("invalid") => format!("expected {expected}"),
+        Some(("unknown field `dedicated`", _)) => NO_LONGER_DEDICATED.to_owned(),
         _ => error.message().to_owned(),
     };
     let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {

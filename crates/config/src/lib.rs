@@ -88,10 +88,6 @@ pub struct KafkaConfig {
     /// A copy of `lanes` under `[order_log]`, for code that is given only this section.
     #[serde(skip, default = "usual_lanes")]
     pub lanes: u16,
-    /// Says that the brokers serve only this ledger. The nodes then sideline a slow broker by
-    /// themselves, which changes brokers' settings and moves leaders. Otherwise they only name it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub dedicated: bool,
     /// Leaves the placement of new topics to Kafka. Otherwise each lane's sources and results go on
     /// one of several disjoint groups of brokers, so that a slow broker delays only its own group.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

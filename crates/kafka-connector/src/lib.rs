@@ -5,8 +5,8 @@
 
 pub mod brokers;
 mod lag;
+mod lost_disk;
 pub mod results;
-pub mod sideline;
 mod sources;
 mod start;
 mod topics;
@@ -31,9 +31,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::brokers::{Brokers, Timings};
 use self::lag::{Lag, Monitor};
+pub use self::lost_disk::give_up_disks;
 use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
-use self::sideline::{Keeper, Sideliner};
 pub use self::sources::skip_arguments;
 use self::sources::{Coordinators, Landmarks, Sources, Wishes};
 pub use self::start::Start;
@@ -56,7 +56,6 @@ pub struct KafkaLog {
     lag: Arc<Lag>,
     audit: Arc<Audit>,
     trimmer: Arc<Trimmer>,
-    keeper: Arc<Keeper>,
     _tasks: AbortOnDropHandle<()>,
 }
 
@@ -97,10 +96,6 @@ impl KafkaLog {
         let brokers = Arc::new(Brokers::new(&client, &names, bulletins));
         tasks.spawn(brokers.clone().run(identity.layout.clone()));
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
-        let (keeper, sideliner) = (Arc::new(Keeper::default()), Sideliner::new(&client, &names));
-        let role = (config.dedicated, identity.layout.all_nodes().count());
-        tasks.spawn(keeper.clone().run(sideliner, brokers.verdicts(), role));
-        tasks.spawn(keeper.clone().watch_rights(client.clone(), names.clone()));
         let timings = publishing.timings.clone();
         let coordinators = Arc::new(Coordinators::new(&client, config, topics.clone()));
         tasks.spawn(coordinators.clone().run(checkpoint_store.clone()));
@@ -137,7 +132,6 @@ impl KafkaLog {
             lag,
             audit,
             trimmer,
-            keeper,
             _tasks,
         })
     }
@@ -196,7 +190,6 @@ impl KafkaLog {
             self.audit.alerts(),
             self.lag.alerts(),
             self.trimmer.alerts(),
-            self.keeper.alerts(),
             self.wishes.alerts(),
             self.publishing.alerts(),
         ]

@@ -232,7 +232,6 @@ fn a_broker_that_is_out_of_sync_delays_nobody_and_is_named_as_soon_as_it_joins()
     };
     let verdicts = cluster.run(10 * SECOND, slow(Standing::Out));
     assert_eq!(named(&verdicts), NOBODY);
-    assert_eq!(verdicts.last().unwrap().probes_slow, [0].into());
     assert_eq!(named(&cluster.run(1, slow(Standing::Joining))), [(0, Cause::Network)]);
 }
 

@@ -73,7 +73,7 @@ pub use error::{Error, Result};
 pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use landmark::Landmark;
-pub use leaders::{LeaderChanges, ReplicaOrders, swap_others};
+pub use leaders::ReplicaOrders;
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kafka_protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
 use kafka_protocol::messages::describe_topic_partitions_request::{Cursor, TopicRequest};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{
-    ApiVersionsRequest, DescribeLogDirsRequest, DescribeTopicPartitionsRequest, ListOffsetsRequest,
+    ApiVersionsRequest, DescribeTopicPartitionsRequest, ListOffsetsRequest,
 };
 use kafka_protocol::protocol::StrBytes;
 
@@ -127,25 +126,5 @@ impl Connection {
         check(format_args!("broker {}", self.broker()), response.error_code, None)?;
         let mut features = response.finalized_features.iter().filter(|it| it.max_version_level > 0);
         Ok(features.any(|it| &*it.name == "eligible.leader.replicas.version"))
-    }
-
-    /// The bytes on disk of each of these sorted partitions. It needs the right `Describe` on the cluster.
-    pub async fn log_sizes(
-        &self,
-        partitions: &[TopicPartition],
-    ) -> Result<BTreeMap<TopicPartition, i64>> {
-        let topics = partitions.chunk_by(|a, b| a.topic == b.topic).map(|run| {
-            let topic = DescribableLogDirTopic::default().with_topic(topic_name(&run[0].topic));
-            topic.with_partitions(run.iter().map(|it| it.index).collect())
-        });
-        let request = DescribeLogDirsRequest::default().with_topics(Some(topics.collect()));
-        let answer = self.send(&request, Duration::ZERO).await?;
-        check(format!("the disks of broker {}", self.broker()), answer.error_code, None)?;
-        let sizes = answer.results.iter().flat_map(|folder| &folder.topics).flat_map(|topic| {
-            let current = topic.partitions.iter().filter(|it| !it.is_future_key);
-            let name = |index| TopicPartition::new(topic.name.as_str(), index);
-            current.map(move |it| (name(it.partition_index), it.partition_size))
-        });
-        Ok(sizes.collect())
     }
 }

@@ -38,8 +38,6 @@ pub enum Edit {
     Delete,
     /// Adds these items to the end of a list, except those that it has. That is atomic.
     Append(Vec<String>),
-    /// Removes these items from a list. That is atomic too.
-    Subtract(Vec<String>),
 }
 
 /// A broker's settings.
@@ -126,7 +124,6 @@ fn resource(kind: i8, name: &str, edits: &Edits) -> AlterConfigsResource {
             Edit::Set(value) => (0, Some(text(value))),
             Edit::Delete => (1, None),
             Edit::Append(items) => (2, Some(text(&items.join(",")))),
-            Edit::Subtract(items) => (3, Some(text(&items.join(",")))),
         };
         let config = AlterableConfig::default().with_name(text(key));
         config.with_config_operation(operation).with_value(value)

@@ -181,8 +181,6 @@ fn move_here(config: &mut Config, identity: &Identity, folder: &Path) -> Result<
     // A node refuses to start with less, and seldom needs all that it may have.
     let share_mib = (share_bytes >> 20).max(LEAST_MEMORY_MIB);
     config.tuning.memory_mib = Some(share_mib.min(config.memory_bytes() >> 20));
-    // How the brokers look from this machine alone is no reason to sideline one.
-    config.kafka.iter_mut().for_each(|kafka| kafka.dedicated = false);
     // The nodes' own folders are witnesses of the order log, as far as they are on this machine.
     let notes = config.nodes.iter().flat_map(|node| fs::read(node.dir.join(LAST_READ_FILE)));
     let (notes, mut reserved) = (notes.collect::<Vec<_>>().concat(), Vec::new());

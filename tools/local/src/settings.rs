@@ -35,11 +35,6 @@ socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
 replica.socket.receive.buffer.bytes=-1
 
-# A sidelined broker makes one fetch in this many seconds, which must bring that time's records.
-# Its throttle lasts no longer, so this must be three times `replica.lag.time.max.ms`.
-replication.quota.window.num=6
-replica.fetch.max.bytes=2097152
-
 # Results rely on the broker remembering one producer for good.
 producer.id.expiration.ms=2147483647
 producer.id.expiration.check.interval.ms=2147483647

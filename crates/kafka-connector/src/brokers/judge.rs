@@ -46,8 +46,6 @@ pub struct Opinion {
     pub ping_ms: f64,
     /// Of [`Reading::disk_ms`].
     pub disk_ms: Option<f64>,
-    /// Whether its pings are slow, or its disk is while it is out of sync.
-    pub probes_slow: bool,
     /// How it delays writes, if it does.
     pub slow: Option<Slowness>,
 }
@@ -127,11 +125,9 @@ impl Judge {
                 compare(judged, &yardsticks, |it| it.disk_ms),
             ];
             record.add(reading, times_ms, stands_in);
-            let [floor, pings, disk] = &record.scores;
             let opinion = Opinion {
                 ping_ms: record.ping_ms.add(reading.ping_ms),
                 disk_ms: reading.disk_ms.map(|ms| record.disk_ms.add(ms)),
-                probes_slow: floor.is_slow || pings.is_slow || record.is_out && disk.is_slow,
                 slow: record.slowness.filter(|_| reading.standing != Standing::Out),
             };
             opinions.insert(broker, opinion);

@@ -15,14 +15,18 @@ use std::time::Duration;
 use ledgerline_kafka::{BrokerId, Client};
 use ledgerline_protocol::Layout;
 use ledgerline_support::{Alert, BrokerTimes, Bulletins, KafkaTimes};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub use self::judge::{Judge, Opinion};
 pub use self::probe::{Prober, Reading, SLICE, Standing};
 pub(crate) use self::timings::Timings;
 use crate::TopicNames;
+
+/// What an operator can do at once about a slow broker.
+pub const SLOW_BROKER_ADVICE: &str = "If the other brokers of its partitions are in sync, stop it \
+    with `kafka-server-stop.sh` until it is repaired, and writes no longer wait for it";
 
 /// How many nodes probe. A request costs a broker as much as hundreds of records do.
 const PROBERS: usize = 3;
@@ -40,9 +44,6 @@ pub type Opinions = BTreeMap<BrokerId, Opinion>;
 pub struct Verdicts {
     /// The brokers that delay the partitions that they hold. One that is out of sync delays none.
     pub slow: BTreeMap<BrokerId, Slowness>,
-    /// The brokers that answer far more slowly than their peers, even if they are out of sync and so
-    /// delay nobody.
-    pub probes_slow: BTreeSet<BrokerId>,
 }
 
 /// How a broker is slow.
@@ -91,9 +92,6 @@ impl Verdicts {
                     |vote: &&Slowness| votes.iter().filter(|it| it.cause == vote.cause).count();
                 verdicts.slow.extend(votes.iter().max_by_key(seconded).map(|vote| (broker, *vote)));
             }
-            if opinions().filter(|opinion| opinion.probes_slow).count() >= needed {
-                verdicts.probes_slow.insert(broker);
-            }
         }
         verdicts
     }
@@ -119,18 +117,13 @@ pub(crate) struct Brokers {
     client: Client,
     names: TopicNames,
     bulletins: Bulletins,
-    verdicts: watch::Sender<Verdicts>,
+    verdicts: Mutex<Verdicts>,
 }
 
 impl Brokers {
     pub fn new(client: &Client, names: &TopicNames, bulletins: Bulletins) -> Brokers {
         let (client, names) = (client.clone(), names.clone());
         Brokers { client, names, bulletins, verdicts: Default::default() }
-    }
-
-    /// The verdicts, now and as they change.
-    pub fn verdicts(&self) -> watch::Receiver<Verdicts> {
-        self.verdicts.subscribe()
     }
 
     /// Never ends.
@@ -168,7 +161,7 @@ impl Brokers {
     async fn count_votes(&self) {
         loop {
             let _ = timeout(SLICE, self.bulletins.arrival()).await;
-            let (new, old) = (Verdicts::of(&self.opinions()), self.verdicts.borrow().clone());
+            let (new, old) = (Verdicts::of(&self.opinions()), self.verdicts.lock().clone());
             let cause = |it: &Verdicts, broker| it.slow.get(broker).map(|it| it.cause);
             for (broker, slowness) in
                 new.slow.iter().filter(|(it, _)| cause(&old, *it) != cause(&new, *it))
@@ -178,9 +171,7 @@ impl Brokers {
             for broker in old.slow.keys().filter(|it| !new.slow.contains_key(it)) {
                 tracing::info!("broker {broker} no longer delays its partitions");
             }
-            if new != old {
-                self.verdicts.send_replace(new);
-            }
+            *self.verdicts.lock() = new;
         }
     }
 
@@ -190,12 +181,12 @@ impl Brokers {
     }
 
     pub fn alerts(&self) -> Vec<Alert> {
-        self.verdicts.borrow().slow.iter().map(|(broker, it)| alert(*broker, it)).collect()
+        self.verdicts.lock().slow.iter().map(|(broker, it)| alert(*broker, it)).collect()
     }
 
     /// This node's timings, and what the probers have found.
     pub fn report(&self, timings: &Timings) -> KafkaTimes {
-        let (probers, Verdicts { slow, .. }) = (self.opinions(), self.verdicts.borrow().clone());
+        let (probers, Verdicts { slow, .. }) = (self.opinions(), self.verdicts.lock().clone());
         let probed: BTreeSet<_> = probers.iter().flat_map(|opinions| opinions.keys()).collect();
         let probed = probed.into_iter().map(|broker| {
             let opinions = || probers.iter().filter_map(|opinions| opinions.get(broker));
@@ -218,8 +209,7 @@ impl Brokers {
 fn alert(broker: BrokerId, Slowness { cause, delay }: &Slowness) -> Alert {
     let message = format!(
         "broker {broker} is slow: it takes about {} ms longer than its peers, and every write to its \
-         partitions waits for it. The likely cause is {}. To take it out of their in-sync replicas, \
-         run `ledgerline kafka sideline {broker} --config FILE`",
+         partitions waits for it. The likely cause is {}. {SLOW_BROKER_ADVICE}",
         delay.as_millis(),
         cause.describe().1
     );

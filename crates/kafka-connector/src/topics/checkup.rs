@@ -11,8 +11,7 @@ use ledgerline_protocol::{LaneId, StreamTopic};
 
 use super::placement::Wanted;
 use super::settings::{self, Role};
-use super::{TopicNames, check_unused, is_lost, recorded_id};
-use crate::sideline::{missing_right, unfit_settings};
+use super::{TopicNames, check_unused, is_lost, leftovers, recorded_id};
 
 /// What is wrong with Kafka, each with its fix.
 #[derive(Debug, Default)]
@@ -54,6 +53,7 @@ impl Checkup {
             let all = settings::unsafe_settings(name, role, config, actual);
             self.warnings.extend(all.into_iter().filter(|it| !problems.contains(it)));
             self.problems.extend(problems);
+            self.problems.extend(leftovers::in_topic(name, actual));
             for partition in &topic.partitions {
                 let lagging =
                     partition.replicas.iter().filter(|it| !partition.in_sync.contains(it));
@@ -67,9 +67,9 @@ impl Checkup {
         for (broker, count) in out_of_sync {
             let lack = format!("so {count} of the ledger's partitions lack a copy");
             match metadata.is_alive(broker) {
-                true => self.warnings.push(format!(
-                    "broker {broker} is sidelined or catching up, {lack}. `status` says which"
-                )),
+                true => {
+                    self.warnings.push(format!("broker {broker} is behind or catching up, {lack}"))
+                }
                 false => {
                     self.problems.push(format!("broker {broker} is down, {lack}. Fix: start it"))
                 }
@@ -86,7 +86,6 @@ impl Checkup {
     pub async fn rights(
         &mut self,
         client: &Client,
-        config: &KafkaConfig,
         names: &TopicNames,
         identity: Option<&KafkaIdentity>,
     ) -> anyhow::Result<()> {
@@ -121,9 +120,6 @@ impl Checkup {
             let list = if is_vital { &mut self.problems } else { &mut self.warnings };
             list.push(denied(operation, &topics, harm));
         }
-        if let Some(missing) = missing_right(client, names).await? {
-            self.cannot_sideline(config, missing);
-        }
         if !client.may_read_group(names.group()).await? {
             let group = format!("group `{}`", names.group());
             self.warnings.push(denied(Read, &group, "lag monitors see nothing"));
@@ -135,7 +131,6 @@ impl Checkup {
     pub async fn broker(
         &mut self,
         client: &Client,
-        config: &KafkaConfig,
         broker: BrokerId,
     ) -> anyhow::Result<Option<ledgerline_kafka::Settings>> {
         match client.broker_settings(broker).await {
@@ -149,19 +144,10 @@ impl Checkup {
                 // Brokers that are set alike then give one finding between them.
                 let unnamed = |it: String| it.replacen(&format!("broker {broker}"), "a broker", 1);
                 self.problems.extend(super::brokers::problem(broker, &settings).map(unnamed));
-                if let Some(reason) = unfit_settings(broker, &settings) {
-                    self.cannot_sideline(config, unnamed(reason));
-                }
+                let own = client.connect(broker)?.broker_settings(&leftovers::BROKER_KEYS).await?;
+                self.problems.extend(leftovers::in_broker(broker, &own.overrides));
                 Ok(Some(settings))
             }
-        }
-    }
-
-    /// On shared brokers this concerns only an operator's command, which says so itself.
-    fn cannot_sideline(&mut self, config: &KafkaConfig, reason: String) {
-        if config.dedicated {
-            self.problems
-                .push(format!("`dedicated` is set, but no broker can be sidelined: {reason}"));
         }
     }
 }

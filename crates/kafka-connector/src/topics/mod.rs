@@ -9,6 +9,7 @@ mod audit;
 mod brokers;
 mod checkup;
 mod claims;
+mod leftovers;
 mod placement;
 mod replace;
 mod settings;

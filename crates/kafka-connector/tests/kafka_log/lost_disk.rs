@@ -49,7 +49,7 @@ async fn a_copy_that_has_lost_records_is_not_elected_for_a_leader_epoch_that_has
     bring_up(&others, Lifetime::TiedTo(ledger.kafka.reaper()), PATIENCE).unwrap();
 
     let lost = [0].into();
-    let give_up = || kafka::sideline::give_up_disks(&ledger.client, &ledger.names, &lost);
+    let give_up = || kafka::give_up_disks(&ledger.client, &ledger.names, &lost);
     eventually("the disk is given up", async || give_up().await.is_ok()).await;
     let leader = async || ledger.first_partition().await.and_then(|it| it.leader);
     eventually("a broker leads", async || leader().await.is_some()).await;

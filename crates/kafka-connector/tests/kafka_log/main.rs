@@ -90,7 +90,6 @@ impl Ledger {
             allow_event_loss_on_power_cut: false,
             allow_event_loss_by_retention: false,
             allow_event_loss_by_skipped_markers: false,
-            dedicated: false,
             let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,
             tls: None,

@@ -16,7 +16,6 @@ use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
-use super::kafka::undo_sidelines;
 use super::origin::{Origin, Past};
 use crate::snapshot::MAY_LACK_EVENTS;
 use crate::{Application, snapshot};
@@ -143,9 +142,6 @@ impl Init {
             exported.bequeath_sources(&mut prepared.identity);
         }
         self.check_nothing_is_missing(&exported, Some(&prepared.identity))?;
-        // Only now is it sure that no other ledger has these topics. The ends of a partition that a
-        // sideline has stalled cannot be read.
-        undo_sidelines(brokers, application).await;
         let trimmed = &prepared.identity.created_sources;
         let starts_at = async |positions| {
             let (start, store) = (self.start, checkpoint_store);

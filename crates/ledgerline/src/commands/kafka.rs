@@ -1,13 +1,13 @@
-//! `kafka sideline`, `kafka restore`, `kafka lost-disk` and `kafka mend`.
+//! `kafka lost-disk` and `kafka mend`.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::CheckpointStore;
-use ledgerline_config::{Config, KafkaConfig};
+use ledgerline_config::Config;
 use ledgerline_kafka::Client;
-use ledgerline_kafka_connector::{TopicNames, sideline};
+use ledgerline_kafka_connector::{TopicNames, give_up_disks};
 use tokio::time::timeout;
 
 use crate::Application;
@@ -18,25 +18,6 @@ const STORE_PATIENCE: Duration = Duration::from_secs(3);
 /// What to do about a broker.
 #[derive(Debug, clap::Subcommand)]
 pub enum Kafka {
-    /// Takes a slow broker out of the in-sync replicas of the ledger's partitions, so that writes no
-    /// longer wait for it. It keeps its data, and the nodes bring it back if another broker of its
-    /// triple fails. It is safe to interrupt and repeat.
-    Sideline {
-        /// The broker's id, as `status` names it.
-        broker: i32,
-        /// The ledger's configuration file.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
-    /// Brings a sidelined broker back, and returns once it is in sync and leads again. It needs
-    /// neither a node nor the checkpoint store, and is safe to interrupt and repeat.
-    Restore {
-        /// The broker's id; every sidelined broker if left out.
-        broker: Option<i32>,
-        /// The ledger's configuration file.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
     /// Unless Kafka is mended, run this before you start a broker on an empty disk, and start it only if this succeeds.
     /// Kafka would elect the empty broker wherever it was the last in sync, and so erase those
     /// partitions. This gives each of them to the other replica that has the most. It is safe to
@@ -63,27 +44,15 @@ pub enum Kafka {
 
 impl Kafka {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
-        let open = |config: &Config| {
-            let kafka = config.kafka.as_ref().context("this ledger has no section [kafka]")?;
-            anyhow::Ok((kafka.client()?, TopicNames::new(kafka, application)))
-        };
-        let progress = &|line: &str| eprintln!("{line}");
         let report = match self {
-            Self::Sideline { broker, config } => {
-                let (client, names) = open(&Config::load(&config)?)?;
-                sideline::sideline(&client, &names, broker, progress).await?
-            }
-            Self::Restore { broker, config } => {
-                let (client, names) = open(&Config::load(&config)?)?;
-                sideline::restore(&client, &names, broker, progress).await?
-            }
             Self::LostDisk { brokers, config } => {
                 let config = Config::load(&config)?;
-                let (client, names) = open(&config)?;
+                let kafka = config.kafka.as_ref().context("this ledger has no section [kafka]")?;
+                let (client, names) = (kafka.client()?, TopicNames::new(kafka, application));
                 if is_before_init(&config, &client, &names).await {
                     "There is no ledger yet, so a broker may start on an empty disk.".to_owned()
                 } else {
-                    sideline::give_up_disks(&client, &names, &brokers.into_iter().collect()).await?
+                    give_up_disks(&client, &names, &brokers.into_iter().collect()).await?
                 }
             }
             Self::Mend { libs, out } => {
@@ -92,26 +61,6 @@ impl Kafka {
         };
         println!("{report}");
         Ok(())
-    }
-}
-
-/// Undoes the sidelines of a ledger that will not run again. Nobody would end them, and their throttles
-/// also hold back a healthy broker that restarts. Kafka may be gone for good, so a failure is only reported.
-pub(super) async fn undo_sidelines(kafka: &KafkaConfig, application: &Application) {
-    let undo = async {
-        let (client, names) = (kafka.client()?, TopicNames::new(kafka, application));
-        if sideline::is_anything_to_undo(&client, &names).await? {
-            eprintln!("The old ledger has sidelined a broker, so this process brings it back.");
-            let progress = &|line: &str| eprintln!("{line}");
-            eprintln!("{}", sideline::restore(&client, &names, None, progress).await?);
-        }
-        anyhow::Ok(())
-    };
-    if let Err(error) = undo.await {
-        eprintln!(
-            "Warning: if a broker is sidelined, run `kafka restore --config FILE`, or partitions \
-             may stall when another restarts. This command could not see to that: {error:#}"
-        );
     }
 }
 

@@ -57,7 +57,7 @@ pub enum Command {
     /// Acts on topics that were deleted or recreated.
     #[command(subcommand)]
     Topics(topics::Topics),
-    /// Sidelines a slow broker, brings it back, or readies Kafka for a broker with an empty disk.
+    /// Readies Kafka for a broker with an empty disk, or mends Kafka's jars.
     #[command(subcommand)]
     Kafka(kafka::Kafka),
     /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can

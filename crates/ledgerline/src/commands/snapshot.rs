@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use ledgerline_config::Config;
 
-use super::kafka::undo_sidelines;
 use crate::Application;
 use crate::snapshot::{self, Format, MAY_LACK_EVENTS};
 
@@ -61,9 +60,6 @@ impl Snapshot {
         if is_final {
             snapshot::end_ledger(&application, &config, accept_missing_results).await?;
             println!("The ledger has ended.");
-            if let Some(kafka) = &config.kafka {
-                undo_sidelines(kafka, &application).await;
-            }
         }
         let Some(out) = out else { return Ok(()) };
         if last_checkpoint && !accept_missing_events {

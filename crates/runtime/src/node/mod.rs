@@ -24,14 +24,12 @@ use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Stop;
-use ledgerline_kafka_connector::{TopicNames, sideline};
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
 use ledgerline_state::{Resources, StateStoreError};
 use ledgerline_support::Inputs;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
@@ -136,20 +134,10 @@ impl Node {
             self.gateway.close(Phase::Stopping);
             std::future::pending().await
         };
-        let _guard = self.guard_sidelines()?;
         tokio::select! {
             outcome = self.live(&stopping, &drain) => outcome,
             never = stop_when_asked => never,
         }
-    }
-
-    fn guard_sidelines(&self) -> Result<Option<AbortOnDropHandle<()>>> {
-        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays) else {
-            return Ok(None);
-        };
-        let names = TopicNames::new(kafka, &self.application);
-        let guard = sideline::guard(kafka.client()?, names, self.config.nodes.len());
-        Ok(Some(AbortOnDropHandle::new(tokio::spawn(guard))))
     }
 
     async fn live<F: Future<Output = ()>>(

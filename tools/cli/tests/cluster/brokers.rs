@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_kafka::{BatchWriter, Client, Compression, NewTopic, OffsetOf, TopicPartition};
 use ledgerline_local::{TestCluster, TestLedger};
 
 use crate::BINARY;
-use crate::stock::{PATIENCE, Producer};
+use crate::stock::PATIENCE;
 
 async fn send(client: &Client, topic: &str, index: i32) {
     let (mut writer, partition) = (BatchWriter::default(), TopicPartition::new(topic, index));
@@ -78,62 +78,6 @@ async fn a_broker_that_stays_silent_holds_up_no_partition_but_its_own() {
     ledger.kafka.resume_broker(0);
     for index in [1, 3] {
         await_results(&client, "refunds", index, 3).await;
-    }
-}
-
-/// Makes every fsync of a broker's `transfers` partitions take three seconds, until it is killed.
-#[cfg(target_os = "linux")]
-fn slow_down_disk(kafka: &TestCluster, broker: usize) -> std::process::Child {
-    let mut strace = std::process::Command::new("strace");
-    strace.args(["-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync"]);
-    strace.args(["-e", "inject=fsync,fdatasync:delay_enter=3s"]);
-    for index in 0..24 {
-        let segment = format!("transfers-{index}/{:020}.log", 0);
-        strace.arg("-P").arg(kafka.broker(broker).data_dir().join(segment));
-    }
-    kafka.reaper().adopt(strace.arg("-p").arg(kafka.broker_pid(broker).to_string()));
-    strace.spawn().expect("scripts/setup.sh installs strace")
-}
-
-/// Kafka never fences the broker here, so only the ledger can have moved its partitions.
-#[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn a_broker_with_a_slow_disk_loses_the_lead_and_gets_it_back_once_it_keeps_up() {
-    let kafka = TestCluster::builder().steady_broker().brokers(3).start();
-    let client = Client::new([kafka.bootstrap()]);
-    let tables =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors/genesis");
-    let ledger = TestLedger::create_on(kafka, BINARY, (2, 1), &tables);
-    let config = ledger.kafka.dir().join("ledgerline.toml");
-    let text = std::fs::read_to_string(&config).unwrap();
-    std::fs::write(config, text.replace("[kafka]", "[kafka]\ndedicated = true")).unwrap();
-    ledger.start();
-    let led_by_broker_0 = async || {
-        let partitions = client.topic("transfers").await.unwrap().partitions.into_iter();
-        partitions.map(|partition| partition.leader == Some(0)).collect::<Vec<_>>()
-    };
-    let at_first = led_by_broker_0().await;
-    let followed: Vec<_> = (0..24).filter(|index| !at_first[*index as usize]).collect();
-    assert_eq!(followed.len(), 16);
-
-    let producer = Producer::new(&ledger, &[]);
-    let mut strace = slow_down_disk(&ledger.kafka, 0);
-    let (deadline, mut sent) = (Instant::now() + PATIENCE, 0);
-    while led_by_broker_0().await.contains(&true) {
-        assert!(Instant::now() < deadline, "the slow broker still leads");
-        followed.iter().for_each(|index| producer.send("transfers", *index, Some("{}")));
-        sent += 1;
-    }
-    strace.kill().unwrap();
-    strace.wait().unwrap();
-    producer.flush();
-    for index in followed {
-        await_results(&client, "transfers", index as i32, sent).await;
-    }
-
-    let deadline = Instant::now() + PATIENCE;
-    while led_by_broker_0().await != at_first {
-        assert!(Instant::now() < deadline, "the broker has not got its partitions back");
     }
 }
 

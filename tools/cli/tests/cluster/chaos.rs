@@ -4,12 +4,10 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
-use std::time::Duration;
 
 use ledgerline_config::Config;
 use ledgerline_local::{Ports, TestLedger, find};
-use ledgerline_trials::chaos::{Shape, Trial};
-use ledgerline_trials::load::{Accounts, Load};
+use ledgerline_trials::load::Accounts;
 use tempfile::TempDir;
 
 use crate::BINARY;
@@ -57,9 +55,8 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
 }
 
 #[test]
-fn every_promise_holds_while_a_broker_is_slow_or_sidelined_and_others_fail() {
-    let faults =
-        "slow-broker-network,sideline-broker,sideline-and-wipe-another,kill-broker,power-loss";
+fn every_promise_holds_while_a_broker_is_slow_and_others_fail() {
+    let faults = "slow-broker-network,wipe-broker,kill-broker,power-loss";
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 1 --wallets 2000 --rate 500 --patience 300".split(' '));
@@ -136,53 +133,6 @@ fn a_trial_waits_for_a_broker_that_is_silent_at_its_start() {
     crate::with_silent_broker(&ledger, || {
         assert!(ledger.succeeds(&chaos).starts_with("chaos passed"));
     });
-}
-
-/// The binary is a script that refuses the first sideline, as the command does if a broker has just dropped out.
-/// Its first restore runs out of time, as the command does while busy brokers keep dropping out.
-#[test]
-fn a_sideline_that_is_refused_for_want_of_a_copy_is_given_again() {
-    let scratch = TempDir::new().unwrap();
-    let [binary, dir, tables, refused, late] =
-        ["ledgerline", "trial", "tables", "refused", "late"].map(|name| scratch.path().join(name));
-    let script = format!(
-        "#!/bin/sh\ncase \"$*\" in *'kafka sideline'*) mkdir {refused:?} &&\n\
-         echo 'transfers-0 already lacks a copy, as broker 1 is out of sync' && exit 1;;\n\
-         *'kafka restore'*) mkdir {late:?} &&\n\
-         echo 'it is not done after 60s. It is safe to repeat the command' && exit 1;; esac\n\
-         exec {BINARY:?} \"$@\"\n"
-    );
-    // A file that this process has open for writing could not be run, as others fork meanwhile.
-    let install = ["-c", r#"printf %s "$1" >"$0" && chmod +x "$0""#];
-    assert!(Command::new("sh").args(install).arg(&binary).arg(script).status().unwrap().success());
-    let accounts = Accounts::new(1_000).unwrap();
-    fs::create_dir(&dir).map(|()| accounts.write_tables(&tables).unwrap()).unwrap();
-    let (load, patience) = (Load::STANDARD, Duration::from_secs(300));
-    let trial = Trial {
-        binary,
-        dir,
-        tables,
-        accounts,
-        load,
-        seed: 1,
-        rate: 1,
-        snapshot_interval: patience,
-        patience,
-    };
-    let shape = Shape {
-        shards: 1,
-        replicas: 1,
-        brokers: 3,
-        unsynced_sources: false,
-        tuning: Vec::new(),
-        reconfigure: false,
-        change_lanes: false,
-        slowable: false,
-    };
-    let (runtime, mut reports) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
-    trial.drive(&shape, runtime.handle(), &b"strike sideline-broker\n"[..], &mut reports).unwrap();
-    let report = crate::json(str::from_utf8(&reports).unwrap().lines().last().unwrap());
-    assert!(refused.exists() && late.exists() && report["error"].is_null(), "{}", report["error"]);
 }
 
 /// A fault of links fails if it finds a connection that it cannot break.

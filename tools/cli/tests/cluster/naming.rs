@@ -19,9 +19,6 @@ fn ledger_of_four_nodes() -> TestLedger {
     let tables =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors/genesis");
     let ledger = TestLedger::create_on(kafka, BINARY, (2, 2), &tables);
-    let config = ledger.kafka.dir().join("ledgerline.toml");
-    let text = std::fs::read_to_string(&config).unwrap();
-    std::fs::write(config, text.replace("dedicated = true", "")).unwrap();
     ledger.start();
     ledger
 }
@@ -77,8 +74,8 @@ fn every_node_names_a_slow_broker_with_its_cause_until_it_recovers() {
             let alert =
                 format!(r#"ledgerline_alert{{kind="slow_broker",subject="broker {broker}"}} 1"#);
             eventually("it has an alert", || metrics(&ledger.nodes[3]).contains(&alert));
-            let command = format!("`ledgerline kafka sideline {broker} --config FILE`");
-            eventually("status gives the cure", || ledger.succeeds(&["status"]).contains(&command));
+            let command = "`kafka-server-stop.sh`";
+            eventually("status gives the cure", || ledger.succeeds(&["status"]).contains(command));
             ledger.kafka.release_broker(broker);
             eventually("nobody is named", || ledger.nodes.iter().all(|it| named_by(it).is_empty()));
         }

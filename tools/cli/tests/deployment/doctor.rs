@@ -164,7 +164,7 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
         kafka.release_broker(broker);
         slowed.assert_ready();
         let first = slowed.findings("slow")[0];
-        for part in [&format!("broker {broker} "), what, &format!("kafka sideline {broker}")] {
+        for part in [&format!("broker {broker} "), what, "kafka-server-stop.sh"] {
             assert!(first.contains(part), "`{part}` is not in: {first}");
         }
         assert!(broker == 0 || slowed.0["kafka_p99"]["low_ms"].as_u64() > Some(200));
@@ -183,16 +183,48 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
         settings["refunds"].as_ref().unwrap()["min.insync.replicas"] != "1"
     };
     wait_until(|| !any_broker(&kafka, has_not_heard));
-    site.configure(&(s3_section(&kafka.s3_endpoint()) + &brokers + "\ndedicated = true"));
     let unfit = site.doctor();
     unfit.assert_finds("problem", "--topic refunds --add-config min.insync.replicas=2");
-    unfit.assert_finds("problem", "sidelined: a broker has replica.lag.time.max.ms=60000");
 
     kafka.pause_broker(0);
     kafka.s3_process().pause();
     let silent = site.doctor();
     silent.assert_finds("problem", "broker 0 failed");
     silent.assert_finds("problem", "the checkpoint store failed");
+}
+
+#[test]
+fn it_names_the_throttles_that_an_earlier_release_left_and_not_an_operators() {
+    const LIST: &str = "follower.replication.throttled.replicas";
+    const RATE: &str = "leader.replication.throttled.rate";
+    let kafka = TestCluster::builder().steady_broker().start();
+    let site = Site::new();
+    let section = format!("[kafka]\nbrokers = [{:?}]\nreplication = 1", kafka.bootstrap());
+    let settings = s3_section(&kafka.s3_endpoint()) + &section;
+    site.configure(&settings);
+    site.succeeds("init");
+    let throttle = |list: &str, rate: &str| {
+        ask(&kafka, async |client| {
+            client.alter_topic("refunds", &[(LIST.into(), list.into())]).await.unwrap();
+            let broker = client.connect(0).unwrap();
+            let edits = [(RATE.into(), ledgerline_kafka::Edit::Set(rate.into()))].into();
+            broker.alter_broker(&edits, false).await.unwrap();
+            let in_effect = async || broker.broker_settings(&[RATE]).await.unwrap().overrides;
+            while in_effect().await.get(RATE).is_none_or(|it| it != rate) {}
+        });
+    };
+    throttle("0:0,10:0", "1000000");
+    site.doctor().assert_ready();
+
+    throttle("0:0,003:0", "001");
+    let left = site.doctor();
+    left.assert_finds("problem", &format!("--topic refunds --delete-config {LIST}`"));
+    left.assert_finds("problem", &format!("--broker 0 --delete-config {RATE}`"));
+
+    site.configure(&(settings + "\ndedicated = true"));
+    let refusal = site.command("init").output().unwrap().stderr;
+    let refusal = String::from_utf8_lossy(&refusal);
+    assert!(refusal.contains("`kafka restore` with the earlier release"), "{refusal}");
 }
 
 #[test]
@@ -284,21 +316,18 @@ fn it_refuses_a_store_that_ignores_conditional_writes() {
 #[test]
 fn it_names_each_missing_right_and_makes_no_topic_that_it_could_not_delete() {
     let site = Site::new();
-    let kafka = site.start_secured(1, "replication = 1\ndedicated = true");
+    let kafka = site.start_secured(1, "replication = 1");
     let powerless = site.doctor();
     for operation in ["Read", "Write", "Create", "DescribeConfigs"] {
         powerless.assert_finds("problem", &format!("`{operation}` on all of the ledger's topics"));
     }
-    powerless.assert_finds("problem", "`Alter` on the cluster");
     powerless.assert_finds("warning", "`DescribeConfigs` on the cluster");
     powerless.assert_finds("warning", "`Read` on group `ours.tallyway.ledgerline`");
 
     for operation in ["Read", "Write", "Create", "DescribeConfigs", "Alter", "AlterConfigs"] {
         kafka.grant(Topics("ours."), operation);
     }
-    for operation in ["DescribeConfigs", "Alter", "AlterConfigs"] {
-        kafka.grant(Cluster, operation);
-    }
+    kafka.grant(Cluster, "DescribeConfigs");
     kafka.grant(Groups("ours."), "Read");
     let undeleting = site.doctor();
     undeleting.assert_ready();

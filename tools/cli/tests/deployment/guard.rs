@@ -34,11 +34,3 @@ fn an_empty_broker_starts_in_a_new_cluster_and_in_a_whole_one_but_not_while_kafk
     fs::create_dir_all(site.path("data/transfers-0")).unwrap();
     assert!(starts(0), "a broker that has its disk");
 }
-
-#[test]
-fn no_deployment_file_lets_the_nodes_sideline_brokers_that_may_be_unmended() {
-    for folder in ["compose", "kubernetes", "systemd"] {
-        let text = fs::read_to_string(format!("{DEPLOY}/{folder}/ledgerline.toml")).unwrap();
-        assert!(!text.lines().any(|line| line.starts_with("dedicated")), "in {folder}");
-    }
-}

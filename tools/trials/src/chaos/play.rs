@@ -27,8 +27,6 @@ pub(super) struct Play<'a> {
 
 impl Play<'_> {
     pub fn all(&mut self, steps: &[Step]) -> Result<()> {
-        let at_first = self.stage.trial.patiently(|| self.stage.sidelining_traces());
-        let at_first = at_first.context("cannot read Kafka's settings")?;
         self.wait(WARMUP)?;
         let (mut recovered, mut number) = (true, 0);
         for step in steps {
@@ -60,17 +58,7 @@ impl Play<'_> {
         self.recover()?;
         self.clients.expect_answers("at the end of the load", || self.stage.supervise())?;
         self.clients.end_load()?;
-        self.expect_results("after the load")?;
-        if !steps.iter().flat_map(Step::faults).any(|it| it.opens_a_round()) {
-            return Ok(());
-        }
-        // A topic that has been replaced is placed anew.
-        let may_move = steps.iter().any(|it| matches!(it, Step::Operation(..)));
-        self.stage.wait_while(|stage| {
-            let now = stage.sidelining_traces().context("cannot read what sidelining has left")?;
-            let left = now.difference(&at_first).find(|it| !(may_move && it.ends_with(']')));
-            Ok(left.map(|trace| format!("sidelining has left {trace}")))
-        })
+        self.expect_results("after the load")
     }
 
     fn operate(&mut self, operation: Operation, seed: u64) -> Result<()> {
@@ -94,7 +82,7 @@ impl Play<'_> {
             let victim = self.stage.strike(fault, &mut random)?;
             self.tell(format!("{fault}: {victim}"));
             self.wait(round.hold)?;
-            let is_alone = index == 0 || round.faults[0].leaves_a_straggler();
+            let is_alone = index == 0 || round.faults[0].slows_a_broker();
             if recovered && is_alone && fault.is_masked(self.shape) {
                 self.expect_results(&format!("during {fault} of {victim}"))?;
             }

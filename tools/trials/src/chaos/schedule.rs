@@ -103,27 +103,18 @@ pub enum Fault {
     SlowBrokerHost,
     /// A broker's fsyncs are slow.
     SlowBrokerDisk,
-    /// An operator runs `kafka sideline`, and `kafka restore` when the round ends.
-    SidelineBroker,
-    /// The same, and another broker, which is in sync, is killed and loses its disk.
-    SidelineAndWipeAnother,
 }
 
 impl Fault {
     /// Whether the ledger promises to survive it. A lone broker's disk has no second copy.
     pub fn suits(self, shape: &Shape) -> bool {
-        let needs_three = matches!(self, Fault::WipeBroker | Fault::SidelineAndWipeAnother);
-        shape.brokers >= 3 || !(needs_three || self.leaves_a_straggler())
+        shape.brokers >= 3 || !(self == Fault::WipeBroker || self.slows_a_broker())
     }
 
-    /// Whether it needs a [slowable](Shape::slowable) cluster.
+    /// Whether it needs a [slowable](Shape::slowable) cluster. Such a fault comes first in its round,
+    /// while every broker is well. It is no failure, so the ledger must still mask another fault.
     pub fn slows_a_broker(self) -> bool {
         matches!(self, Fault::SlowBrokerNetwork | Fault::SlowBrokerHost | Fault::SlowBrokerDisk)
-    }
-
-    /// A broker that is slow or sidelined is no failure, so the ledger must still mask another fault.
-    pub(super) fn leaves_a_straggler(self) -> bool {
-        self.slows_a_broker() || self == Fault::SidelineBroker
     }
 
     /// Whether results must go on flowing while it lasts.
@@ -137,11 +128,7 @@ impl Fault {
             KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
             KillLog | PauseLog | WipeLog | OldLogDisk | CorruptLogDisk | FullLogDisk | SlowLog
             | IsolateLog | MuteLog | DeafenLog | StoreOutage | ForeignWriter | HugeReads => true,
-            SlowBrokerNetwork
-            | SlowBrokerHost
-            | SlowBrokerDisk
-            | SidelineBroker
-            | SidelineAndWipeAnother => true,
+            SlowBrokerNetwork | SlowBrokerHost | SlowBrokerDisk => true,
             KillLogMajority | KillLogsAndWipeOne => false,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
             | PowerLoss | KafkaPowerLoss => false,
@@ -152,11 +139,6 @@ impl Fault {
     fn strikes_kafka(self) -> bool {
         use Fault::*;
         matches!(self, KillBroker | PauseBroker | WipeBroker | KillEverything) || self.cuts_power()
-    }
-
-    /// Whether it must come first in its round, while every broker is well.
-    pub(super) fn opens_a_round(self) -> bool {
-        self.leaves_a_straggler() || self == Fault::SidelineAndWipeAnother
     }
 
     /// Likewise for the order log.
@@ -244,7 +226,7 @@ pub fn interleave(seed: u64, rounds: Vec<Round>, operations: &[Operation]) -> Ve
 pub fn schedule(seed: u64, faults: &[Fault], rounds: usize) -> Vec<Round> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let seconds = |is_it: fn(Fault) -> bool| -> Vec<_> {
-        faults.iter().copied().filter(|fault| !fault.opens_a_round() && is_it(*fault)).collect()
+        faults.iter().copied().filter(|fault| !fault.slows_a_broker() && is_it(*fault)).collect()
     };
     let extras = seconds(|fault| !fault.strikes_kafka() && !fault.strikes_log());
     let (of_kafka, of_any_kind) = (seconds(Fault::strikes_kafka), seconds(|_| true));
@@ -255,7 +237,7 @@ pub fn schedule(seed: u64, faults: &[Fault], rounds: usize) -> Vec<Round> {
             deck.shuffle(&mut random);
         }
         let first = deck.pop();
-        let extra = if first.is_some_and(Fault::leaves_a_straggler) {
+        let extra = if first.is_some_and(Fault::slows_a_broker) {
             let of_kafka = of_kafka.choose(&mut random).filter(|_| random.random_bool(0.6));
             of_kafka.or(of_any_kind.choose(&mut random)).copied()
         } else {

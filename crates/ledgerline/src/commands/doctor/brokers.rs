@@ -10,7 +10,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, BrokerId, Client, Compression, Operation, Settings, TopicPartition,
 };
-use ledgerline_kafka_connector::{Checkup, TopicNames, create_scratch_topic, sideline};
+use ledgerline_kafka_connector::{Checkup, TopicNames, create_scratch_topic};
 use tokio::time::{sleep, timeout};
 
 use super::report::{Kind, Server, Severity, Timing};
@@ -50,12 +50,9 @@ pub(super) async fn check(
         let outcome = async {
             // Without knowing of the ledger, its own topics would pass for another ledger's.
             if identity.is_some() {
-                checkup.rights(&client, config, &names, ids).await?;
+                checkup.rights(&client, &names, ids).await?;
                 checkup.topics(&client, config, &names, ids).await?;
             }
-            // This only spares the operator a needless piece of advice.
-            let sidelined = sideline::sidelined(&client, &names).await.unwrap_or_default();
-            exam.report().sidelined = sidelined.iter().map(BrokerId::to_string).collect();
             anyhow::Ok(())
         };
         let outcome = outcome.await;
@@ -123,7 +120,7 @@ async fn check_broker(
     let checked = async {
         let connection = client.connect(id)?;
         let pings = sample(async || Ok(connection.count_producers(&[]).await?)).await?;
-        let settings = patiently(checkup.broker(client, config, id)).await?;
+        let settings = patiently(checkup.broker(client, id)).await?;
         settings.iter().for_each(|it| check_speed_settings(exam, config, it));
         if config.replication > 1 {
             settings.iter().for_each(|it| check_timeouts(exam, it));

@@ -1,9 +1,9 @@
 //! From measurements to findings, and to an estimate of the p99. docs/doctor.md states the model,
 //! and journal/estimating-the-p99.md has the runs that its numbers come from.
 
-use std::path::Path;
-
 use ledgerline_config::Config;
+
+use ledgerline_kafka_connector::brokers::SLOW_BROKER_ADVICE;
 
 use super::report::{Estimate, Kind, Report, Server, Severity, Timing};
 
@@ -26,7 +26,7 @@ const ACK: Measure = |it| it.ack;
 const MEDIAN: fn(&Timing) -> f64 = |it| it.median_ms;
 const P95: fn(&Timing) -> f64 = |it| it.p95_ms;
 
-pub(super) fn conclude(report: &mut Report, config: &Config, file: &Path) {
+pub(super) fn conclude(report: &mut Report, config: &Config) {
     report.servers.sort_by_key(|it| (it.kind, it.name.len(), it.name.clone()));
     // The disks that an event waits for on its way into the order log.
     let log: &[Kind] = match config.is_cluster() {
@@ -35,7 +35,7 @@ pub(super) fn conclude(report: &mut Report, config: &Config, file: &Path) {
     };
     // One slow server comes first, then settings, and then what takes new hardware.
     let found = std::mem::take(&mut report.findings);
-    name_outliers(report, file);
+    name_outliers(report);
     report.findings.extend(found);
     name_slow_groups(report, log);
     name_wrong_clocks(report);
@@ -109,7 +109,7 @@ fn slowness(report: &Report, server: &Server) -> Option<Slowness> {
 
 /// Brokers come first, from the slowest on. Kafka waits for every one of them, while replicas hide
 /// other slow servers.
-fn name_outliers(report: &mut Report, file: &Path) {
+fn name_outliers(report: &mut Report) {
     let slow = |(index, server)| Some((index, slowness(report, server)?));
     let mut outliers: Vec<_> = report.servers.iter().enumerate().filter_map(slow).collect();
     outliers.sort_by(|(_, one), (_, other)| other.delay_ms.total_cmp(&one.delay_ms));
@@ -117,11 +117,8 @@ fn name_outliers(report: &mut Report, file: &Path) {
     for (index, Slowness { how, cause, .. }) in outliers {
         let server = &report.servers[index];
         let mut message = format!("{server} {how}. Fix: look at its {cause}, or replace it");
-        if server.kind == Kind::Broker && report.sidelined.contains(&server.name) {
-            message += ". It is sidelined, so events do not wait for it, though the estimate does";
-        } else if server.kind == Kind::Broker && report.initialized {
-            let (id, file) = (&server.name, file.display());
-            message += &format!(". Until then, run `kafka sideline {id} --config {file}`");
+        if server.kind == Kind::Broker && report.initialized {
+            message += &format!(". {SLOW_BROKER_ADVICE}");
         }
         report.servers[index].outlier = true;
         report.find(Severity::Slow, message);
@@ -221,7 +218,7 @@ mod tests {
     }
 
     fn messages(mut report: Report) -> Vec<String> {
-        name_outliers(&mut report, Path::new("ledgerline.toml"));
+        name_outliers(&mut report);
         report.findings.into_iter().map(|it| it.message).collect()
     }
 

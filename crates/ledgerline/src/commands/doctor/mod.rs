@@ -74,7 +74,7 @@ impl Doctor {
         ensure!(!is_interrupted, "`doctor` was interrupted");
 
         let mut report = exam.report();
-        judge::conclude(&mut report, &exam.config, &self.config);
+        judge::conclude(&mut report, &exam.config);
         match self.json {
             true => println!("{}", serde_json::to_string_pretty(&*report)?),
             false => print!("{report}"),

@@ -22,9 +22,6 @@ pub(super) struct Report {
     /// What to change, the most urgent first.
     pub findings: Vec<Finding>,
     pub servers: Vec<Server>,
-    /// The brokers that the ledger does not wait for.
-    #[serde(skip)]
-    pub sidelined: Vec<String>,
 }
 
 #[derive(Clone, Copy, Serialize)]

@@ -221,7 +221,6 @@ impl Cluster {
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
                 allow_event_loss_by_skipped_markers: false,
-                dedicated: true,
                 let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,
                 fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),

@@ -68,7 +68,7 @@ impl Stage {
         if self.shape.brokers > 0 {
             _ = writeln!(
                 text,
-                "[kafka]\ndedicated = true\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}",
+                "[kafka]\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}",
                 Vec::from_iter(self.servers.brokers.iter().map(|broker| dialled(broker.port))),
                 self.shape.brokers.min(3),
                 self.shape.unsynced_sources,

@@ -55,13 +55,6 @@ impl Stage {
             SlowBrokerNetwork | SlowBrokerHost | SlowBrokerDisk => {
                 return self.slow_broker(fault, random);
             }
-            SidelineBroker => return self.sideline_broker(random),
-            SidelineAndWipeAnother => {
-                let sidelined = self.sideline_broker(random)?;
-                // Meanwhile events are acknowledged that only two brokers have.
-                std::thread::sleep(Duration::from_millis(random.random_range(0..4_000)));
-                return Ok(format!("{sidelined}, and {}", self.strike_broker(WipeBroker, random)?));
-            }
             ForeignWriter => {
                 let writing = self.runtime.spawn(write_steadily(self.servers.bootstrap()));
                 self.stranger = Some(AbortOnDropHandle::new(writing));

@@ -79,8 +79,8 @@ pub(super) struct Stage {
     former_links: Vec<network::Link>,
     twin: Option<Process>,
     brakes: Option<Brakes>,
-    straggler: Option<brokers::Straggler>,
-    has_had_a_slow_broker: bool,
+    /// A slow broker, which may be out of sync until all is mended.
+    straggler: Option<usize>,
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
     applying: Option<Running>,
@@ -119,7 +119,6 @@ impl Stage {
             earlier_layouts: Vec::new(),
             brakes,
             straggler: None,
-            has_had_a_slow_broker: false,
             stranger: None,
             applying: None,
             may_bypass_relays: false,

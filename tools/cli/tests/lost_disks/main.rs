@@ -1,4 +1,8 @@
-//! The last broker in sync loses its disk, while one other is sidelined and the third has crashed.
+//! The last broker in sync loses its disk, while one other is behind and the third has crashed.
+
+#![cfg(target_os = "linux")]
+
+mod rig;
 
 use std::fs;
 
@@ -12,18 +16,21 @@ fn unmended_brokers() -> TestClusterBuilder {
     mortal_brokers().version(if is_old { "3.9-unmended" } else { "4.4-unmended" })
 }
 
-/// Broker 0 is sidelined and behind, broker 1 has crashed, and broker 2 has lost its disk. The nodes
-/// have read the events that broker 0 lacks, and are down, so that they cannot bring it back in time.
+/// Broker 0 runs but is behind, broker 1 has crashed, and broker 2 has lost its disk. The nodes
+/// have read the events that broker 0 lacks, and are down.
 fn strand(brokers: TestClusterBuilder) -> Rig {
     let rig = Rig::on(brokers);
     rig.ledger.start();
-    rig.sideline(0).unwrap();
+    rig.await_results();
+    rig.fail(0, TestCluster::pause_broker);
+    rig.eventually("it is fenced", || rig.partitions().values().all(|it| !it.in_sync.contains(&0)));
     rig.await_results();
     rig.ledger.kill_nodes();
     rig.await_writes();
     rig.fail(1, TestCluster::kill_broker);
     rig.eventually("it is fenced", || rig.partitions().values().all(|it| !it.in_sync.contains(&1)));
     rig.fail(2, TestCluster::wipe_broker);
+    rig.wake(0);
     rig.eventually("the load has no leader", || {
         rig.partitions().iter().any(|(name, it)| &*name.topic == SOURCE && it.leader.is_none())
     });
@@ -41,8 +48,7 @@ fn no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_sta
         assert!(error.contains(words), "{error}");
     }
     assert!(rig.ledger.succeeds(&["kafka", "lost-disk", "7"]).contains("holds none"));
-    let leaders =
-        |all: crate::state::Partitions| Vec::from_iter(all.into_values().map(|it| it.leader));
+    let leaders = |all: rig::Partitions| Vec::from_iter(all.into_values().map(|it| it.leader));
     assert_eq!(leaders(rig.partitions()), leaders(at_first.1), "a refusal elects nobody");
 
     let crashed = Server { absent_brokers: 1, ..kafka.broker(1).clone() };

@@ -197,7 +197,7 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
 fn it_names_the_throttles_that_an_earlier_release_left_and_not_an_operators() {
     const LIST: &str = "follower.replication.throttled.replicas";
     const RATE: &str = "leader.replication.throttled.rate";
-    let kafka = TestCluster::builder().steady_broker().start();
+    let kafka = TestCluster::builder().steady_broker().s3().start();
     let site = Site::new();
     let section = format!("[kafka]\nbrokers = [{:?}]\nreplication = 1", kafka.bootstrap());
     let settings = s3_section(&kafka.s3_endpoint()) + &section;

@@ -241,6 +241,20 @@ impl Cluster {
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 
+    /// Removes the line that earlier releases wrote into every cluster's file, and that is now refused.
+    pub fn drop_dedicated(&self) -> Result<()> {
+        const LINE: &str = "\ndedicated = true\n";
+        let text = fs::read_to_string(self.config_file())?;
+        if text.contains(LINE) {
+            self.write(CONFIG_FILE, &text.replace(LINE, "\n"))?;
+            eprintln!(
+                "Brokers are no longer sidelined, so `dedicated` was removed from {CONFIG_FILE}. \
+                 Run `doctor`, which names any throttle that is left."
+            );
+        }
+        Ok(())
+    }
+
     /// Lists this cluster's nodes and log servers in the configuration, and keeps its other settings.
     pub fn write_members(&self) -> Result<()> {
         let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;

@@ -100,6 +100,7 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
+        cluster.drop_dedicated()?;
         check_controllers(&cluster)?;
         let started = give_up_lost_disks(&cluster).and_then(|()| cluster.start_servers());
         let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {

@@ -165,6 +165,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
 - [An earlier leader's records came back, and were passed over](bug-resurfaced-records-were-passed-over.md)
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
+- [A quota ended every node, and a backlog raised a critical alert](bug-legal-answers-end-a-node.md)
 - [With no node running, a sideline keeps a healthy broker out of sync](bug-sideline-keeps-a-healthy-broker-out.md)
 - [When a peer failed, Kafka elected the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A broker that always took 3 s to answer got no results](bug-slow-broker-gets-no-results.md)

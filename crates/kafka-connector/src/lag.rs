@@ -110,7 +110,7 @@ impl Monitor {
                 }
             }
             if let Err(error) = self.commit(&lag).await
-                && !error.is_retriable()
+                && !error.may_pass()
                 && !std::mem::replace(&mut has_warned, true)
             {
                 tracing::warn!("lag monitors will not see this ledger: {error}");

@@ -94,7 +94,7 @@ impl Trimmer {
                 Ok(()) => drop(trimmed.insert(partition, to)),
                 // The other replica can delete a record just as this one looks at it.
                 Err(error) if error.code() == Some(kafka::ErrorCode::OffsetOutOfRange) => {}
-                Err(error) if error.is_retriable() => tracing::debug!("cannot trim: {error}"),
+                Err(error) if error.may_pass() => tracing::debug!("cannot trim: {error}"),
                 Err(error) => drop(refusals.insert(names.source(partition.stream).into(), error)),
             }
         }

@@ -202,7 +202,11 @@ impl Client {
     }
 
     pub(crate) async fn ask_any<R: Api>(&self, request: &R, wait: Duration) -> Result<R::Response> {
-        self.connect_to_any().await?.send(request, wait).await
+        let connection = self.connect_to_any().await?;
+        let response = connection.send(request, wait).await;
+        // The next call has a connection of its own, and would not know of this one's throttle.
+        connection.unthrottled().await;
+        response
     }
 
     /// Waits until a topic that the controller has accepted can be used, whichever broker is asked.

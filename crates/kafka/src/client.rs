@@ -26,6 +26,7 @@ use crate::{BrokerId, Connection, Error, ErrorCode, Metadata, Result, Topic, Top
 const BUSY_REFRESH: Duration = Duration::from_millis(50);
 const IDLE_REFRESH: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+const THROTTLE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How long a call that retries by itself goes on trying.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
@@ -43,7 +44,9 @@ struct Shared {
     tracked: Mutex<BTreeSet<String>>,
     metadata: watch::Sender<Arc<Metadata>>,
     hurry: Notify,
+    /// When a broker last answered, or when the silence ends that it then asked for.
     answered_at: Mutex<Instant>,
+    throttle_logged_at: Mutex<Option<Instant>>,
     last_failure: Mutex<Option<String>>,
 }
 
@@ -74,6 +77,7 @@ impl Client {
             metadata: watch::Sender::default(),
             hurry: Notify::new(),
             answered_at: Mutex::new(Instant::now()),
+            throttle_logged_at: Mutex::default(),
             last_failure: Mutex::default(),
         });
         let stop = tokio_util::sync::CancellationToken::new();
@@ -170,7 +174,25 @@ impl Client {
         self.connect(metadata.answered_by.ok_or_else(|| self.unreachable())?)
     }
 
-    /// Repeats a call while it fails in a way that may pass, for a limited time.
+    /// Tells the operator now and then that a quota slows this client down.
+    pub(crate) fn note_throttle(&self, broker: BrokerId, throttle: Duration) {
+        if throttle.is_zero() {
+            return;
+        }
+        let mut logged_at = self.shared.throttle_logged_at.lock();
+        if logged_at.is_none_or(|at| at.elapsed() > THROTTLE_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
+            tracing::warn!(
+                "broker {broker} asks for a pause of {} ms, as a quota of Kafka's is used up. \
+                 Nothing is lost. To go faster, raise the quota of the ledger's user, or of the \
+                 client id `ledgerline`",
+                throttle.as_millis()
+            );
+        }
+    }
+
+    /// Repeats a call while it fails in a way that may pass, for a limited time. A quota is waited
+    /// out however long it takes.
     pub(crate) async fn retry<T, F>(&self, call: impl FnMut() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -187,9 +209,12 @@ impl Client {
         F: Future<Output = Result<T>>,
     {
         let deadline = Instant::now() + patience;
+        let is_quota = |error: &Error| error.code() == Some(ErrorCode::ThrottlingQuotaExceeded);
         loop {
             match call().await {
-                Err(error) if error.is_retriable() && Instant::now() < deadline => {
+                Err(error)
+                    if is_quota(&error) || error.is_retriable() && Instant::now() < deadline =>
+                {
                     self.refresh_soon();
                     sleep(BUSY_REFRESH).await;
                 }
@@ -259,7 +284,11 @@ impl Shared {
                     |view: &mut Arc<Metadata>| *view = view.updated(response, &address).into();
                 self.metadata.send_modify(update);
                 *self.last_failure.lock() = None;
-                *self.answered_at.lock() = Instant::now();
+                let heard_until =
+                    transport.quiet_until().into_iter().fold(Instant::now(), Ord::max);
+                let earlier = *self.answered_at.lock();
+                *self.answered_at.lock() = earlier.max(heard_until);
+                transport.unthrottled().await;
                 return (address, Some(transport));
             }
             Ok(Err(Error::Unreachable { reason, .. })) => *self.last_failure.lock() = Some(reason),

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{FENCED, TIMED_OUT};
 use crate::transport::{Api, Transport};
@@ -45,7 +45,17 @@ impl Connection {
         self.transport.broken().is_cancelled()
     }
 
-    /// Sends a request that the broker may rightly hold for `wait`.
+    /// Whether a quota keeps requests from leaving just now.
+    pub fn is_throttled(&self) -> bool {
+        self.transport.quiet_until().is_some_and(|end| Instant::now() < end)
+    }
+
+    /// Returns once no quota keeps requests from leaving, or the connection is broken.
+    pub async fn unthrottled(&self) {
+        self.transport.unthrottled().await;
+    }
+
+    /// Sends a request that the broker may rightly hold for `wait`, after any throttle.
     pub(crate) fn send<R: Api>(
         &self,
         request: &R,
@@ -60,16 +70,33 @@ impl Connection {
                 response = &mut response => response,
                 reason = this.lose_patience(wait) => Err(this.transport.close(reason)),
             };
+            if let Ok(response) = &response {
+                this.client.note_throttle(this.broker, R::throttle(response));
+            }
             response.inspect_err(|_| this.client.refresh_soon())
         }
     }
 
     async fn lose_patience(&self, wait: Duration) -> &'static str {
-        sleep(wait + OVERDUE).await;
-        let fenced = async { while self.client.refreshed().await.is_alive(self.broker) {} };
-        match timeout(GIVE_UP, fenced).await {
-            Ok(()) => FENCED,
-            Err(_) => TIMED_OUT,
+        loop {
+            self.unthrottled().await;
+            let throttle = self.transport.quiet_until();
+            sleep(wait + OVERDUE).await;
+            // An earlier request's answer may bring a throttle, which this one must sit out.
+            let is_unchanged = || self.transport.quiet_until() == throttle;
+            let fenced = async {
+                while is_unchanged() {
+                    if !self.client.refreshed().await.is_alive(self.broker) {
+                        return true;
+                    }
+                }
+                false
+            };
+            match timeout(GIVE_UP, fenced).await {
+                Ok(true) => return FENCED,
+                Err(_) if is_unchanged() => return TIMED_OUT,
+                _ => {}
+            }
         }
     }
 }

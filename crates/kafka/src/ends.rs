@@ -8,7 +8,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 };
 use kafka_protocol::messages::{ListOffsetsRequest, OffsetForLeaderEpochRequest};
 
-use crate::error::check;
+use crate::error::{check, known_offset};
 use crate::metadata::topic_name;
 use crate::offsets::CONSUMER;
 use crate::{Connection, Error, Result, TopicPartition};
@@ -42,10 +42,9 @@ impl Connection {
                 watermark.zip(log_end).ok_or_else(|| Error::unanswered(partition))?;
             check(partition, watermark.error_code, None)?;
             check(partition, log_end.error_code, None)?;
-            let offset = |offset: i64| offset.try_into().map_err(|_| Error::unanswered(partition));
             Ok(Ends {
-                high_watermark: offset(watermark.offset)?,
-                log_end: offset(log_end.end_offset)?,
+                high_watermark: known_offset(partition, watermark.offset)?,
+                log_end: known_offset(partition, log_end.end_offset)?,
             })
         });
         Ok(ends.collect())

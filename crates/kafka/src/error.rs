@@ -51,9 +51,17 @@ impl Error {
             // We choose a new topic's brokers from the metadata, so this means that one of them has
             // been fenced since. A retry chooses again.
             Error::Refused { code: ErrorCode::InvalidReplicaAssignment, .. } => true,
+            // A broker that is starting or stopping says so.
+            Error::Refused { code: ErrorCode::BrokerNotAvailable, .. } => true,
             Error::Refused { code, .. } => code.is_retriable(),
             Error::Invalid(_) | Error::Damaged(_) | Error::Unsupported(_) => false,
         }
+    }
+
+    /// The same, or it is what a broker says of any surprise, such as a change of its role. That
+    /// needs a person only if it goes on.
+    pub fn may_pass(&self) -> bool {
+        self.is_retriable() || self.code() == Some(ErrorCode::UnknownServerError)
     }
 
     /// Kafka's error code, if the cluster refused the request.
@@ -87,6 +95,11 @@ impl Error {
     pub(crate) fn unanswered(subject: impl std::fmt::Display) -> Self {
         Error::Invalid(format!("a response says nothing about {subject}"))
     }
+}
+
+/// A leader that does not know an offset yet may say -1, with no error.
+pub(crate) fn known_offset(subject: impl ToString, offset: i64) -> Result<u64> {
+    offset.try_into().map_err(|_| Error::refused(subject, ErrorCode::OffsetNotAvailable))
 }
 
 /// Turns the error code of a response into a result.

@@ -270,12 +270,23 @@ impl Connection {
 
     async fn fetch_with<T>(
         &self,
-        request: FetchRequest,
+        mut request: FetchRequest,
         partitions: &[FetchPartition],
         records: impl Fn(&FetchPartition, &PartitionData) -> Result<T>,
     ) -> Result<Vec<Result<FetchOutcome<T>>>> {
         let wait = Duration::from_millis(request.max_wait_ms as u64);
-        let response = self.send(&request, wait).await?;
+        let response = loop {
+            // A fetch that would exceed a quota is answered with a throttle and no partitions.
+            let response = self.send(&request, wait).await?;
+            if response.throttle_time_ms <= 0 || !response.responses.is_empty() {
+                break response;
+            }
+            // Other readers may never leave room for a large one. Only a reader of committed
+            // records can do with fewer than it has asked for.
+            if request.isolation_level == READ_COMMITTED {
+                request.max_bytes = (request.max_bytes / 2).max(1);
+            }
+        };
         check("a fetch", response.error_code, None)?;
         let outcomes = partitions.iter().map(|asked| {
             let data = (response.responses.iter())

@@ -15,7 +15,7 @@ use kafka_protocol::messages::{
     DeleteRecordsRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest,
 };
 
-use crate::error::check;
+use crate::error::{check, known_offset};
 use crate::fetch::READ_COMMITTED;
 use crate::metadata::topic_name;
 use crate::{
@@ -58,7 +58,8 @@ impl Connection {
         async move {
             let answer = response.await?.topics.pop().and_then(|mut it| it.partitions.pop());
             let answer = answer.ok_or_else(|| Error::unanswered(&partition))?;
-            check(&partition, answer.error_code, None).map(|()| answer.offset)
+            check(&partition, answer.error_code, None)?;
+            known_offset(&partition, answer.offset).map(|_| answer.offset)
         }
     }
 

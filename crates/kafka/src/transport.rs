@@ -1,4 +1,7 @@
 //! One socket to one broker: frames out, frames in, matched in order.
+//!
+//! A broker enforces a quota by naming a time in its response, and reads nothing from that socket
+//! until it is over (KIP-219). No request leaves meanwhile.
 
 use std::convert::Infallible;
 use std::io;
@@ -10,9 +13,11 @@ use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{self, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use ledgerline_security::Socket;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
@@ -24,6 +29,8 @@ const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const MAX_LOGIN_RESPONSE_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A broker that asks for a longer pause is more likely to have sent a damaged number.
+const LONGEST_THROTTLE: Duration = Duration::from_secs(300);
 /// The start of any other protocol reads as a huge size too.
 pub const TOO_LARGE: &str =
     "its response is too large. Perhaps it does not speak Kafka's protocol, or it wants TLS";
@@ -31,11 +38,31 @@ pub const TOO_LARGE: &str =
 /// A request, and the one version of it that we speak. Kafka 3.9 and 4 have all of these.
 pub trait Api: Request {
     const VERSION: i16;
+
+    /// How long the broker asks for silence after this response.
+    fn throttle(_: &Self::Response) -> Duration {
+        Duration::ZERO
+    }
+}
+
+impl Api for messages::SaslAuthenticateRequest {
+    const VERSION: i16 = 2;
+}
+
+impl Api for messages::SaslHandshakeRequest {
+    const VERSION: i16 = 1;
 }
 
 macro_rules! versions {
     ($($request:ident = $version:literal,)*) => {
-        $(impl Api for messages::$request { const VERSION: i16 = $version; })*
+        $(impl Api for messages::$request {
+            const VERSION: i16 = $version;
+
+            fn throttle(response: &Self::Response) -> Duration {
+                let asked = Duration::from_millis(response.throttle_time_ms.max(0) as u64);
+                asked.min(LONGEST_THROTTLE)
+            }
+        })*
     };
 }
 
@@ -48,7 +75,6 @@ versions! {
     DeleteTopicsRequest = 5,
     DescribeClusterRequest = 0,
     DescribeConfigsRequest = 4,
-    DescribeLogDirsRequest = 4,
     DescribeProducersRequest = 0,
     DescribeTopicPartitionsRequest = 0,
     ElectLeadersRequest = 2,
@@ -58,13 +84,10 @@ versions! {
     IncrementalAlterConfigsRequest = 1,
     InitProducerIdRequest = 4,
     ListOffsetsRequest = 7,
-    ListPartitionReassignmentsRequest = 0,
     MetadataRequest = 12,
     OffsetCommitRequest = 8,
     OffsetForLeaderEpochRequest = 4,
     ProduceRequest = 9,
-    SaslAuthenticateRequest = 2,
-    SaslHandshakeRequest = 1,
 }
 
 type Reply = oneshot::Sender<Bytes>;
@@ -80,9 +103,23 @@ struct State {
     address: String,
     broken: CancellationToken,
     reason: OnceLock<String>,
+    /// When the broker's last throttle ends, if it has ever asked for one.
+    quiet_until: Mutex<Option<Instant>>,
 }
 
 impl State {
+    fn throttle_end(&self) -> Option<Instant> {
+        self.quiet_until.lock().filter(|end| Instant::now() < *end)
+    }
+
+    async fn unthrottled(&self) {
+        while let Some(end) = self.throttle_end() {
+            if self.broken.run_until_cancelled(sleep_until(end)).await.is_none() {
+                return;
+            }
+        }
+    }
+
     fn close(&self, reason: impl ToString) -> Error {
         let reason = self.reason.get_or_init(|| reason.to_string()).clone();
         self.broken.cancel();
@@ -93,8 +130,8 @@ impl State {
 impl Transport {
     pub fn open(address: String, handshake: Arc<Handshake>) -> Self {
         let (requests, queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let (broken, reason) = Default::default();
-        let state = Arc::new(State { address, broken, reason });
+        let (broken, reason, quiet_until) = Default::default();
+        let state = Arc::new(State { address, broken, reason, quiet_until });
         tokio::spawn(drive(state.clone(), handshake, queue));
         Self { requests, next_correlation_id: AtomicI32::new(0), state }
     }
@@ -116,8 +153,25 @@ impl Transport {
                 state.broken.cancelled().await;
                 return Err(state.close("the connection was closed"));
             };
-            decode::<R>(frame, correlation_id).map_err(|error| state.close(error))
+            let response =
+                decode::<R>(frame, correlation_id).map_err(|error| state.close(error))?;
+            let throttle = R::throttle(&response);
+            if !throttle.is_zero() {
+                let mut end = state.quiet_until.lock();
+                *end = end.max(Some(Instant::now() + throttle));
+            }
+            Ok(response)
         }
+    }
+
+    /// When the broker's last throttle ends or has ended.
+    pub fn quiet_until(&self) -> Option<Instant> {
+        *self.state.quiet_until.lock()
+    }
+
+    /// Returns once requests may leave, or the socket is broken.
+    pub async fn unthrottled(&self) {
+        self.state.unthrottled().await;
     }
 
     /// Breaks the socket, and returns the error that its requests end with.
@@ -190,7 +244,7 @@ async fn drive(
         let (reader, writer) = ledgerline_security::split(dial(&state.address, &handshake).await?);
         let (sent, unanswered) = mpsc::channel(MAX_QUEUED_REQUESTS);
         tokio::select! {
-            ended = write_requests(writer, &mut queue, sent) => ended,
+            ended = write_requests(&state, writer, &mut queue, sent) => ended,
             ended = read_responses(reader, unanswered) => ended,
         }
     };
@@ -205,11 +259,13 @@ async fn drive(
 }
 
 async fn write_requests(
+    state: &State,
     mut writer: impl AsyncWrite + Unpin,
     queue: &mut mpsc::Receiver<(Vec<u8>, Reply)>,
     sent: mpsc::Sender<Reply>,
 ) -> io::Result<Infallible> {
     while let Some((frame, reply)) = queue.recv().await {
+        state.unthrottled().await;
         sent.send(reply).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         writer.write_all(&frame).await?;
         writer.flush().await?;

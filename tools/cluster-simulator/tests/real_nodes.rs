@@ -40,6 +40,7 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "old disks",
         "order logs resumed",
         "pauses noticed",
+        "requests throttled",
         "result batches repeated",
         "results recalled",
         "rows expired",

@@ -178,7 +178,9 @@ impl Prober {
             if is_paused || series.sent_at.is_some() || kind == DISK && partitions.is_empty() {
                 continue;
             }
-            let Some(connection) = series.connection.as_ref().filter(|it| !it.is_broken()) else {
+            // Waiting out a quota says nothing of the broker's speed.
+            let is_usable = |it: &&Connection| !it.is_broken() && !it.is_throttled();
+            let Some(connection) = series.connection.as_ref().filter(is_usable) else {
                 continue;
             };
             let step = partitions.len().div_ceil(MOST_PARTITIONS).max(1);

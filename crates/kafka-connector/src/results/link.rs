@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Batches, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
@@ -76,12 +75,11 @@ impl Link {
         Broker(self.connection.broker())
     }
 
-    /// Returns the answer, or `None` if this link must not be used again.
-    pub async fn exchange(
-        &mut self,
-        request: Request,
-        started_at: Instant,
-    ) -> Result<Option<Input>> {
+    /// Returns the answer, or `None` if this link must not be used again. No answer of a broker
+    /// stops the node: one that a person must cure raises an alert.
+    pub async fn exchange(&mut self, request: Request, started_at: Instant) -> Option<Input> {
+        // A batch must not wait out a throttle after its last check.
+        self.connection.unthrottled().await;
         match request {
             Request::ReadEnds(looks) => self.read_ends(&looks).await,
             Request::Produce { batches, expires } => {
@@ -91,7 +89,7 @@ impl Link {
     }
 
     /// Takes one round trip, unless records were deleted or a partition is held.
-    async fn read_ends(&mut self, looks: &[Look]) -> Result<Option<Input>> {
+    async fn read_ends(&mut self, looks: &[Look]) -> Option<Input> {
         let asked: Vec<_> = (looks.iter())
             .map(|look| (self.topics.partition(look.partition), look.leader.epoch))
             .collect();
@@ -106,22 +104,22 @@ impl Link {
             self.connection.ends(&asked),
             self.connection.fetch_uncommitted(&wanted, READ_LIMITS),
         );
-        let (Some(ends), Some(fetched)) = (unless_passing(ends)?, unless_passing(fetched)?) else {
-            return Ok(None);
-        };
+        let partitions = || looks.iter().map(|look| look.partition);
+        let ends = ends.inspect_err(|error| self.note_failure(partitions(), error)).ok()?;
+        let fetched = fetched.inspect_err(|error| self.note_failure(partitions(), error)).ok()?;
         let mut fetched: BTreeMap<_, _> = fetching.into_iter().zip(fetched).collect();
         let mut answers = BTreeMap::new();
         for (look, ends) in looks.iter().zip(ends) {
             let fetched = fetched.remove(&look.partition);
             let answer = async { self.end_of(look, ends?, fetched).await };
             match answer.await {
-                Err(error) if self.note_if_denied(look.partition, &error) => {}
-                answer => answers.extend(unless_passing(answer)?.map(|end| (look.partition, end))),
+                Ok(end) => drop(answers.insert(look.partition, end)),
+                Err(error) => self.note_failure([look.partition], &error),
             }
         }
         // An end is valid only for the connection that it was read on, and this one may have broken
         // meanwhile.
-        Ok((!self.connection.is_broken()).then(|| Input::Ends(self.broker(), answers)))
+        (!self.connection.is_broken()).then(|| Input::Ends(self.broker(), answers))
     }
 
     fn fetch_of(&self, look: &Look) -> Option<FetchPartition> {
@@ -205,16 +203,12 @@ impl Link {
         Ok(may_hide)
     }
 
-    async fn produce(
-        &mut self,
-        mut batches: Vec<Batch>,
-        expires: Instant,
-    ) -> Result<Option<Input>> {
+    async fn produce(&mut self, mut batches: Vec<Batch>, expires: Instant) -> Option<Input> {
         let Provenance { read, is_listing, unchecked } = self.provenance.borrow().clone();
         // The check waits for a stuck high watermark, which only a repeat can move.
         batches.retain(|it| !is_listing && (it.is_repeat || !unchecked.contains(&it.partition)));
         if batches.is_empty() {
-            return Ok(Some(Input::Produced(self.broker(), BTreeMap::new())));
+            return Some(Input::Produced(self.broker(), BTreeMap::new()));
         }
         let encode = |batch: &Batch| {
             let read = read.get(&self.topics.layout.lane_of(batch.partition));
@@ -225,24 +219,27 @@ impl Link {
         // A pause after this check is bounded too: brokers close connections that stay silent.
         let sent_at = Instant::now();
         if sent_at >= expires {
-            return Ok(None);
+            return None;
         }
         let answers = self.connection.append_within(REPLICATION_WAIT, Acks::All, encoded).await;
-        let Some(answers) = unless_passing(answers)? else { return Ok(None) };
+        let partitions = batches.iter().map(|batch| batch.partition);
+        let answers = answers.inspect_err(|error| self.note_failure(partitions, error)).ok()?;
         let (earliest_ms, mut outcomes) = (self.earliest_append_ms(sent_at), BTreeMap::new());
         for (batch, answer) in batches.iter().zip(&answers) {
             let outcome = match answer.clone() {
                 Err(error) if error.code().is_some_and(|it| OUT_OF_SEQUENCE.contains(&it)) => {
                     Some(Outcome::OutOfSequence)
                 }
-                Err(error) if self.note_if_denied(batch.partition, &error) => Some(Outcome::Denied),
-                other => unless_passing(other)?.map(|Appended { offset, time_ms }| {
-                    let is_own = earliest_ms.is_some_and(|earliest_ms| time_ms >= earliest_ms);
-                    match is_own || planted!("a-repeated-batch-counts-as-published") {
+                Err(error) => {
+                    self.note_failure([batch.partition], &error);
+                    (error.code().is_some() && !error.may_pass()).then_some(Outcome::Denied)
+                }
+                Ok(Appended { offset, time_ms }) => {
+                    Some(match earliest_ms.is_some_and(|earliest_ms| time_ms >= earliest_ms) {
                         true => Outcome::Committed { offset: offset as u64 },
                         false => Outcome::Unconfirmed,
-                    }
-                }),
+                    })
+                }
             };
             outcomes.extend(outcome.map(|outcome| (batch.partition, outcome)));
         }
@@ -250,7 +247,7 @@ impl Link {
             self.clock = (time_ms >= earliest_ms.unwrap_or(0)).then(|| (time_ms, Instant::now()));
         }
         self.read_back(&batches, sent_bytes, &mut outcomes).await;
-        Ok(Some(Input::Produced(self.broker(), outcomes)))
+        Some(Input::Produced(self.broker(), outcomes))
     }
 
     /// Leaves as committed only the batches whose signatures are found where the broker said. Another
@@ -295,13 +292,18 @@ impl Link {
         }
     }
 
-    /// Whether Kafka refuses the partition for a reason that a person must cure. That raises an alert.
-    fn note_if_denied(&self, partition: Partition, error: &ledgerline_kafka::Error) -> bool {
-        let is_denied = error.code().is_some() && !may_pass(error);
-        if is_denied {
+    /// Raises an alert for these partitions, unless the failure may pass by itself.
+    fn note_failure(
+        &self,
+        partitions: impl IntoIterator<Item = Partition>,
+        error: &ledgerline_kafka::Error,
+    ) {
+        if error.may_pass() {
+            return tracing::debug!(%error, "a request about results failed");
+        }
+        for partition in partitions {
             self.troubles.lock().note_refusal(partition, self.topics.name(partition), error);
         }
-        is_denied
     }
 
     /// The earliest append time that the broker can give a batch sent at `sent_at`.
@@ -333,22 +335,5 @@ impl Link {
         let is_large = self.writer.size_bytes() >= COMPRESS_FROM_BYTES;
         self.writer
             .finish(Some(sequence), if is_large { Compression::Lz4 } else { Compression::None })
-    }
-}
-
-fn may_pass(error: &ledgerline_kafka::Error) -> bool {
-    // A broker that is shutting down or changing roles may give either of these.
-    let codes = [ErrorCode::UnknownServerError, ErrorCode::BrokerNotAvailable];
-    error.is_retriable() || error.code().is_some_and(|code| codes.contains(&code))
-}
-
-/// Turns a failure that may pass into `None`. Any other stops the node.
-fn unless_passing<T>(outcome: ledgerline_kafka::Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(error) if may_pass(&error) => {
-            tracing::debug!(%error, "a request about results failed");
-            Ok(None)
-        }
-        outcome => Ok(Some(outcome?)),
     }
 }

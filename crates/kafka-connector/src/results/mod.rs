@@ -292,7 +292,7 @@ impl Shell {
         let Some(mut link) = link else { return self.handle(Input::Disconnected(broker)) };
         let started_at = self.started_at;
         self.under_way.spawn(async move {
-            Ok(match link.exchange(request, started_at).await? {
+            Ok(match link.exchange(request, started_at).await {
                 Some(answer) => (answer, Some(link)),
                 None => (Input::Disconnected(broker), None),
             })

@@ -14,8 +14,8 @@ use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
-    Batch, Batches, BrokerId, Client, Connection, FetchOutcome, FetchPartition, OffsetOf, Position,
-    Scratch,
+    Batch, Batches, BrokerId, Client, Connection, ErrorCode, FetchOutcome, FetchPartition,
+    OffsetOf, Position, Scratch,
 };
 use ledgerline_protocol::{Epoch, LaneId, LogPosition, Mark, Partition, ShardId};
 use parking_lot::Mutex;
@@ -87,7 +87,17 @@ impl Published {
     pub async fn partitions(&self) -> Vec<Partition> {
         let Destinations { topics, posted, .. } = Destinations::of(&self.names);
         let names = [topics, posted].concat();
-        let metadata = persist(|| async { Ok(self.client.describe(&names).await?) }).await;
+        let described = || async {
+            let metadata = self.client.describe(&names).await?;
+            // A topic that a broker cannot describe for a moment is a witness all the same.
+            let mut errors = names.iter().filter_map(|name| metadata.topic(name).err());
+            let missing = Some(ErrorCode::UnknownTopicOrPartition);
+            match errors.find(|it| it.may_pass() && it.code() != missing) {
+                Some(error) => Err(error.into()),
+                None => Ok(metadata),
+            }
+        };
+        let metadata = persist(described).await;
         self.topics.partitions(&metadata).into_iter().map(|(partition, _)| partition).collect()
     }
 

@@ -106,6 +106,9 @@ struct Source {
     trusted: Option<u64>,
     /// How many checks in a row have found that it is another.
     mistrusts: u32,
+    /// How many times a leader has failed to show an obstacle that the consumer met, since any
+    /// record was read.
+    vain_probes: u32,
     /// Whether the side job is that check. It is needed wherever the position moves meanwhile.
     is_checking: bool,
     /// The position before which the leader was last found to have lost records.
@@ -196,6 +199,7 @@ impl Sources {
                     old_gaps: None,
                     trusted: None,
                     mistrusts: 0,
+                    vain_probes: 0,
                     is_checking: false,
                     lost_before: None,
                     marked: Marked::default(),
@@ -359,6 +363,9 @@ impl Sources {
         let source = self.source(name);
         let is_stuck = cut.to == source.position && !source.overtaken;
         (source.position, source.refusals) = (cut.to, None);
+        if !is_stuck {
+            source.vain_probes = 0;
+        }
         cut.chunks.into_iter().for_each(|chunk| self.send(chunk));
         if let Some((offsets, why)) = cut.fault {
             tracing::warn!(

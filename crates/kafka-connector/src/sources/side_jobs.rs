@@ -14,6 +14,9 @@ use super::{HELD_PACE, PROBE_PACE, Source, Sources};
 /// How many times, at [`HELD_PACE`], a source must look restored before that raises an alert. A
 /// leader that has not heard that it was deposed looks the same.
 const MISTRUSTS: u32 = 3;
+/// How many times the consumer must be stuck where a probe finds nothing, before that raises an
+/// alert. The trouble has usually passed between the two.
+const VAIN_PROBES: u32 = 3;
 
 /// What a side job found.
 pub(super) enum Finding {
@@ -171,11 +174,19 @@ impl Sources {
             Finding::Obstacle(at, Ok(Some(obstacle))) => {
                 self.skip_or_hold(name, at, &obstacle, caught_up(self.followed[name].partition));
             }
-            // The trouble may have passed, and then the next records end the hold.
-            Finding::Obstacle(at, found) => {
-                let why = found.err().map(|error| error.to_string());
-                let why = why.as_deref().unwrap_or("its leader does not serve that offset");
-                self.holds.hold_unreadable(name, at.offset, why);
+            // An election or an outage has an alert of its own, if it lasts.
+            Finding::Obstacle(at, Err(error)) if error.is_retriable() => self.fetch_from(name, at),
+            Finding::Obstacle(at, Err(error)) => {
+                self.holds.hold_unreadable(name, at.offset, &error.to_string());
+                self.fetch_from(name, at);
+            }
+            Finding::Obstacle(at, Ok(None)) => {
+                let probes = &mut self.source(name).vain_probes;
+                *probes = probes.saturating_add(1);
+                if *probes >= VAIN_PROBES {
+                    let why = "its leader does not serve that offset";
+                    self.holds.hold_unreadable(name, at.offset, why);
+                }
                 self.fetch_from(name, at);
             }
         }

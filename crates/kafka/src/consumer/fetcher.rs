@@ -33,7 +33,7 @@ const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// A broker that has not yet heard that it was deposed gives no error, only no more records. So the
 /// leaders are looked up after an empty fetch, as many times as fetches had records, up to this many.
 const MOST_DOUBTS: u32 = 10;
-/// One blocked fetch means nothing, since other partitions may have used up the response's room.
+/// A partition is reported as blocked once it has been so for this long.
 const BLOCKED_NEWS: Duration = Duration::from_secs(2);
 
 /// Keeps one fetch loop running for every broker that the cluster has had.
@@ -200,7 +200,19 @@ impl Fetcher {
         if let Ok(permit) = self.deliver.reserve().await {
             let mut state = self.shared.state.lock();
             let mut deliveries = Vec::new();
+            // Only the first partition with records is sure to get any. Those after it may find
+            // the response full, however often, and so an empty answer says nothing of them.
+            let mut may_be_full = false;
             for (asked, outcome) in plan.partitions.iter().zip(outcomes) {
+                match &outcome {
+                    Ok(FetchOutcome::Records(it)) if it.next == it.from => {
+                        if may_be_full && it.from.offset < it.last_stable_offset {
+                            continue;
+                        }
+                    }
+                    Ok(FetchOutcome::Records(_)) | Err(Error::Damaged(_)) => may_be_full = true,
+                    _ => {}
+                }
                 if let Some(cursor) = state.cursors.get_mut(&asked.partition)
                     && cursor.assignment == plan.assignments[&asked.partition]
                     && cursor.position == asked.from

@@ -82,7 +82,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             is_stormy: false,
             machines: machines::all(scenario),
             bucket: Bucket::default(),
-            kafka: Kafka::new(scenario.brokers),
+            kafka: Kafka::new(scenario.brokers, seed),
             clients: Clients::default(),
             history,
             configuration: 0,

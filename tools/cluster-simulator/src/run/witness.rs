@@ -50,6 +50,8 @@ const RARE_PATHS: [(&str, &str); 28] = [
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),
 ];
+/// Alerts about a partition that Kafka denies or cannot serve, as no simulated broker does for long.
+const FALSE_ALARMS: [&str; 2] = ["and the ledger's right to read", "settings and ACLs allow"];
 
 pub struct Witness {
     prints_trace: bool,
@@ -175,6 +177,10 @@ impl Subscriber for Listener {
             seen.newest_epoch = seen.newest_epoch.max(Epoch(epoch));
             drop(seen);
             return witness.say(format_args!("{name}: did epoch {epoch}"));
+        }
+        if FALSE_ALARMS.iter().any(|words| text.contains(words)) {
+            let evidence = format!("{name} raises a false alarm: {text}");
+            witness.conclude(Some(Failure { promise: Promise::Progress, evidence }));
         }
         let paths = RARE_PATHS.iter().filter(|(words, _)| text.contains(words));
         paths.for_each(|(_, what)| witness.note(what));

@@ -4,6 +4,7 @@
 //! (`log.rs`). So a lagging follower shows only as a tail that an election takes.
 
 mod log;
+mod quirks;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use serde_json::Value;
 use tokio::sync::Notify;
 
 use self::log::{Holds, Log};
+use self::quirks::Quirks;
 use super::machines::FIRST_BROKER;
 use super::{World, after, listen};
 
@@ -33,6 +35,7 @@ pub struct Kafka {
     topics: Vec<Topic>,
     /// Wakes the fetches that wait for records.
     changed: Arc<Notify>,
+    quirks: Quirks,
 }
 
 #[derive(Clone, Default)]
@@ -77,11 +80,12 @@ impl Topic {
 }
 
 impl Kafka {
-    pub fn new(brokers: usize) -> Kafka {
+    pub fn new(brokers: usize, seed: u64) -> Kafka {
         Kafka {
             brokers: vec![Broker::default(); brokers],
             topics: Vec::new(),
             changed: Arc::default(),
+            quirks: Quirks::new(seed),
         }
     }
 

@@ -31,21 +31,35 @@ pub async fn serve(broker: usize, socket: TcpStream) -> Result<()> {
         if life() != first_life {
             return Ok(());
         }
-        let answer = answer(broker, frame.into()).await.expect("the request is well formed");
-        socket.write_all(&answer).await?;
+        let mut frame = Bytes::from(frame);
+        let header = decode_request_header_from_buffer(&mut frame).expect("it is well formed");
+        let throttle_ms = world(|world| world.throttle_ms(header.request_api_key));
+        let answer = answer(broker, Call { header, frame }, throttle_ms).await;
+        socket.write_all(&answer.expect("the request is well formed")).await?;
+        if throttle_ms > 0 {
+            sleep(Duration::from_millis(throttle_ms as u64)).await;
+        }
     }
 }
 
-async fn answer(broker: usize, mut frame: Bytes) -> Result<Vec<u8>> {
-    let header = decode_request_header_from_buffer(&mut frame)?;
-    let call = Call { header, frame };
+async fn answer(broker: usize, call: Call, throttle_ms: i32) -> Result<Vec<u8>> {
     fn now<R, T>(act: impl FnOnce(&mut Kafka, R) -> T) -> impl FnOnce(R) -> Ready<T> {
         |request| ready(world(|world| act(&mut world.kafka, request)))
     }
     match ApiKey::try_from(call.header.request_api_key) {
+        Ok(ApiKey::Fetch) if throttle_ms > 0 => {
+            let empty = FetchResponse::default().with_throttle_time_ms(throttle_ms);
+            call.answer(|_: FetchRequest| ready(empty)).await
+        }
         Ok(ApiKey::Fetch) => call.answer(|it| fetch(broker, it)).await,
-        Ok(ApiKey::Produce) => call.answer(|it| produce(broker, it)).await,
-        Ok(ApiKey::Metadata) => call.answer(now(Kafka::metadata)).await,
+        Ok(ApiKey::Produce) => {
+            call.answer(async |it| produce(broker, it).await.with_throttle_time_ms(throttle_ms))
+                .await
+        }
+        Ok(ApiKey::Metadata) => {
+            call.answer(now(|kafka, it| kafka.metadata(it).with_throttle_time_ms(throttle_ms)))
+                .await
+        }
         Ok(ApiKey::CreateTopics) => call.answer(now(Kafka::create)).await,
         Ok(ApiKey::CreatePartitions) => call.answer(now(Kafka::grow)).await,
         Ok(ApiKey::DescribeConfigs) => call.answer(now(Kafka::settings)).await,
@@ -122,6 +136,18 @@ impl Kafka {
             log if (0..log.epoch).contains(&epoch) => Err(ErrorCode::FencedLeaderEpoch),
             log => Ok(log),
         }
+    }
+
+    /// The same for a client's request, which may be refused for a moment.
+    fn asked(
+        &mut self,
+        broker: usize,
+        topic: &str,
+        index: i32,
+        epoch: i32,
+    ) -> Result<&mut Log, ErrorCode> {
+        self.quirks.refusal().map_or(Ok(()), Err)?;
+        self.led(broker, topic, index, epoch)
     }
 
     fn metadata(&mut self, request: MetadataRequest) -> MetadataResponse {
@@ -207,7 +233,8 @@ impl Kafka {
         use list_offsets_response::*;
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|asked| {
-                let log = self.led(
+                let is_known = !self.quirks.lacks_offset();
+                let log = self.asked(
                     broker,
                     &topic.name,
                     asked.partition_index,
@@ -219,7 +246,7 @@ impl Kafka {
                 ListOffsetsPartitionResponse::default()
                     .with_partition_index(asked.partition_index)
                     .with_error_code(code(&offset))
-                    .with_offset(offset.unwrap_or(-1))
+                    .with_offset(offset.ok().filter(|_| is_known).unwrap_or(-1))
             });
             ListOffsetsTopicResponse::default()
                 .with_partitions(partitions.collect())
@@ -237,7 +264,7 @@ impl Kafka {
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|asked| {
                 let log =
-                    self.led(broker, &topic.topic, asked.partition, asked.current_leader_epoch);
+                    self.asked(broker, &topic.topic, asked.partition, asked.current_leader_epoch);
                 let found = log.map(|log| log.end_of_epoch(asked.leader_epoch));
                 let (epoch, end) = found.ok().flatten().unwrap_or((-1, -1));
                 let answer = EpochEndOffset::default().with_partition(asked.partition);
@@ -259,7 +286,7 @@ impl Kafka {
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partition_indexes.iter().map(|&index| {
                 let next = self
-                    .led(broker, &topic.name, index, -1)
+                    .asked(broker, &topic.name, index, -1)
                     .map(|it| it.next_sequence(PRODUCER_ID));
                 let known = next.into_iter().flatten().map(|next| {
                     ProducerState::default()
@@ -287,7 +314,12 @@ async fn fetch(broker: usize, request: FetchRequest) -> FetchResponse {
             let answer = FetchableTopicResponse::default().with_topic_id(topic.topic_id);
             answer.with_partitions(topic.partitions.iter().map(read).collect())
         });
-        let topics: Vec<_> = topics.collect();
+        let mut topics: Vec<_> = topics.collect();
+        if world(|world| world.kafka.quirks.is_crowded()) {
+            let records = topics.iter_mut().flat_map(|it| &mut it.partitions);
+            let records = records.flat_map(|it| &mut it.records).filter(|it| !it.is_empty());
+            records.skip(1).for_each(Bytes::clear);
+        }
         let has_news = topics.iter().flat_map(|topic| &topic.partitions).any(|it| {
             let has_records = it.records.as_ref().is_some_and(|records| !records.is_empty());
             has_records || it.error_code != 0 || it.diverging_epoch.epoch >= 0
@@ -326,6 +358,17 @@ async fn produce(broker: usize, request: ProduceRequest) -> ProduceResponse {
 }
 
 impl World {
+    /// How long the broker reads nothing more from a connection, after it has answered this request.
+    fn throttle_ms(&mut self, key: i16) -> i32 {
+        self.kafka.quirks.is_stormy = self.is_stormy;
+        let has_quota = [ApiKey::Fetch, ApiKey::Produce, ApiKey::Metadata].map(|it| it as i16);
+        let ms = if has_quota.contains(&key) { self.kafka.quirks.throttle_ms() } else { 0 };
+        if ms > 0 {
+            self.note("requests throttled");
+        }
+        ms
+    }
+
     fn read(
         &mut self,
         broker: usize,
@@ -335,7 +378,8 @@ impl World {
         let answer = fetch_response::PartitionData::default().with_partition_index(asked.partition);
         let (name, offset) =
             (self.kafka.topics[topic.as_u128() as usize - 1].name.clone(), asked.fetch_offset);
-        let log = match self.kafka.led(broker, &name, asked.partition, asked.current_leader_epoch) {
+        let log = match self.kafka.asked(broker, &name, asked.partition, asked.current_leader_epoch)
+        {
             Ok(log) => log,
             Err(error) => return answer.with_error_code(error.code()),
         };
@@ -373,7 +417,7 @@ impl World {
         bytes: &[u8],
     ) -> Result<(i32, Entry), ErrorCode> {
         let partition = self.kafka.topic(topic).and_then(|it| it.results_of(index as usize));
-        let log = self.kafka.led(broker, topic, index, -1)?;
+        let log = self.kafka.asked(broker, topic, index, -1)?;
         let (epoch, first) = (log.epoch, log.results_in(log.batches.len()));
         let admitted =
             log.admit(bytes).inspect_err(|_| self.witness.note("result batches refused"))?;

@@ -101,6 +101,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [application-api](application-api.md): serde types outside, and bytes inside.
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
+- [renewing-certificates](renewing-certificates.md): a thread compares the files twice a second, and a bad renewal keeps the old value.
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.

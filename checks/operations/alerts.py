@@ -36,7 +36,7 @@ def write_configuration():
         ("scrape_interval: 15s", "scrape_interval: 1s\n  evaluation_interval: 1s"),
         ("alerts.yaml", DEPLOYED / "alerts.yaml"),
         ("/etc/prometheus/ledgerline-ca.pem", folder / "secrets/ca.pem"),
-        ("/etc/prometheus/ledgerline-read.token", folder / "secrets/read.token"),
+        ("/etc/prometheus/ledgerline-metrics.token", folder / "secrets/metrics.token"),
     ]:
         text = text.replace(old, str(new))
     (folder / "prometheus.yaml").write_text(text)

@@ -75,6 +75,12 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="unsynced_transactions",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="certificate_expiring",subject="node.pem",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="certificate_expired",subject="node.pem",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="renewal_refused",subject="node.pem",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="source_not_trimmed",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -85,6 +91,9 @@ tests:
           - { labels: '{alertname="LedgerlineInputAboutToExpire"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsafeTopic"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsyncedTransactions"}', value: 1 }
+          - { labels: '{alertname="LedgerlineCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="LedgerlineCertificateExpired"}', value: 1 }
+          - { labels: '{alertname="LedgerlineRenewalRefused"}', value: 1 }
           - { labels: '{alertname="LedgerlineSourceNotTrimmed"}', value: 1 }
 
   - interval: 1m

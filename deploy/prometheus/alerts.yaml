@@ -96,6 +96,28 @@ groups:
           summary: "A power cut can undo producers' committed transactions."
           runbook: docs/operations.md#ledgerlineunsyncedtransactions
 
+      - alert: LedgerlineCertificateExpiring
+        expr: max by (job, instance, subject) (ledgerline_alert{kind="certificate_expiring"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate {{ $labels.subject }} on {{ $labels.instance }} expires soon."
+          runbook: docs/operations.md#ledgerlinecertificateexpiring
+
+      - alert: LedgerlineCertificateExpired
+        expr: max by (job, instance, subject) (ledgerline_alert{kind="certificate_expired"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The certificate {{ $labels.subject }} on {{ $labels.instance }} has expired."
+          runbook: docs/operations.md#ledgerlinecertificateexpired
+
+      - alert: LedgerlineRenewalRefused
+        expr: max by (job, instance, subject) (ledgerline_alert{kind="renewal_refused"}) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the renewed {{ $labels.subject }}."
+          runbook: docs/operations.md#ledgerlinerenewalrefused
+
       - alert: LedgerlineSourceNotTrimmed
         expr: max by (job, subject) (ledgerline_alert{kind="source_not_trimmed"}) == 1
         labels: { severity: warning }

@@ -6,7 +6,7 @@ scrape_configs:
   - job_name: ledgerline
     scheme: https
     tls_config: { ca_file: /etc/prometheus/ledgerline-ca.pem }
-    authorization: { credentials_file: /etc/prometheus/ledgerline-read.token }
+    authorization: { credentials_file: /etc/prometheus/ledgerline-metrics.token }
     static_configs:
       - targets: ["node-0-0.example:7070", "node-0-1.example:7070", "node-1-0.example:7070", "node-1-1.example:7070"]
       - targets: ["log-0.example:7072", "log-1.example:7072", "log-2.example:7072"]

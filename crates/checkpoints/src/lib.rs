@@ -51,6 +51,7 @@ mod cases;
 mod columns;
 mod configurations;
 mod coordinators;
+mod credentials;
 mod damage;
 mod delta;
 mod depositions;

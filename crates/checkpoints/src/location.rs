@@ -151,6 +151,9 @@ fn open_s3(config: &CheckpointsConfig, location: &str) -> anyhow::Result<Arc<dyn
             .with_allow_http(is_plain)
             .with_config(Client(NoSystemCertificates), is_plain.to_string());
     }
+    if let Some(credentials) = &config.credentials {
+        builder = builder.with_credentials(super::credentials::provider(credentials)?);
+    }
     if let Some(region) = &config.region {
         builder = builder.with_region(region);
     }

@@ -52,6 +52,10 @@ impl CheckpointsConfig {
         if !self.url.contains("://") {
             self.url = folder.join(&self.url).display().to_string();
         }
+        if let Some(it) = &mut self.credentials {
+            let sources = [&mut it.access_key_id, &mut it.secret_access_key].into_iter();
+            sources.chain(&mut it.session_token).for_each(|source| source.start_at(folder));
+        }
         self.more.iter_mut().for_each(|location| location.start_at(folder));
     }
 }

@@ -60,12 +60,27 @@ pub struct CheckpointsConfig {
     pub endpoint: Option<String>,
     /// The bucket's region.
     pub region: Option<String>,
-    /// Sends requests unsigned. Otherwise credentials come from the usual `AWS_*` variables.
+    /// Sends requests unsigned. Otherwise credentials come from `credentials`, or else from the usual
+    /// `AWS_*` variables.
     #[serde(default)]
     pub anonymous: bool,
+    /// A key for the store, which may be renewed without a restart.
+    pub credentials: Option<StoreCredentials>,
     /// More locations, which share the large files. They are fixed when the ledger is created.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more: Vec<CheckpointsConfig>,
+}
+
+/// An access key of an S3 store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreCredentials {
+    /// Where the key's id is.
+    pub access_key_id: SecretSource,
+    /// Where its secret is.
+    pub secret_access_key: SecretSource,
+    /// Where its token is, if it is temporary.
+    pub session_token: Option<SecretSource>,
 }
 
 impl CheckpointsConfig {
@@ -139,7 +154,7 @@ impl KafkaConfig {
     /// What the brokers ask of a client, with the password read.
     pub fn security(&self) -> anyhow::Result<Security> {
         let login = |SaslConfig { mechanism, username, password }| {
-            let password = password.read().context("cannot get the password for Kafka")?;
+            let password = password.renewed().context("cannot get the password for Kafka")?;
             anyhow::Ok(Login { mechanism, username, password })
         };
         Ok(Security { tls: self.tls.clone(), login: self.sasl.clone().map(login).transpose()? })

@@ -156,7 +156,7 @@ impl Config {
     /// A client of the order log of the ledger with this id. It must be made inside a tokio runtime.
     pub fn log_client(&self, ledger: u64) -> anyhow::Result<Client> {
         ensure!(!self.log_servers.is_empty(), NO_LOG_SERVERS);
-        let tls = self.security.mesh.as_ref().map(|files| files.connector()).transpose();
+        let tls = self.security.mesh.as_ref().map(|files| files.mutual_connector()).transpose();
         let connector = tls.context("in [security.mesh]")?.unwrap_or_default();
         let client = Client::new(ClientConfig { ledger, servers: self.log_members(), connector });
         Ok(client.in_zones(zones_of(&self.log_servers)))

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_security::{Secret, SecretSource, TestFiles, TlsFiles};
+use ledgerline_security::{Renewed, Secret, SecretSource, TestFiles, TlsFiles};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,9 @@ pub struct SecurityConfig {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tokens {
-    /// May read rows, the status and metrics.
+    /// May read only the metrics, which hold no row, key or event.
+    pub metrics: Option<SecretSource>,
+    /// May also read rows and the status.
     pub read: Option<SecretSource>,
     /// May also send events.
     pub write: Option<SecretSource>,
@@ -47,7 +49,9 @@ pub struct Tokens {
 /// What a token allows. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
-    /// Reading rows, the status and metrics.
+    /// Reading the metrics.
+    Metrics,
+    /// Reading rows and the status.
     Read,
     /// Sending events.
     Write,
@@ -59,6 +63,7 @@ impl Role {
     /// Its name in the configuration file.
     pub fn name(self) -> &'static str {
         match self {
+            Role::Metrics => "metrics",
             Role::Read => "read",
             Role::Write => "write",
             Role::Admin => "admin",
@@ -69,12 +74,12 @@ impl Role {
 impl SecurityConfig {
     /// Every protection, with certificates and tokens for trials.
     pub fn for_trials(files: &TestFiles) -> SecurityConfig {
-        let [read, write, admin] = files.tokens().map(Some);
+        let [metrics, read, write, admin] = files.tokens().map(Some);
         SecurityConfig {
             allow_insecure_network: false,
             mesh: Some(files.node()),
             http: Some(files.node()),
-            tokens: Some(Tokens { read, write, admin }),
+            tokens: Some(Tokens { metrics, read, write, admin }),
         }
     }
 
@@ -83,7 +88,8 @@ impl SecurityConfig {
         format!("{}://{address}", if self.http.is_some() { "https" } else { "http" })
     }
 
-    /// A client of the nodes' HTTP API, which may do what `role` allows.
+    /// A client of the nodes' HTTP API, which may do what `role` allows. It keeps the authority and
+    /// the token that it is made with.
     pub fn client(&self, role: Role) -> Result<reqwest::ClientBuilder> {
         let mut client = reqwest::Client::builder().no_proxy();
         client = match &self.http {
@@ -126,19 +132,20 @@ impl SecurityConfig {
 
     pub(crate) fn start_at(&mut self, folder: &Path) {
         self.mesh.iter_mut().chain(&mut self.http).for_each(|files| files.start_at(folder));
-        if let Some(Tokens { read, write, admin }) = &mut self.tokens {
-            [read, write, admin].into_iter().flatten().for_each(|source| source.start_at(folder));
+        if let Some(Tokens { metrics, read, write, admin }) = &mut self.tokens {
+            [metrics, read, write, admin]
+                .into_iter()
+                .flatten()
+                .for_each(|source| source.start_at(folder));
         }
     }
 }
 
 impl Tokens {
-    /// Every token with its role.
-    pub fn read_all(&self) -> Result<Vec<(Secret, Role)>> {
-        let mut all = Vec::new();
-        for (role, source) in self.sources() {
-            all.extend(read_tokens(role, source)?.into_iter().map(|token| (token, role)));
-        }
+    /// Each role's tokens, which follow their files.
+    pub fn renewed(&self) -> Result<Vec<(Renewed<Vec<Secret>>, Role)>> {
+        let of_role = |(role, source)| Ok((renewed_tokens(role, source)?, role));
+        let all: Vec<_> = self.sources().map(of_role).collect::<Result<_>>()?;
         ensure!(!all.is_empty(), "[security.tokens] is empty; give `read`, `write` or `admin`");
         Ok(all)
     }
@@ -147,8 +154,8 @@ impl Tokens {
     fn least(&self, needed: Role) -> Result<Secret> {
         let mut first_failure = None;
         for (role, source) in self.sources().filter(|(role, _)| *role >= needed) {
-            match read_tokens(role, source) {
-                Ok(mut tokens) => return Ok(tokens.swap_remove(0)),
+            match renewed_tokens(role, source) {
+                Ok(tokens) => return Ok(tokens.current()[0].clone()),
                 Err(error) => first_failure = first_failure.or(Some(error)),
             }
         }
@@ -159,10 +166,19 @@ impl Tokens {
     }
 
     fn sources(&self) -> impl Iterator<Item = (Role, &SecretSource)> {
-        let all =
-            [(Role::Read, &self.read), (Role::Write, &self.write), (Role::Admin, &self.admin)];
+        let all = [
+            (Role::Metrics, &self.metrics),
+            (Role::Read, &self.read),
+            (Role::Write, &self.write),
+            (Role::Admin, &self.admin),
+        ];
         all.into_iter().filter_map(|(role, source)| Some((role, source.as_ref()?)))
     }
+}
+
+fn renewed_tokens(role: Role, source: &SecretSource) -> Result<Renewed<Vec<Secret>>> {
+    let (purpose, source) = (format!("tokens from {source}"), source.clone());
+    Renewed::secret(&purpose, Vec::from_iter(source.file()), move || read_tokens(role, &source))
 }
 
 /// Returns at least one.

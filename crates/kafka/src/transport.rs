@@ -15,7 +15,6 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, Str
 use ledgerline_security::Socket;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -27,8 +26,6 @@ use crate::{Error, Result};
 const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const MAX_LOGIN_RESPONSE_BYTES: usize = 64 << 10;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A broker that asks for a longer pause is more likely to have sent a damaged number.
 const LONGEST_THROTTLE: Duration = Duration::from_secs(300);
 /// The start of any other protocol reads as a huge size too.
@@ -229,19 +226,13 @@ pub async fn exchange<R: Api>(socket: &mut Socket, request: &R) -> anyhow::Resul
     Ok(decode::<R>(read_frame(socket, MAX_LOGIN_RESPONSE_BYTES).await?, 0)?)
 }
 
-async fn dial(address: &str, handshake: &Handshake) -> io::Result<Socket> {
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    stream.set_nodelay(true)?;
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake.perform(stream, address)).await?
-}
-
 async fn drive(
     state: Arc<State>,
     handshake: Arc<Handshake>,
     mut queue: mpsc::Receiver<(Vec<u8>, Reply)>,
 ) {
     let exchange = async {
-        let (reader, writer) = ledgerline_security::split(dial(&state.address, &handshake).await?);
+        let (reader, writer) = ledgerline_security::split(handshake.connect(&state.address).await?);
         let (sent, unanswered) = mpsc::channel(MAX_QUEUED_REQUESTS);
         tokio::select! {
             ended = write_requests(&state, writer, &mut queue, sent) => ended,

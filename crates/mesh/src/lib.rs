@@ -217,7 +217,7 @@ pub fn protections(config: &Config, address: &str) -> anyhow::Result<(Connector,
     check_exposure(config, address)?;
     let Some(files) = &config.security.mesh else { return Ok(Default::default()) };
     let acceptor = files.mutual_acceptor().context("in [security.mesh]")?;
-    Ok((files.connector().context("in [security.mesh]")?, acceptor))
+    Ok((files.mutual_connector().context("in [security.mesh]")?, acceptor))
 }
 
 /// Fails if a process would listen for its peers beyond loopback, unprotected.

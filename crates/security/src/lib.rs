@@ -6,9 +6,13 @@
 //! and a [`Connector`] or an [`Acceptor`], which turn a TCP connection into a [`Socket`]. Their
 //! defaults leave the connection as it is, so code that uses them has one path for both cases.
 //!
+//! What was read from files is a [`Renewed`] value, which follows them without a restart.
+//!
 //! [`Strangers`] and [`resources`] bound what anybody can take from a process without a credential.
 
+mod certificate;
 pub mod frames;
+pub mod renewal;
 pub mod resources;
 mod secret;
 mod socket;
@@ -16,6 +20,7 @@ mod strangers;
 mod test_files;
 mod tls;
 
+pub use renewal::Renewed;
 pub use secret::{Secret, SecretSource};
 pub use socket::{Acceptor, Blocking, Connector, Socket, is_tls_failure, move_to, split};
 pub use strangers::Strangers;

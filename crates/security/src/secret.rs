@@ -7,6 +7,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use serde::{Deserialize, Serialize};
 
+use crate::Renewed;
+
 /// Where a secret is: `{ file = "..." }` or `{ env = "..." }`. A configuration never holds one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", try_from = "Written")]
@@ -53,6 +55,20 @@ impl SecretSource {
         let text = text.trim_end_matches(['\r', '\n']);
         ensure!(!text.is_empty(), "{self} is empty");
         Ok(Secret(text.into()))
+    }
+
+    /// Reads the secret, and again whenever its file changes.
+    pub fn renewed(&self) -> Result<Renewed<Secret>> {
+        let source = self.clone();
+        Renewed::secret(&self.to_string(), Vec::from_iter(self.file()), move || source.read())
+    }
+
+    /// Its file, unless it is a variable, which cannot change.
+    pub fn file(&self) -> Option<PathBuf> {
+        match self {
+            Self::File(path) => Some(path.clone()),
+            Self::Env(_) => None,
+        }
     }
 
     /// Makes a relative path start at `folder`.

@@ -2,15 +2,17 @@
 
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::sync::Arc;
 
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, ServerConfig, StreamOwned};
+use rustls::{ClientConnection, StreamOwned};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
+
+use crate::Renewed;
+use crate::tls::Ends;
 
 /// Holds two whole records. Without it, rustls would make a system call for every 4 KiB.
 const READ_BUFFER_BYTES: usize = 34 << 10;
@@ -50,19 +52,16 @@ pub fn is_tls_failure(error: &io::Error) -> bool {
 
 /// The dialling end. The default encrypts nothing.
 #[derive(Clone, Default)]
-pub struct Connector(Option<Arc<ClientConfig>>);
+pub struct Connector(pub(crate) Option<Renewed<Ends>>);
 
 impl Connector {
-    pub(crate) fn tls(config: ClientConfig) -> Connector {
-        Connector(Some(Arc::new(config)))
-    }
-
     /// Secures a connection to `host:port`, whose certificate must name that host. The caller
     /// bounds the time.
     pub async fn secure(&self, socket: TcpStream, address: &str) -> io::Result<Socket> {
-        let Some(config) = &self.0 else { return Ok(Either::Left(socket)) };
+        let Some(ends) = &self.0 else { return Ok(Either::Left(socket)) };
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        let socket = TlsConnector::from(config.clone()).connect(name_of(address)?, socket).await?;
+        let socket =
+            TlsConnector::from(ends.current().client()).connect(name_of(address)?, socket).await?;
         Ok(Either::Right(Box::new(socket.into())))
     }
 
@@ -73,8 +72,8 @@ impl Connector {
         socket: std::net::TcpStream,
         address: &str,
     ) -> io::Result<Box<dyn Blocking>> {
-        let Some(config) = &self.0 else { return Ok(Box::new(socket)) };
-        let connection = ClientConnection::new(config.clone(), name_of(address)?);
+        let Some(ends) = &self.0 else { return Ok(Box::new(socket)) };
+        let connection = ClientConnection::new(ends.current().client(), name_of(address)?);
         Ok(Box::new(StreamOwned::new(connection.map_err(io::Error::other)?, socket)))
     }
 }
@@ -86,16 +85,13 @@ impl<T: Read + Write> Blocking for T {}
 
 /// The listening end. The default encrypts nothing.
 #[derive(Clone, Default)]
-pub struct Acceptor(Option<TlsAcceptor>);
+pub struct Acceptor(pub(crate) Option<Renewed<Ends>>);
 
 impl Acceptor {
-    pub(crate) fn tls(config: ServerConfig) -> Acceptor {
-        Acceptor(Some(Arc::new(config).into()))
-    }
-
     /// Secures an accepted connection. The caller bounds the time.
     pub async fn secure(&self, socket: TcpStream) -> io::Result<Socket> {
-        let Some(acceptor) = &self.0 else { return Ok(Either::Left(socket)) };
+        let Some(ends) = &self.0 else { return Ok(Either::Left(socket)) };
+        let acceptor = TlsAcceptor::from(ends.current().server());
         let socket = acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, socket)).await?;
         Ok(Either::Right(Box::new(socket.into())))
     }

@@ -17,7 +17,7 @@ const CA: &str = "ca.pem";
 const NODE: &str = "node";
 const BROKER: &str = "broker";
 const KAFKA_PASSWORD: &str = "kafka.password";
-const ROLES: [&str; 3] = ["read", "write", "admin"];
+const ROLES: [&str; 4] = ["metrics", "read", "write", "admin"];
 const SECRET_BYTES: usize = 24;
 
 /// Certificates and secrets for trials. They never expire, and the authority's key is thrown away.
@@ -76,8 +76,8 @@ impl TestFiles {
         self.holder(BROKER)
     }
 
-    /// The tokens of the roles `read`, `write` and `admin`.
-    pub fn tokens(&self) -> [SecretSource; 3] {
+    /// The tokens of the roles `metrics`, `read`, `write` and `admin`.
+    pub fn tokens(&self) -> [SecretSource; 4] {
         ROLES.map(|role| SecretSource::File(self.dir.join(format!("{role}.token"))))
     }
 

@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledgerline_local::Ports;
 use reqwest::Method;
 use reqwest::blocking::Client;
+use serde_json::Value;
 use tempfile::TempDir;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";
@@ -75,14 +76,39 @@ fn logs_under(folder: &Path) -> String {
     fs::read_dir(folder).unwrap().map(|entry| read(entry.unwrap().path())).collect()
 }
 
+fn client_trusting(ca: &str) -> Client {
+    let ca = reqwest::Certificate::from_pem(ca.as_bytes()).unwrap();
+    Client::builder().no_proxy().timeout(PATIENCE).tls_certs_only([ca]).build().unwrap()
+}
+
+#[track_caller]
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Tries every route that the API describes, so that a later one is covered too.
+fn check_the_scraper_gets_only_metrics(folder: &Folder, url: &str) {
+    let client = client_trusting(&folder.read("cluster/secrets/ca.pem"));
+    let send = |method: Method, path: &str, role: &str| {
+        let token = folder.read(&format!("cluster/secrets/{role}.token"));
+        client.request(method, format!("{url}{path}")).bearer_auth(token).send().unwrap()
+    };
+    let document: Value = send(Method::GET, "/openapi.json", "read").json().unwrap();
+    for (path, methods) in document["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            let status = send(method.to_uppercase().parse().unwrap(), path, "metrics").status();
+            let is_open = ["/healthz", "/readyz", "/metrics"].contains(&&**path);
+            assert_eq!(status, if is_open { 200 } else { 403 }, "{method} {path}");
+        }
+    }
+}
+
 fn check_roles(folder: &Folder, url: &str) {
-    let ca = reqwest::Certificate::from_pem(folder.read("cluster/secrets/ca.pem").as_bytes());
-    let client = Client::builder()
-        .no_proxy()
-        .timeout(PATIENCE)
-        .tls_certs_only([ca.unwrap()])
-        .build()
-        .unwrap();
+    let client = client_trusting(&folder.read("cluster/secrets/ca.pem"));
     let [read, write, admin] = ["read", "write", "admin"]
         .map(|role| folder.read(&format!("cluster/secrets/{role}.token")));
     let tokens = [None, Some(&admin[1..]), Some(&read[..]), Some(&write[..]), Some(&admin[..])];
@@ -118,6 +144,7 @@ fn every_command_works_on_a_secured_cluster_and_no_log_holds_a_secret() {
     let shape = format!("--shards 2 --replicas 1 --brokers 1 --port-base {}", ports.base());
     folder.succeeds(&format!("local up --dir cluster --secure --from tables {shape}"));
     check_roles(&folder, &url);
+    check_the_scraper_gets_only_metrics(&folder, &url);
     assert!(folder.succeeds(&format!("status {CONFIG}")).contains("Every node is ready"));
     let bench = format!("bench {CONFIG} --wallets 2000 --rate 500 --seconds 1 --warmup 0");
     let bench = format!("{bench} --max-wait 120 --patience 120");
@@ -138,6 +165,66 @@ fn every_command_works_on_a_secured_cluster_and_no_log_holds_a_secret() {
         let secret = text.lines().find(|line| !line.starts_with('-')).unwrap();
         assert!(!logs.contains(&secret[1..]), "a log holds {file}");
     }
+}
+
+#[test]
+fn a_running_cluster_moves_to_a_new_authority_and_new_tokens() {
+    let (ports, folder) = (Ports::reserve(13).unwrap(), Folder::new());
+    let shape = format!("--shards 1 --replicas 2 --brokers 1 --port-base {}", ports.base());
+    folder.succeeds("generate --wallets 2000 --out tables");
+    folder.succeeds(&format!("local up --dir cluster --secure --from tables {shape}"));
+    folder.succeeds("certificates --out new");
+    let listing: Value = serde_json::from_str(&folder.read("cluster/cluster.json")).unwrap();
+    let processes = listing["processes"].as_array().unwrap();
+    let all = Vec::from_iter(processes.iter().filter_map(|it| it["http"].as_str()));
+    assert_eq!(all.len(), 5);
+    let (old_ca, old_token) =
+        (folder.read("cluster/secrets/ca.pem"), folder.read("cluster/secrets/read.token"));
+    let (new_ca, new_token) = (folder.read("new/ca.pem"), folder.read("new/read.token"));
+    let (old, new) = (client_trusting(&old_ca), client_trusting(&new_ca));
+    let get = |client: &Client, token: &str, address: &str, path: &str| {
+        let answer = client.get(format!("https://{address}{path}")).bearer_auth(token).send();
+        answer.and_then(|it| it.error_for_status()?.text()).unwrap_or_default()
+    };
+    let is_healthy = |overview: String| overview.starts_with(r#"{"healthy":true"#);
+    let node = processes.iter().find(|it| it["role"] == "node").unwrap()["http"].as_str().unwrap();
+    eventually("all are ready", || is_healthy(get(&old, &old_token, node, "/v1/overview")));
+    let renew = |name: &str| {
+        fs::copy(folder.path("new").join(name), folder.path("cluster/secrets").join(name)).unwrap();
+    };
+
+    // The broker keeps its certificate from the old authority.
+    fs::write(folder.path("cluster/secrets/ca.pem"), format!("{old_ca}\n{new_ca}\n")).unwrap();
+    renew("node.pem");
+    let refuses = |it: &&str| get(&old, &old_token, it, "/metrics").contains("renewal_refused");
+    eventually("all name the key that does not fit", || all.iter().all(refuses));
+    let (_, status) = folder.run(&format!("status {CONFIG} --json"));
+    assert!(status.contains("must belong together"), "{status}");
+    assert!(!status.replace(' ', "").contains(r#""safe_to_restart":true"#), "{status}");
+
+    ["node.key", "read.token"].into_iter().for_each(renew);
+    eventually("all have the new certificate and token", || {
+        all.iter().map(|it| get(&new, &new_token, it, "/metrics")).all(|metrics| {
+            metrics.contains("ledgerline_certificate_expiry_timestamp_seconds{")
+                && !metrics.contains("renewal_refused")
+        })
+    });
+    assert!(all.iter().all(|it| get(&new, &old_token, it, "/v1/status").is_empty()));
+    eventually("a node asks the others", || {
+        is_healthy(get(&new, &new_token, node, "/v1/overview"))
+    });
+
+    // These two now need peers that trust the new authority.
+    for name in ["log-0", "node-0-1"] {
+        let pid = &processes.iter().find(|it| it["name"] == name).unwrap()["pid"];
+        let pid = rustix::process::Pid::from_raw(pid.as_i64().unwrap() as i32).unwrap();
+        rustix::process::kill_process(pid, rustix::process::Signal::KILL).unwrap();
+    }
+    eventually("they are down", || !is_healthy(get(&new, &new_token, node, "/v1/overview")));
+    folder.succeeds("local up --dir cluster");
+    let bench = format!("bench {CONFIG} --wallets 2000 --rate 500 --seconds 1 --warmup 0");
+    folder.succeeds(&format!("{bench} --max-wait 120 --patience 120"));
+    eventually("all are ready again", || is_healthy(get(&new, &new_token, node, "/v1/overview")));
 }
 
 #[test]

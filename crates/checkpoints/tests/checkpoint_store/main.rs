@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod configurations;
+mod credentials;
 mod damage;
 mod documents;
 mod forgery;

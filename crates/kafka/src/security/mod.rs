@@ -3,17 +3,24 @@
 mod scram;
 
 use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use kafka_protocol::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
 use kafka_protocol::protocol::StrBytes;
-use ledgerline_security::{Connector, Secret, Socket, TlsFiles};
+use ledgerline_security::{Connector, Renewed, Secret, Socket, TlsFiles};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use self::scram::{Hash, Scram};
 use crate::transport::exchange;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For TLS, and again for the login.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A way to log in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +55,7 @@ pub struct Login {
     /// The user's name.
     pub username: String,
     /// The user's password.
-    pub password: Secret,
+    pub password: Renewed<Secret>,
 }
 
 /// What a cluster asks of its clients. The default is nothing.
@@ -74,22 +81,50 @@ impl Handshake {
         Ok(Handshake { connector, login: security.login.clone() })
     }
 
-    pub async fn perform(&self, socket: TcpStream, address: &str) -> io::Result<Socket> {
-        let mut socket = self.connector.secure(socket, address).await.map_err(|error| {
+    /// Dials a broker and logs in. A password's file and the brokers cannot change at the same
+    /// moment, so if a renewed password is refused, the last one that worked gets a try.
+    pub async fn connect(&self, address: &str) -> io::Result<Socket> {
+        let mut socket = self.dial(address).await?;
+        let Some(login) = &self.login else { return Ok(socket) };
+        let password = login.password.current();
+        let Err(error) = login.perform(&mut socket, &password).await else { return Ok(socket) };
+        let refusal = error.get_ref().filter(|_| error.kind() == io::ErrorKind::PermissionDenied);
+        let earlier =
+            refusal.and_then(|why| login.password.note_refused(&password, &why.to_string()));
+        let earlier = earlier.ok_or(error)?;
+        let mut socket = self.dial(address).await?;
+        login.perform(&mut socket, &earlier).await.map(|()| socket)
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<Socket> {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        socket.set_nodelay(true)?;
+        timeout(HANDSHAKE_TIMEOUT, self.connector.secure(socket, address)).await?.map_err(|error| {
             io::Error::other(format!("TLS failed: {error}; check the broker's port and the `ca`"))
-        })?;
-        if let Some(login) = &self.login {
-            login.perform(&mut socket).await.map_err(|error| {
-                let (name, mechanism) = (&login.username, login.mechanism.name());
-                io::Error::other(format!("cannot log in as `{name}` with {mechanism}: {error:#}"))
-            })?;
-        }
-        Ok(socket)
+        })
     }
 }
 
+/// A broker's own word that a login has failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refusal(String);
+
 impl Login {
-    async fn perform(&self, socket: &mut Socket) -> anyhow::Result<()> {
+    async fn perform(&self, socket: &mut Socket, password: &Arc<Secret>) -> io::Result<()> {
+        timeout(HANDSHAKE_TIMEOUT, self.prove(socket, password)).await?.map_err(|error| {
+            let (name, mechanism) = (&self.username, self.mechanism.name());
+            let kind = match error.is::<Refusal>() {
+                true => io::ErrorKind::PermissionDenied,
+                false => io::ErrorKind::Other,
+            };
+            io::Error::new(kind, format!("cannot log in as `{name}` with {mechanism}: {error:#}"))
+        })?;
+        self.password.note_accepted(password);
+        Ok(())
+    }
+
+    async fn prove(&self, socket: &mut Socket, password: &Secret) -> anyhow::Result<()> {
         let name = StrBytes::from_static_str(self.mechanism.name());
         let offer = exchange(socket, &SaslHandshakeRequest::default().with_mechanism(name)).await?;
         anyhow::ensure!(offer.error_code == 0, "the broker offers {:?}", offer.mechanisms);
@@ -97,13 +132,13 @@ impl Login {
             Mechanism::ScramSha256 => Hash::Sha256,
             Mechanism::ScramSha512 => Hash::Sha512,
             Mechanism::Plain => {
-                let message = format!("\0{}\0{}", self.username, self.password.expose());
+                let message = format!("\0{}\0{}", self.username, password.expose());
                 return step(socket, message).await.map(drop);
             }
         };
         let scram = Scram::new(hash, &self.username)?;
         let challenge = step(socket, scram.greeting()).await?;
-        let (proof, expected) = scram.answer(&challenge, &self.password)?;
+        let (proof, expected) = scram.answer(&challenge, password)?;
         expected.check(&step(socket, proof).await?)
     }
 }
@@ -112,6 +147,6 @@ async fn step(socket: &mut Socket, message: String) -> anyhow::Result<Bytes> {
     let request = SaslAuthenticateRequest::default().with_auth_bytes(message.into());
     let response = exchange(socket, &request).await?;
     let reason = response.error_message.as_deref().unwrap_or("the broker refused");
-    anyhow::ensure!(response.error_code == 0, "{reason}");
+    anyhow::ensure!(response.error_code == 0, Refusal(reason.to_owned()));
     Ok(response.auth_bytes)
 }

@@ -2,7 +2,7 @@
 
 use ledgerline_kafka::{Consumer, ConsumerOptions, Login, Mechanism, Position, Security};
 use ledgerline_local::{KAFKA_USER, TestCluster};
-use ledgerline_security::TestFiles;
+use ledgerline_security::{SecretSource, TestFiles, renewal};
 
 use super::*;
 
@@ -10,7 +10,7 @@ const MECHANISMS: [Mechanism; 3] =
     [Mechanism::Plain, Mechanism::ScramSha256, Mechanism::ScramSha512];
 
 fn security(files: &TestFiles, mechanism: Mechanism) -> Security {
-    let (username, password) = (KAFKA_USER.into(), files.kafka_password().read().unwrap());
+    let (username, password) = (KAFKA_USER.into(), files.kafka_password().renewed().unwrap());
     Security { tls: Some(files.client()), login: Some(Login { mechanism, username, password }) }
 }
 
@@ -51,4 +51,34 @@ async fn every_mechanism_logs_in_and_nobody_else_gets_in() {
     for (said, (_, reason)) in futures::future::join_all(refusals).await.iter().zip(&cases) {
         assert!(said.contains(reason) && !said.contains(guess.expose()), "{reason}: {said}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewed_password_is_used_and_one_that_the_broker_refuses_leaves_the_old_in_use() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = TestFiles::create(folder.path(), &["127.0.0.1".into()]).unwrap();
+    let kafka = TestCluster::builder().steady_broker().secured(&files).start();
+    let (right, file) = (files.kafka_password().read().unwrap(), folder.path().join("renewed"));
+    std::fs::write(&file, "too early").unwrap();
+    let password = SecretSource::File(file.clone()).renewed().unwrap();
+    let renew = async |text: &str| {
+        std::fs::write(&file, text).unwrap();
+        while password.current().expose() != text {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let (mechanism, username) = (Mechanism::ScramSha512, KAFKA_USER.into());
+    let login = Some(Login { mechanism, username, password: password.clone() });
+    let security = Security { tls: Some(files.client()), login };
+    let client = Client::secured([kafka.bootstrap()], &security).unwrap();
+    assert!(client.describe(&["any"]).await.is_err());
+
+    renew(right.expose()).await;
+    let partition = create(&client, "renewed", 1, 1).await;
+    let complaint = || renewal::report().refusals.remove(file.to_str().unwrap());
+    assert_eq!(complaint(), None);
+
+    renew("not yet known to the broker").await;
+    append(&client, &partition, &["on a new connection"]).await;
+    assert!(complaint().unwrap().contains("Authentication failed"));
 }

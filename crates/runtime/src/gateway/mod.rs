@@ -347,6 +347,7 @@ impl Gateway {
         status.admission = self.window.report();
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
+        status.alerts.extend(crate::status::credentials::alerts());
         self.disk.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {

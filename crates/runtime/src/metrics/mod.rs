@@ -1,4 +1,6 @@
 //! A node's Prometheus metrics. They are recorded per epoch or per request, never per event.
+//!
+//! Labels come from the program and its configuration, and never from a row, a key or an event.
 
 mod hot_keys;
 mod readings;
@@ -17,6 +19,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use self::hot_keys::HotKeys;
+pub use self::readings::add_common;
 use self::readings::readings;
 pub(crate) use self::recent::Passage;
 use self::recent::Recent;
@@ -172,5 +175,5 @@ impl Metrics {
 /// Any text as a label's value: short, and with nothing that the format would need escaped.
 fn label(text: &str) -> String {
     let plain = |c: char| if c.is_control() || c == '"' || c == '\\' { '_' } else { c };
-    text.chars().take(80).map(plain).collect()
+    text.chars().take(200).map(plain).collect()
 }

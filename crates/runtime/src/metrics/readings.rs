@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use ledgerline_security::renewal;
 use ledgerline_support::{Alert, KafkaTimes, SourceLag, TimeSplit};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -22,7 +23,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
     add_kafka(&status.kafka, &mut registry);
-    add_alerts(&status.alerts, &mut registry);
+    add_common(&status.alerts, &mut registry);
     let node = Gauges::default();
     let labels = vec![("node", label(&status.name)), ("shard", status.shard.to_string())];
     node.get_or_create(&labels).set(1.0);
@@ -95,19 +96,29 @@ fn add_activity(activity: &Activity, registry: &mut Registry) {
     registry.register("rejections", "Rejected events of this shard's lanes", rejections);
 
     let shares = Gauges::default();
-    for hot in &activity.hot_keys {
-        let labels = vec![("table", hot.table.clone()), ("key", label(&hot.key))];
+    // A key is its user's data, so only `status` shows it.
+    for (hot, rank) in activity.hot_keys.iter().zip(1..) {
+        let labels = vec![("table", hot.table.clone()), ("rank", format!("{rank}"))];
         shares.get_or_create(&labels).set(hot.share);
     }
-    registry.register("hot_key_share", "The share of recent events that write a key", shares);
+    registry.register("hot_key_share", "The share of recent events that write a hot key", shares);
 }
 
-fn add_alerts(alerts: &[Alert], registry: &mut Registry) {
+/// Adds what log servers report too: these alerts, and this process's certificates.
+pub fn add_common(alerts: &[Alert], registry: &mut Registry) {
+    let expiries = Gauges::default();
+    for it in renewal::report().certificates {
+        let file = label(&it.file.to_string_lossy());
+        expiries.get_or_create(&vec![("file", file)]).set(it.not_after as f64);
+    }
+    let help = "When a certificate that this process uses expires";
+    registry.register("certificate_expiry_timestamp_seconds", help, expiries);
+
     let raised = Gauges::default();
     for Alert { kind, subject, .. } in alerts {
         raised.get_or_create(&vec![("kind", kind.clone()), ("subject", label(subject))]).set(1.0);
     }
-    registry.register("alert", "1 for each alert that `status` shows for this node", raised);
+    registry.register("alert", "1 for each alert that `status` shows for this process", raised);
 }
 
 fn add_kafka(KafkaTimes { brokers, triples }: &KafkaTimes, registry: &mut Registry) {

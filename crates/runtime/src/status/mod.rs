@@ -2,6 +2,7 @@
 
 mod activity;
 mod addressee;
+pub mod credentials;
 mod diagnosis;
 mod disk;
 mod order_log;
@@ -26,7 +27,7 @@ pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
 pub(crate) use self::disk::DiskTroubles;
 pub use self::order_log::log_server_trouble;
-pub use self::order_log::{LaneOverview, LogServerOverview};
+pub use self::order_log::{LaneOverview, LogServerOverview, LogServerStatus};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
 pub use self::zones::ZoneOverview;
 use crate::gateway::WindowReport;

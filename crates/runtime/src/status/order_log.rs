@@ -4,11 +4,23 @@ use std::collections::BTreeSet;
 
 use ledgerline_config::LogServerConfig;
 use ledgerline_order_log::{LaneStatus, Role, ServerStatus};
-use serde::Serialize;
+use ledgerline_support::Alert;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 const HOLDS_NO_LANE: &str = "it holds no lane. If its disk was replaced, the leaders fill it once \
     they reach its `address`. If it is new, or was given up, run `order-log apply`";
+
+/// What a log server says of itself over HTTP.
+#[derive(Serialize, Deserialize)]
+pub struct LogServerStatus {
+    /// Its lanes and its disk.
+    #[serde(flatten)]
+    pub server: ServerStatus,
+    /// What needs attention, but leaves it ready.
+    #[serde(default)]
+    pub alerts: Vec<Alert>,
+}
 
 /// One log server's answer, or its lack.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -28,6 +40,8 @@ pub struct LogServerOverview {
     /// What it said.
     #[schema(value_type = Option<Object>)]
     pub status: Option<ServerStatus>,
+    /// What needs attention there, but leaves it ready.
+    pub alerts: Vec<Alert>,
 }
 
 /// One lane's Raft group.
@@ -54,7 +68,9 @@ pub struct LaneOverview {
 }
 
 impl LogServerOverview {
-    pub(super) fn new(server: &LogServerConfig, answer: anyhow::Result<ServerStatus>) -> Self {
+    pub(super) fn new(server: &LogServerConfig, answer: anyhow::Result<LogServerStatus>) -> Self {
+        let alerts = answer.iter().flat_map(|it| it.alerts.clone()).collect();
+        let answer = answer.map(|it| it.server);
         let explain =
             |error: &anyhow::Error| format!("cannot ask {}: {}", server.http, error.root_cause());
         LogServerOverview {
@@ -65,6 +81,7 @@ impl LogServerOverview {
             safe_to_restart: false,
             error: answer.as_ref().err().map(explain),
             status: answer.ok(),
+            alerts,
         }
     }
 
@@ -179,6 +196,7 @@ pub(super) fn findings(
     });
     let remarks = servers.iter().flat_map(|server| {
         let trouble = server.status.iter().flat_map(log_server_trouble);
+        let trouble = trouble.chain(server.alerts.iter().map(|it| it.message.clone()));
         server.error.iter().cloned().chain(trouble).map(|it| format!("{}: {it}", server.name))
     });
     [lost, missing, stuck, idle, short].into_iter().flatten().chain(remarks).collect()

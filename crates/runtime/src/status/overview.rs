@@ -10,7 +10,6 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::{Role, SecurityConfig};
 use ledgerline_config::{Config, LogServerConfig, LogServers, NodeConfig};
-use ledgerline_order_log::ServerStatus;
 use ledgerline_support::KafkaTimes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +19,8 @@ use utoipa::ToSchema;
 
 use super::diagnosis::findings;
 use super::{
-    LaneOverview, LogServerOverview, Status, ZoneOverview, accepted, addressed_to, order_log,
+    LaneOverview, LogServerOverview, LogServerStatus, Status, ZoneOverview, accepted, addressed_to,
+    credentials, order_log,
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -167,9 +167,13 @@ impl Surveyor {
         Ok(status)
     }
 
-    async fn ask_log_server(&self, server: &LogServerConfig) -> anyhow::Result<ServerStatus> {
-        let status: ServerStatus = self.status_at(&server.http).await?;
-        ensure!(status.name == server.name, "`{}` answers there instead", status.name);
+    async fn ask_log_server(&self, server: &LogServerConfig) -> anyhow::Result<LogServerStatus> {
+        let status: LogServerStatus = self.status_at(&server.http).await?;
+        ensure!(
+            status.server.name == server.name,
+            "`{}` answers there instead",
+            status.server.name
+        );
         Ok(status)
     }
 
@@ -203,18 +207,22 @@ impl Overview {
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
         let ready = nodes.iter().filter(|node| node.ready);
         let ready: Vec<_> = ready.map(|node| (node.shard, node.name.clone())).collect();
-        let mut alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
-        let is_store_damaged = alerts.any(|it| it.kind == crate::checkpoint::DAMAGE_ALERT);
+        let alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
+        let alerts = Vec::from_iter(alerts.chain(log_servers.iter().flat_map(|it| &it.alerts)));
+        let is_store_damaged = alerts.iter().any(|it| it.kind == crate::checkpoint::DAMAGE_ALERT);
+        let can_reconnect = alerts.iter().all(|it| it.kind != credentials::EXPIRED);
         for node in &mut nodes {
             node.safe_to_restart = node.status.is_some()
                 && !is_store_damaged
+                && can_reconnect
+                && node.status.iter().all(|it| credentials::can_start(&it.alerts))
                 && ready.iter().any(|(shard, name)| *shard == node.shard && *name != node.name);
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
         }
         let is_served = |shard| nodes.iter().any(|node| node.shard == shard && node.ready);
         let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
         for index in 0..log_servers.len() {
-            let LogServerOverview { name, status, .. } = &log_servers[index];
+            let LogServerOverview { name, status, alerts, .. } = &log_servers[index];
             log_servers[index].safe_to_restart = status.is_some()
                 && lanes.iter().all(|lane| lane.can_spare(|it| it.name == *name, &log_servers));
         }

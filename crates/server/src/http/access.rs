@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use ledgerline_config::security::Role;
 use ledgerline_runtime::status::LEDGER_HEADER;
-use ledgerline_security::Secret;
+use ledgerline_security::{Renewed, Secret};
 use tokio::time::timeout;
 
 use super::connections::Use;
@@ -19,11 +19,12 @@ use super::error::{Error, Kind};
 /// How long a refused request's body is read and thrown away, so that its sender sees the answer.
 const DISCARD_PATIENCE: Duration = Duration::from_secs(2);
 
-pub(super) type Keys = Arc<[(Secret, Role)]>;
+pub(super) type Keys = Arc<[(Renewed<Vec<Secret>>, Role)]>;
 
 fn role_needed(method: &Method, route: &str) -> Option<Role> {
     match route {
         "/healthz" | "/readyz" => None,
+        "/metrics" => Some(Role::Metrics),
         "/v1/reads" => Some(Role::Read),
         _ if method == Method::GET || method == Method::HEAD => Some(Role::Read),
         _ if route.starts_with("/v1/streams/") => Some(Role::Write),
@@ -34,7 +35,9 @@ fn role_needed(method: &Method, route: &str) -> Option<Role> {
 fn role_shown(keys: &Keys, headers: &HeaderMap) -> Option<Role> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let token = scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().as_bytes())?;
-    keys.iter().filter(|(known, _)| known.matches(token)).map(|(_, role)| *role).max()
+    let is_among =
+        |known: &Renewed<Vec<Secret>>| known.current().iter().any(|it| it.matches(token));
+    keys.iter().filter(|(known, _)| is_among(known)).map(|(_, role)| *role).max()
 }
 
 /// Runs before any room is reserved for a body, so a stranger takes none from real clients.
@@ -54,7 +57,7 @@ pub(super) async fn check(
             needed.name(),
             shown.name()
         )),
-        (Some(_), Some(Role::Read)) => {
+        (Some(_), Some(Role::Metrics | Role::Read)) => {
             Use::note_reader(&request);
             return next.run(request).await;
         }

@@ -117,7 +117,7 @@ fn guard<S: Clone + Send + Sync + 'static>(
     routes: Router<S>,
     config: &Config,
 ) -> anyhow::Result<Router<S>> {
-    let keys = config.security.tokens.as_ref().map(Tokens::read_all).transpose()?;
+    let keys = config.security.tokens.as_ref().map(Tokens::renewed).transpose()?;
     Ok(match keys.map(access::Keys::from) {
         Some(keys) => routes.route_layer(middleware::from_fn_with_state(keys, access::check)),
         None => {

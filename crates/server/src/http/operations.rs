@@ -12,9 +12,10 @@ use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::Decision;
 use ledgerline_runtime::poison::{self, Testimony};
 use ledgerline_runtime::status::{Overview, Status, Surveyor};
+use ledgerline_security::renewal;
 use ledgerline_support::HeldResults;
 use serde::Serialize;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -32,18 +33,30 @@ pub(super) struct Survey {
     config: Config,
     ledger: Arc<OnceLock<u64>>,
     /// Made at the first use, as it may need files that nothing else on this machine does.
-    surveyor: OnceCell<Surveyor>,
+    /// It is made again after a renewal, and is kept with their count.
+    surveyor: Mutex<Option<(u64, Surveyor)>>,
     last: Mutex<Option<(Instant, Overview)>>,
 }
 
 impl Survey {
     pub fn new(config: &Config, ledger: Arc<OnceLock<u64>>) -> Survey {
-        Survey { config: config.clone(), ledger, surveyor: OnceCell::new(), last: Mutex::default() }
+        Survey {
+            config: config.clone(),
+            ledger,
+            surveyor: Mutex::default(),
+            last: Mutex::default(),
+        }
     }
 
     async fn overview(&self, nodes: &[NodeConfig]) -> anyhow::Result<Overview> {
-        let new = async || Surveyor::new(&self.config).map(|it| it.of_ledger(self.ledger.clone()));
-        let surveyor = self.surveyor.get_or_try_init(new).await?;
+        let (mut kept, renewals) = (self.surveyor.lock().await, renewal::count());
+        let surveyor = match &mut *kept {
+            Some((count, surveyor)) if *count == renewals => surveyor,
+            stale => {
+                let new = Surveyor::new(&self.config)?.of_ledger(self.ledger.clone());
+                &mut stale.insert((renewals, new)).1
+            }
+        };
         Ok(match &mut *self.last.lock().await {
             Some((at, overview)) if at.elapsed() < OVERVIEW_LIFETIME => overview.clone(),
             last => {

@@ -10,7 +10,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use ledgerline_config::LogServerConfig;
 use ledgerline_order_log::{LaneStatus, Role, Server, ServerStatus};
-use ledgerline_runtime::status::log_server_trouble;
+use ledgerline_runtime::metrics::add_common;
+use ledgerline_runtime::status::{LogServerStatus, credentials, log_server_trouble};
+use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -51,10 +53,14 @@ pub(super) fn router(
     Router::new()
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(readiness))
-        .route("/v1/status", get(async |State(shared): State<Shared>| Json(shared.status())))
+        .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route("/v1/probe", post(probe).layer(Probed::new(name, dir)))
         .with_state(Shared { name: name.as_str().into(), server, is_log_new })
+}
+
+async fn status(State(shared): State<Shared>) -> Json<LogServerStatus> {
+    Json(LogServerStatus { server: shared.status(), alerts: credentials::alerts() })
 }
 
 async fn readiness(State(shared): State<Shared>) -> (StatusCode, String) {
@@ -65,8 +71,10 @@ async fn readiness(State(shared): State<Shared>) -> (StatusCode, String) {
 }
 
 async fn metrics(State(shared): State<Shared>) -> impl IntoResponse {
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &readings(&shared.status()))
+    let (mut text, mut common) = (String::new(), Registry::with_prefix("ledgerline"));
+    add_common(&credentials::alerts(), &mut common);
+    text::encode_registry(&mut text, &common)
+        .and_then(|()| text::encode(&mut text, &readings(&shared.status())))
         .expect("a string takes any text");
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
 }

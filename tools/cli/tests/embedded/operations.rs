@@ -9,7 +9,7 @@ use reqwest::StatusCode;
 use crate::support::{Site, TRANSFERS, eventually, fails, json, ledgerline, succeeds, transfer};
 
 #[test]
-fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
+fn metrics_count_rejections_by_reason_and_leave_naming_the_hot_key_to_the_status() {
     let site = Site::with_vectors();
     let server = site.serve();
     let to_nobody = |index: u64| transfer(&format!("t{index}"), 4, 1000 + index, 1);
@@ -26,7 +26,8 @@ fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
     let expected = format!("ledgerline_rejections_total{{reason={reason}}} 2000");
     assert_eq!(rejections, [r#"ledgerline_rejections_total{reason="malformed"} 2"#, &expected]);
     let hot = lines(r#"ledgerline_hot_key_share{table="wallets""#);
-    assert!(matches!(hot[..], [only] if only.contains(r#"key="4""#)), "{hot:?}");
+    assert!(matches!(hot[..], [only] if only.contains(r#""wallets",rank="1"} "#)), "{hot:?}");
+    assert_eq!(json(&server.client.get("/v1/status"))["activity"]["hot_keys"][0]["key"], "4");
 }
 
 #[test]

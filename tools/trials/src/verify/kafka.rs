@@ -251,7 +251,8 @@ pub(crate) fn stock_config(Security { tls, login }: &Security) -> ClientConfig {
     }
     if let Some(login) = login {
         config.set("sasl.mechanism", login.mechanism.name());
-        config.set("sasl.username", &login.username).set("sasl.password", login.password.expose());
+        config.set("sasl.username", &login.username);
+        config.set("sasl.password", login.password.current().expose());
     }
     config
 }

@@ -20,6 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
+use ledgerline_runtime::status::credentials;
 use tokio::time::{sleep, timeout};
 
 use self::report::{Report, Severity};
@@ -65,6 +66,7 @@ impl Doctor {
             () = exam.check_all(&application) => false,
             () = shutdown_signal() => true,
         };
+        exam.check_certificates();
         let cleanups = std::mem::take(&mut *exam.cleanups.lock().expect("no holder panics"));
         for error in
             join_all(cleanups.into_iter().map(patiently)).await.into_iter().flat_map(Result::err)
@@ -88,6 +90,20 @@ impl Doctor {
 }
 
 impl Exam {
+    /// Looks at those that are on this machine. `status` knows which each process uses.
+    fn check_certificates(&self) {
+        let security = &self.config.security;
+        security.mesh.iter().for_each(|files| drop(files.mutual_acceptor()));
+        security.http.iter().for_each(|files| drop(files.acceptor()));
+        for alert in credentials::alerts() {
+            let has_expired = alert.kind == credentials::EXPIRED;
+            self.find(
+                if has_expired { Severity::Problem } else { Severity::Warning },
+                alert.message,
+            );
+        }
+    }
+
     async fn check_all(&self, application: &Arc<Application>) {
         self.check_configuration();
         let identity = patiently(stores::identity(self, application)).await;

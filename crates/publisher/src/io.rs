@@ -216,8 +216,17 @@ impl Batch {
 
     /// Each result's key and JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
-        let before = self.parts.first().map_or(0, |part| self.first - part.first);
-        self.parts.iter().flat_map(Results::iter).skip(before as usize).take(self.count)
+        self.by_epoch().flat_map(|(_, results)| results)
+    }
+
+    /// The same, in runs of results that ran in one epoch.
+    pub fn by_epoch(
+        &self,
+    ) -> impl Iterator<Item = (Epoch, impl Iterator<Item = (Option<&[u8]>, &[u8])>)> {
+        self.parts.iter().map(|part| {
+            let [start, end] = [self.first, self.end()].map(|it| it.saturating_sub(part.first));
+            (part.epoch, part.iter().take(end as usize).skip(start as usize))
+        })
     }
 }
 

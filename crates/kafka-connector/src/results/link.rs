@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::Provenance;
 use super::alerts::Troubles;
-use super::signature::{POSITION_HEADER, SIGNATURE_HEADER, damaged};
+use super::signature::{EPOCH_HEADER, POSITION_HEADER, SIGNATURE_HEADER, damaged};
 use super::topics::ResultsTopics;
 use crate::topics::{producer_expiry_ms, young_below_ms};
 
@@ -322,10 +322,17 @@ impl Link {
         let signature =
             signer.sign(batch.partition, batch.sequence, batch.first, batch.count as u64);
         let read = read.map(|&read| signer.position(read)).unwrap_or_default();
-        let mut headers =
-            &[(SIGNATURE_HEADER, signature.as_bytes()), (POSITION_HEADER, read.as_bytes())][..];
-        for (key, value) in batch.iter() {
-            self.writer.push(key, Some(value), std::mem::take(&mut headers));
+        for (epoch, results) in batch.by_epoch() {
+            let epoch = epoch.to_string();
+            let all = [
+                (SIGNATURE_HEADER, signature.as_bytes()),
+                (POSITION_HEADER, read.as_bytes()),
+                (EPOCH_HEADER, epoch.as_bytes()),
+            ];
+            let mut headers = if self.writer.is_empty() { &all[..] } else { &all[2..] };
+            for (key, value) in results {
+                self.writer.push(key, Some(value), std::mem::take(&mut headers));
+            }
         }
         let sequence = ProducerSequence {
             producer_id: signer.producer_id,

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use super::Destinations;
 use super::link::READ_LIMITS;
-use super::signature::POSITION_HEADER;
+use super::signature::{EPOCH_HEADER, POSITION_HEADER};
 use super::topics::ResultsTopics;
 use crate::TopicNames;
 use crate::topics::is_lost;
@@ -202,8 +202,10 @@ impl Published {
         let (mut read, mut epoch) = (None, None);
         let _ = batch.read(&mut Scratch::default(), 0, |record| {
             read = read.or_else(|| signer.position_in(record.header(POSITION_HEADER)?));
-            if record.offset + 1 == batch.end_offset() {
-                epoch = record.value.and_then(|json| epoch_of(partition, json));
+            if let Some(header) = record.header(EPOCH_HEADER) {
+                epoch = str::from_utf8(header).ok().and_then(|it| it.parse().ok()).map(Epoch);
+            } else if epoch.is_none() && record.offset + 1 == batch.end_offset() {
+                epoch = record.value.and_then(|json| epoch_in_json(partition, json));
             }
             ControlFlow::Continue(())
         });
@@ -212,8 +214,9 @@ impl Published {
     }
 }
 
-/// An application's output is merged into its result, and may have a member named `result` too.
-fn epoch_of(partition: Partition, record: &[u8]) -> Option<Epoch> {
+/// Earlier releases wrote no [`EPOCH_HEADER`], and their results are witnesses too. An application's
+/// output is merged into its result, and may have a member named `result` too.
+fn epoch_in_json(partition: Partition, record: &[u8]) -> Option<Epoch> {
     #[derive(Deserialize)]
     struct Dated {
         epoch: Epoch,

@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const SIGNATURE_HEADER: &str = "ledgerline-results";
 /// The header beside it, `LANE,TIMELINE,LEADER,OFFSET,CHECK`: how far the publisher had read the lane.
 pub const POSITION_HEADER: &str = "ledgerline-log";
+/// The epoch that a result ran in, in decimal. It holds for the rest of its batch, up to the next such
+/// header, so most results pay nothing for it.
+pub const EPOCH_HEADER: &str = "ledgerline-epoch";
 
 /// Under whose name a ledger publishes.
 #[derive(Clone, Copy)]

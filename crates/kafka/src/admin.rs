@@ -19,7 +19,7 @@ use kafka_protocol::messages::{
 
 use crate::error::check;
 use crate::metadata::topic_name;
-use crate::transport::Api;
+use crate::versions::Api;
 use crate::{BrokerId, Client, Edit, Edits, Error, ErrorCode, OffsetOf, Result, Settings};
 
 const CONTROLLER_WAIT: Duration = Duration::from_secs(10);

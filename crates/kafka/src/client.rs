@@ -20,6 +20,7 @@ use crate::error::{NOT_LIVE, TIMED_OUT};
 use crate::metadata::topic_name;
 use crate::security::{Handshake, Security};
 use crate::transport::Transport;
+use crate::versions::Served;
 use crate::{BrokerId, Connection, Error, ErrorCode, Metadata, Result, Topic, TopicPartition};
 
 /// The least time between two refreshes, however many callers ask for one.
@@ -41,6 +42,8 @@ pub struct Client {
 struct Shared {
     bootstrap: Vec<String>,
     handshake: Arc<Handshake>,
+    /// What the broker at each address has said that it serves.
+    served: Mutex<BTreeMap<String, Arc<Served>>>,
     tracked: Mutex<BTreeSet<String>>,
     metadata: watch::Sender<Arc<Metadata>>,
     hurry: Notify,
@@ -73,6 +76,7 @@ impl Client {
         let shared = Arc::new(Shared {
             bootstrap: addresses,
             handshake: Arc::new(handshake),
+            served: Mutex::default(),
             tracked: Mutex::default(),
             metadata: watch::Sender::default(),
             hurry: Notify::new(),
@@ -260,8 +264,11 @@ async fn keep_fresh(shared: Arc<Shared>) {
 }
 
 impl Shared {
+    /// A broker that has not been asked yet is taken to be like another.
     fn open(&self, address: String) -> Transport {
-        Transport::open(address, self.handshake.clone())
+        let all = self.served.lock();
+        let served = all.get(&address).or(all.values().next()).cloned().unwrap_or_default();
+        Transport::open(address, self.handshake.clone(), served)
     }
 
     /// The bootstrap addresses stay candidates, in case every broker we know of is gone.
@@ -272,13 +279,27 @@ impl Shared {
     /// Refreshes the metadata from one broker. Returns its transport if that still works.
     async fn ask(&self, address: String, open: Option<Transport>) -> (String, Option<Transport>) {
         let open = open.filter(|transport| !transport.broken().is_cancelled());
-        let transport = open.unwrap_or_else(|| self.open(address.clone()));
+        let is_new = open.is_none();
+        let transport = open.unwrap_or_else(|| {
+            Transport::open(address.clone(), self.handshake.clone(), Arc::default())
+        });
         let named =
             |name: &String| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
         let request = MetadataRequest::default()
             .with_topics(Some(self.tracked.lock().iter().map(named).collect()))
             .with_allow_auto_topic_creation(false);
-        match timeout(REFRESH_TIMEOUT, transport.send(&request)).await {
+        // A broker that has been upgraded has closed its connections, so each new one asks again.
+        let versions = is_new.then(|| transport.send(&Served::question()));
+        let answer = transport.send(&request);
+        let answers = async {
+            if let Some(versions) = versions {
+                let served = Arc::new(Served::from_answer(&versions.await?));
+                self.served.lock().insert(address.clone(), served.clone());
+                served.choose::<MetadataRequest>(&address)?;
+            }
+            answer.await
+        };
+        match timeout(REFRESH_TIMEOUT, answers).await {
             Ok(Ok(response)) if !response.brokers.is_empty() => {
                 let update =
                     |view: &mut Arc<Metadata>| *view = view.updated(response, &address).into();
@@ -292,6 +313,7 @@ impl Shared {
                 return (address, Some(transport));
             }
             Ok(Err(Error::Unreachable { reason, .. })) => *self.last_failure.lock() = Some(reason),
+            Ok(Err(error)) => *self.last_failure.lock() = Some(error.to_string()),
             _ => {}
         }
         (address, None)

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{FENCED, TIMED_OUT};
-use crate::transport::{Api, Transport};
+use crate::transport::Transport;
+use crate::versions::Api;
 use crate::{BrokerId, Client, Result};
 
 /// After this long beyond a request's own wait, ask the cluster whether its broker is alive.

@@ -60,6 +60,7 @@ mod rights;
 mod security;
 mod settings;
 mod transport;
+mod versions;
 
 pub use admin::{NewTopic, TRANSACTION_STATE_TOPIC};
 pub use batch::{

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
-use kafka_protocol::protocol::StrBytes;
+use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 
 use crate::error::check;
+use crate::versions::Served;
 use crate::{Connection, Result};
 
 /// The newest version of `DescribeLogDirs` in Kafka 3.9 to 4.2. Kafka 4.3 has the next.
@@ -20,10 +20,7 @@ impl Connection {
     /// Whether this broker, as a transaction's coordinator, may skip the marker for a partition
     /// that has no leader. Kafka 4.3 and 4.4 do, and no later release is known not to.
     pub async fn may_skip_markers(&self) -> Result<bool> {
-        let request = ApiVersionsRequest::default()
-            .with_client_software_name(StrBytes::from_static_str("ledgerline"))
-            .with_client_software_version(StrBytes::from_static_str(env!("CARGO_PKG_VERSION")));
-        let response = self.send(&request, Duration::ZERO).await?;
+        let response = self.send(&Served::question(), Duration::ZERO).await?;
         check(format_args!("broker {}", self.broker()), response.error_code, None)?;
         Ok(!is_older_than_4_3(&response))
     }

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use kafka_protocol::messages::describe_topic_partitions_request::{Cursor, TopicRequest};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{
-    ApiVersionsRequest, DescribeTopicPartitionsRequest, ListOffsetsRequest,
-};
-use kafka_protocol::protocol::StrBytes;
+use kafka_protocol::messages::{DescribeTopicPartitionsRequest, ListOffsetsRequest};
 
 use crate::error::check;
 use crate::metadata::topic_name;
+use crate::versions::Served;
 use crate::{
     BrokerId, Connection, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Position, Result,
     TopicId, TopicPartition,
@@ -119,10 +117,7 @@ impl Connection {
 
     /// Whether the cluster keeps track of the replicas that are out of sync and yet complete.
     pub async fn has_eligible_leaders(&self) -> Result<bool> {
-        let request = ApiVersionsRequest::default()
-            .with_client_software_name(StrBytes::from_static_str("ledgerline"))
-            .with_client_software_version(StrBytes::from_static_str(env!("CARGO_PKG_VERSION")));
-        let response = self.send(&request, Duration::ZERO).await?;
+        let response = self.send(&Served::question(), Duration::ZERO).await?;
         check(format_args!("broker {}", self.broker()), response.error_code, None)?;
         let mut features = response.finalized_features.iter().filter(|it| it.max_version_level > 0);
         Ok(features.any(|it| &*it.name == "eligible.leader.replicas.version"))

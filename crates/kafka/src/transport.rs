@@ -7,7 +7,6 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{self, RequestHeader, ResponseHeader};
@@ -21,79 +20,29 @@ use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
 use crate::security::Handshake;
+use crate::versions::{self, Api, Served};
 use crate::{Error, Result};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const MAX_LOGIN_RESPONSE_BYTES: usize = 64 << 10;
-/// A broker that asks for a longer pause is more likely to have sent a damaged number.
-const LONGEST_THROTTLE: Duration = Duration::from_secs(300);
 /// The start of any other protocol reads as a huge size too.
 pub const TOO_LARGE: &str =
     "its response is too large. Perhaps it does not speak Kafka's protocol, or it wants TLS";
 
-/// A request, and the one version of it that we speak. Kafka 3.9 and 4 have all of these.
-pub trait Api: Request {
-    const VERSION: i16;
-
-    /// How long the broker asks for silence after this response.
-    fn throttle(_: &Self::Response) -> Duration {
-        Duration::ZERO
-    }
+/// Where the answer to a request goes.
+struct Reply {
+    key: i16,
+    version: i16,
+    to: oneshot::Sender<Bytes>,
 }
-
-impl Api for messages::SaslAuthenticateRequest {
-    const VERSION: i16 = 2;
-}
-
-impl Api for messages::SaslHandshakeRequest {
-    const VERSION: i16 = 1;
-}
-
-macro_rules! versions {
-    ($($request:ident = $version:literal,)*) => {
-        $(impl Api for messages::$request {
-            const VERSION: i16 = $version;
-
-            fn throttle(response: &Self::Response) -> Duration {
-                let asked = Duration::from_millis(response.throttle_time_ms.max(0) as u64);
-                asked.min(LONGEST_THROTTLE)
-            }
-        })*
-    };
-}
-
-versions! {
-    AlterPartitionReassignmentsRequest = 0,
-    ApiVersionsRequest = 3,
-    CreatePartitionsRequest = 3,
-    CreateTopicsRequest = 7,
-    DeleteRecordsRequest = 2,
-    DeleteTopicsRequest = 5,
-    DescribeClusterRequest = 0,
-    DescribeConfigsRequest = 4,
-    DescribeProducersRequest = 0,
-    DescribeTopicPartitionsRequest = 0,
-    ElectLeadersRequest = 2,
-    FetchRequest = 13,
-    FindCoordinatorRequest = 3,
-    HeartbeatRequest = 4,
-    IncrementalAlterConfigsRequest = 1,
-    InitProducerIdRequest = 4,
-    ListOffsetsRequest = 7,
-    MetadataRequest = 12,
-    OffsetCommitRequest = 8,
-    OffsetForLeaderEpochRequest = 4,
-    ProduceRequest = 9,
-}
-
-type Reply = oneshot::Sender<Bytes>;
 
 /// A socket, driven by its own task. It connects in the background, and closes when dropped.
 pub struct Transport {
     requests: mpsc::Sender<(Vec<u8>, Reply)>,
     next_correlation_id: AtomicI32,
     state: Arc<State>,
+    served: Arc<Served>,
 }
 
 struct State {
@@ -125,33 +74,35 @@ impl State {
 }
 
 impl Transport {
-    pub fn open(address: String, handshake: Arc<Handshake>) -> Self {
+    pub fn open(address: String, handshake: Arc<Handshake>, served: Arc<Served>) -> Self {
         let (requests, queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (broken, reason, quiet_until) = Default::default();
         let state = Arc::new(State { address, broken, reason, quiet_until });
         tokio::spawn(drive(state.clone(), handshake, queue));
-        Self { requests, next_correlation_id: AtomicI32::new(0), state }
+        Self { requests, next_correlation_id: AtomicI32::new(0), state, served }
     }
 
     /// Queues the request now, so that requests leave in the order of the calls.
     pub fn send<R: Api>(&self, request: &R) -> impl Future<Output = Result<R::Response>> + use<R> {
         let correlation_id = self.next_correlation_id.fetch_add(1, Ordering::Relaxed);
-        let (reply, response) = oneshot::channel();
+        let (to, response) = oneshot::channel();
         let state = self.state.clone();
-        let queued = encode(request, correlation_id).and_then(|frame| {
+        let queued = self.served.choose::<R>(&state.address).and_then(|version| {
+            let frame = encode(request, version, correlation_id)?;
             // Leaving one request out and sending the next would break the promise of order.
             let full_or_closed = |_| state.close("too many requests are waiting");
-            self.requests.try_send((frame, reply)).map_err(full_or_closed)
+            let reply = Reply { key: R::KEY, version, to };
+            self.requests.try_send((frame, reply)).map_err(full_or_closed).map(|()| version)
         });
         async move {
-            queued?;
+            let version = queued?;
             let frame = state.broken.run_until_cancelled(response).await.and_then(Result::ok);
             let Some(frame) = frame else {
                 state.broken.cancelled().await;
                 return Err(state.close("the connection was closed"));
             };
             let response =
-                decode::<R>(frame, correlation_id).map_err(|error| state.close(error))?;
+                decode::<R>(frame, version, correlation_id).map_err(|error| state.close(error))?;
             let throttle = R::throttle(&response);
             if !throttle.is_zero() {
                 let mut end = state.quiet_until.lock();
@@ -187,23 +138,23 @@ impl Drop for Transport {
     }
 }
 
-fn encode<R: Api>(request: &R, correlation_id: i32) -> Result<Vec<u8>> {
+fn encode<R: Api>(request: &R, version: i16, correlation_id: i32) -> Result<Vec<u8>> {
     let header = RequestHeader::default()
         .with_request_api_key(R::KEY)
-        .with_request_api_version(R::VERSION)
+        .with_request_api_version(version)
         .with_correlation_id(correlation_id)
         .with_client_id(Some(StrBytes::from_static_str("ledgerline")));
-    let header_version = R::header_version(R::VERSION);
+    let header_version = R::header_version(version);
     let size_bytes = header.compute_size(header_version).map_err(Error::invalid)?
-        + request.compute_size(R::VERSION).map_err(Error::invalid)?;
+        + request.compute_size(version).map_err(Error::invalid)?;
     let mut frame = Vec::with_capacity(4 + size_bytes);
     frame.put_i32(size_bytes.try_into().map_err(Error::invalid)?);
     header.encode(&mut frame, header_version).map_err(Error::invalid)?;
-    request.encode(&mut frame, R::VERSION).map_err(Error::invalid)?;
+    request.encode(&mut frame, version).map_err(Error::invalid)?;
     Ok(frame)
 }
 
-fn decode<R: Api>(frame: Bytes, correlation_id: i32) -> Result<R::Response> {
+fn decode<R: Api>(frame: Bytes, version: i16, correlation_id: i32) -> Result<R::Response> {
     // The only count that is no varint comes after this response's correlation id and error code.
     if R::KEY == messages::SaslHandshakeRequest::KEY
         && !matches!(*frame, [_, _, _, _, _, _, 0, 0, ..])
@@ -211,19 +162,20 @@ fn decode<R: Api>(frame: Bytes, correlation_id: i32) -> Result<R::Response> {
         return Err(Error::invalid("it offers an impossible number of mechanisms"));
     }
     let mut frame = Guarded::new(frame);
-    let header_version = R::Response::header_version(R::VERSION);
+    let header_version = R::Response::header_version(version);
     let header = ResponseHeader::decode(&mut frame, header_version).map_err(Error::invalid)?;
     if header.correlation_id != correlation_id {
         return Err(Error::invalid("a response answers another request"));
     }
-    R::Response::decode(&mut frame, R::VERSION).map_err(Error::invalid)
+    R::Response::decode(&mut frame, version).map_err(Error::invalid)
 }
 
 /// One request and its response, on a socket that is still logging in.
 pub async fn exchange<R: Api>(socket: &mut Socket, request: &R) -> anyhow::Result<R::Response> {
-    socket.write_all(&encode(request, 0)?).await?;
+    let version = *R::SPOKEN.end();
+    socket.write_all(&encode(request, version, 0)?).await?;
     socket.flush().await?;
-    Ok(decode::<R>(read_frame(socket, MAX_LOGIN_RESPONSE_BYTES).await?, 0)?)
+    Ok(decode::<R>(read_frame(socket, MAX_LOGIN_RESPONSE_BYTES).await?, version, 0)?)
 }
 
 async fn drive(
@@ -231,17 +183,23 @@ async fn drive(
     handshake: Arc<Handshake>,
     mut queue: mpsc::Receiver<(Vec<u8>, Reply)>,
 ) {
+    let (sent, mut unanswered) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let exchange = async {
         let (reader, writer) = ledgerline_security::split(handshake.connect(&state.address).await?);
-        let (sent, unanswered) = mpsc::channel(MAX_QUEUED_REQUESTS);
         tokio::select! {
             ended = write_requests(&state, writer, &mut queue, sent) => ended,
-            ended = read_responses(reader, unanswered) => ended,
+            ended = read_responses(reader, &mut unanswered) => ended,
         }
     };
     if let Some(Err(error)) = state.broken.run_until_cancelled(exchange).await {
-        match error.kind() {
-            io::ErrorKind::UnexpectedEof => {
+        // A broker hangs up on a request that it does not know.
+        match (error.kind(), unanswered.try_recv()) {
+            (io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset, Ok(Reply { key, version, .. })) => state.close(format!(
+                "it closed the connection at version {version} of the request {}; if it always does, \
+                 it may lack that version, or want TLS or SASL",
+                versions::name(key)
+            )),
+            (io::ErrorKind::UnexpectedEof, _) => {
                 state.close("it closed the connection; if it always does, it may want TLS or SASL")
             }
             _ => state.close(error),
@@ -267,14 +225,14 @@ async fn write_requests(
 /// Reads even when nothing is asked, so that a broker that hangs up is noticed at once.
 async fn read_responses(
     reader: impl AsyncRead + Unpin,
-    mut unanswered: mpsc::Receiver<Reply>,
+    unanswered: &mut mpsc::Receiver<Reply>,
 ) -> io::Result<Infallible> {
     let mut reader = BufReader::new(reader);
     loop {
         let frame = read_frame(&mut reader, MAX_RESPONSE_BYTES).await?;
         let reply = unanswered.try_recv().map_err(|_| not_kafka())?;
         // The caller may have stopped waiting.
-        let _ = reply.send(frame);
+        let _ = reply.to.send(frame);
     }
 }
 

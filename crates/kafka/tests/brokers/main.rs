@@ -5,6 +5,7 @@ mod faults;
 #[path = "../forgery/mod.rs"]
 mod forgery;
 mod odd_batches;
+mod older_versions;
 mod quotas;
 mod secured;
 #[cfg(target_os = "linux")]

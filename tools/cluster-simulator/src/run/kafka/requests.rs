@@ -79,10 +79,13 @@ async fn answer(broker: usize, call: Call, throttle_ms: i32) -> Result<Vec<u8>> 
             call.answer(|_: FindCoordinatorRequest| ready(found)).await
         }
         Ok(ApiKey::ApiVersions) => {
-            let log_dirs = api_versions_response::ApiVersion::default()
-                .with_api_key(ApiKey::DescribeLogDirs as i16)
-                .with_max_version(4);
-            let as_in_4_2 = ApiVersionsResponse::default().with_api_keys(vec![log_dirs]);
+            let served = ApiKey::iter().map(|key| {
+                let newest =
+                    if key == ApiKey::DescribeLogDirs { 4 } else { key.valid_versions().max };
+                let served = api_versions_response::ApiVersion::default().with_api_key(key as i16);
+                served.with_max_version(newest)
+            });
+            let as_in_4_2 = ApiVersionsResponse::default().with_api_keys(served.collect());
             call.answer(|_: ApiVersionsRequest| ready(as_in_4_2)).await
         }
         Ok(ApiKey::OffsetCommit) => {

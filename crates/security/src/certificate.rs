@@ -5,13 +5,17 @@ use std::net::IpAddr;
 use anyhow::{Context, Result};
 use rustls::pki_types::ServerName;
 use yasna::tags::TAG_UTCTIME;
-use yasna::{ASN1Result, BERReader, BERReaderSeq, Tag};
+use yasna::{ASN1Result, BERReader, BERReaderSeq, Tag, TagClass};
 
 const SUBJECT_ALT_NAME: [u64; 4] = [2, 5, 29, 17];
-const VERSION: Tag = Tag::context(0);
-const EXTENSIONS: Tag = Tag::context(3);
-const DNS_NAME: Tag = Tag::context(2);
-const IP_ADDRESS: Tag = Tag::context(7);
+const VERSION: Tag = context(0);
+const EXTENSIONS: Tag = context(3);
+const DNS_NAME: Tag = context(2);
+const IP_ADDRESS: Tag = context(7);
+
+const fn context(tag_number: u64) -> Tag {
+    Tag { tag_class: TagClass::ContextSpecific, tag_number }
+}
 
 pub(crate) struct Facts {
     /// In seconds since 1970.

@@ -205,12 +205,13 @@ impl Fetcher {
             let mut may_be_full = false;
             for (asked, outcome) in plan.partitions.iter().zip(outcomes) {
                 match &outcome {
-                    Ok(FetchOutcome::Records(it)) if it.next == it.from => {
-                        if may_be_full && it.from.offset < it.last_stable_offset {
-                            continue;
-                        }
+                    Ok(FetchOutcome::Records(it)) if it.next != it.from => may_be_full = true,
+                    Err(Error::Damaged(_)) => may_be_full = true,
+                    Ok(FetchOutcome::Records(it))
+                        if may_be_full && it.from.offset < it.last_stable_offset =>
+                    {
+                        continue;
                     }
-                    Ok(FetchOutcome::Records(_)) | Err(Error::Damaged(_)) => may_be_full = true,
                     _ => {}
                 }
                 if let Some(cursor) = state.cursors.get_mut(&asked.partition)

@@ -39,8 +39,8 @@ fn expiry_alert(Validity { file, not_before, not_after }: &Validity, now: i64) -
     let (kind, when) = match left_s {
         _ if left_s > LONGEST_NOTICE_S.min((not_after - not_before) / 4) => return None,
         ..0 => (EXPIRED, "has expired, so new connections fail".to_owned()),
-        ..HOUR_S => ("certificate_expiring", "expires within an hour".into()),
-        ..DAY_S => ("certificate_expiring", "expires within a day".into()),
+        0..HOUR_S => ("certificate_expiring", "expires within an hour".into()),
+        HOUR_S..DAY_S => ("certificate_expiring", "expires within a day".into()),
         _ => ("certificate_expiring", format!("expires within {} days", left_s / DAY_S + 1)),
     };
     let message = format!(

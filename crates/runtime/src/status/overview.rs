@@ -224,6 +224,8 @@ impl Overview {
         for index in 0..log_servers.len() {
             let LogServerOverview { name, status, alerts, .. } = &log_servers[index];
             log_servers[index].safe_to_restart = status.is_some()
+                && can_reconnect
+                && credentials::can_start(alerts)
                 && lanes.iter().all(|lane| lane.can_spare(|it| it.name == *name, &log_servers));
         }
         let (used, unused) = lanes.split_at(in_use.into());

@@ -10,6 +10,7 @@ mod brokers;
 mod checkup;
 mod claims;
 mod existing;
+mod leftovers;
 mod placement;
 mod replace;
 mod settings;

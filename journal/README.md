@@ -56,6 +56,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [naming-a-slow-broker](naming-a-slow-broker.md): three nodes time requests that write nothing, and two must agree.
+- [deleting-sidelining](deleting-sidelining.md): the nodes only name a slow broker, and an operator stops it.
 - [slow-brokers](slow-brokers.md): a slow broker is held out of sync by Kafka's throttles, and fed one fetch at a time; a reassignment lost. `kafka lost-disk` keeps Kafka from electing an empty broker.
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [http-edges-review](http-edges-review.md): what an independent review of HTTP, the order log and the commands found, and what it left.
@@ -69,6 +70,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [source-gaps](source-gaps.md): a gap in a source skipped events; holding at it, and telling it from the gaps before the start.
 - [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
+- [order-log-proofs](order-log-proofs.md): a disk that is proven whole keeps its Raft id, so that restarts need no person.
 - [changing-log-servers](changing-log-servers.md): what ready means, finding servers that have all been replaced, and going on without one.
 - [witnesses](witnesses.md): a majority of restored log disks went unnoticed; timelines, and checking a lane that resumes.
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
@@ -103,6 +105,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [application-api](application-api.md): serde types outside, and bytes inside.
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
+- [renewing-certificates](renewing-certificates.md): a thread compares the files twice a second, and a bad renewal keeps the old value.
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
@@ -168,6 +171,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [`results release` reported success, and the same hold came back](bug-results-release-returned-to-its-hold.md)
 - [An earlier leader's records came back, and were passed over](bug-resurfaced-records-were-passed-over.md)
 - [The consumer settings that we ship skipped results after a power cut](bug-shipped-consumers-jumped-to-the-end.md)
+- [A quota ended every node, and a backlog raised a critical alert](bug-legal-answers-end-a-node.md)
 - [With no node running, a sideline keeps a healthy broker out of sync](bug-sideline-keeps-a-healthy-broker-out.md)
 - [When a peer failed, Kafka elected the sidelined broker](bug-sidelined-broker-is-elected.md)
 - [A broker that always took 3 s to answer got no results](bug-slow-broker-gets-no-results.md)

@@ -32,6 +32,7 @@
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
 //! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
+//! tickets/       one per clean stop of a log server, by which its folder is told from a backup
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
@@ -52,6 +53,7 @@ mod cases;
 mod columns;
 mod configurations;
 mod coordinators;
+mod credentials;
 mod damage;
 mod delta;
 mod depositions;
@@ -90,6 +92,7 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
+mod tickets;
 pub mod topics;
 mod uploads;
 mod vacancy;

@@ -3,6 +3,7 @@
 
 mod checkpoints;
 mod configurations;
+mod credentials;
 mod crowds;
 mod damage;
 mod documents;
@@ -12,3 +13,4 @@ mod ledger;
 mod locations;
 mod s3;
 mod sizes;
+mod tickets;

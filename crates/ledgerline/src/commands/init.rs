@@ -17,7 +17,6 @@ use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
-use super::kafka::undo_sidelines;
 use super::origin::{Origin, Past};
 use crate::snapshot::MAY_LACK_EVENTS;
 use crate::{Application, snapshot};
@@ -141,9 +140,6 @@ impl Init {
         };
         let existing = kafka::prepare_existing(brokers, application, checkpoint_store).await?;
         self.check_nothing_is_missing(&exported, Some(&existing.identity))?;
-        // Only now is it sure that no other ledger has these topics. The ends of a partition that a
-        // sideline has stalled cannot be read.
-        undo_sidelines(brokers, application).await;
         let starts_at = async |topics: &Prepared, past: &Past| {
             let (start, at, store) = (self.start, &past.positions, checkpoint_store);
             kafka::patiently(|| topics.starts_at(brokers, application, start, at, store)).await

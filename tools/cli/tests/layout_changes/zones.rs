@@ -115,7 +115,7 @@ fn one_command_replaces_a_zone_though_the_lanes_wait_for_it() {
     cluster.wipe("log2");
     cluster.wipe("node1");
     cluster.takes_events();
-    cluster.kill(&["log0", "log1"]);
+    cluster.cut_power(&["log0", "log1"]);
     cluster.start(&["log0", "log1"]);
     cluster.write_zones("log0a log1b log3d node0a node2d");
     cluster.start(&["log3", "node2"]);

@@ -20,12 +20,14 @@ use crate::error::{NOT_LIVE, TIMED_OUT};
 use crate::metadata::topic_name;
 use crate::security::{Handshake, Security};
 use crate::transport::Transport;
+use crate::versions::Served;
 use crate::{BrokerId, Connection, Error, ErrorCode, Metadata, Result, Topic, TopicPartition};
 
 /// The least time between two refreshes, however many callers ask for one.
 const BUSY_REFRESH: Duration = Duration::from_millis(50);
 const IDLE_REFRESH: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+const THROTTLE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How long a call that retries by itself goes on trying.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,10 +42,14 @@ pub struct Client {
 struct Shared {
     bootstrap: Vec<String>,
     handshake: Arc<Handshake>,
+    /// What the broker at each address has said that it serves.
+    served: Mutex<BTreeMap<String, Arc<Served>>>,
     tracked: Mutex<BTreeSet<String>>,
     metadata: watch::Sender<Arc<Metadata>>,
     hurry: Notify,
+    /// When a broker last answered, or when the silence ends that it then asked for.
     answered_at: Mutex<Instant>,
+    throttle_logged_at: Mutex<Option<Instant>>,
     last_failure: Mutex<Option<String>>,
 }
 
@@ -70,10 +76,12 @@ impl Client {
         let shared = Arc::new(Shared {
             bootstrap: addresses,
             handshake: Arc::new(handshake),
+            served: Mutex::default(),
             tracked: Mutex::default(),
             metadata: watch::Sender::default(),
             hurry: Notify::new(),
             answered_at: Mutex::new(Instant::now()),
+            throttle_logged_at: Mutex::default(),
             last_failure: Mutex::default(),
         });
         let stop = tokio_util::sync::CancellationToken::new();
@@ -170,7 +178,25 @@ impl Client {
         self.connect(metadata.answered_by.ok_or_else(|| self.unreachable())?)
     }
 
-    /// Repeats a call while it fails in a way that may pass, for a limited time.
+    /// Tells the operator now and then that a quota slows this client down.
+    pub(crate) fn note_throttle(&self, broker: BrokerId, throttle: Duration) {
+        if throttle.is_zero() {
+            return;
+        }
+        let mut logged_at = self.shared.throttle_logged_at.lock();
+        if logged_at.is_none_or(|at| at.elapsed() > THROTTLE_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
+            tracing::warn!(
+                "broker {broker} asks for a pause of {} ms, as a quota of Kafka's is used up. \
+                 Nothing is lost. To go faster, raise the quota of the ledger's user, or of the \
+                 client id `ledgerline`",
+                throttle.as_millis()
+            );
+        }
+    }
+
+    /// Repeats a call while it fails in a way that may pass, for a limited time. A quota is waited
+    /// out however long it takes.
     pub(crate) async fn retry<T, F>(&self, call: impl FnMut() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -187,9 +213,12 @@ impl Client {
         F: Future<Output = Result<T>>,
     {
         let deadline = Instant::now() + patience;
+        let is_quota = |error: &Error| error.code() == Some(ErrorCode::ThrottlingQuotaExceeded);
         loop {
             match call().await {
-                Err(error) if error.is_retriable() && Instant::now() < deadline => {
+                Err(error)
+                    if is_quota(&error) || error.is_retriable() && Instant::now() < deadline =>
+                {
                     self.refresh_soon();
                     sleep(BUSY_REFRESH).await;
                 }
@@ -235,8 +264,11 @@ async fn keep_fresh(shared: Arc<Shared>) {
 }
 
 impl Shared {
+    /// A broker that has not been asked yet is taken to be like another.
     fn open(&self, address: String) -> Transport {
-        Transport::open(address, self.handshake.clone())
+        let all = self.served.lock();
+        let served = all.get(&address).or(all.values().next()).cloned().unwrap_or_default();
+        Transport::open(address, self.handshake.clone(), served)
     }
 
     /// The bootstrap addresses stay candidates, in case every broker we know of is gone.
@@ -247,22 +279,41 @@ impl Shared {
     /// Refreshes the metadata from one broker. Returns its transport if that still works.
     async fn ask(&self, address: String, open: Option<Transport>) -> (String, Option<Transport>) {
         let open = open.filter(|transport| !transport.broken().is_cancelled());
-        let transport = open.unwrap_or_else(|| self.open(address.clone()));
+        let is_new = open.is_none();
+        let transport = open.unwrap_or_else(|| {
+            Transport::open(address.clone(), self.handshake.clone(), Arc::default())
+        });
         let named =
             |name: &String| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
         let request = MetadataRequest::default()
             .with_topics(Some(self.tracked.lock().iter().map(named).collect()))
             .with_allow_auto_topic_creation(false);
-        match timeout(REFRESH_TIMEOUT, transport.send(&request)).await {
+        // A broker that has been upgraded has closed its connections, so each new one asks again.
+        let versions = is_new.then(|| transport.send(&Served::question()));
+        let answer = transport.send(&request);
+        let answers = async {
+            if let Some(versions) = versions {
+                let served = Arc::new(Served::from_answer(&versions.await?));
+                self.served.lock().insert(address.clone(), served.clone());
+                served.choose::<MetadataRequest>(&address)?;
+            }
+            answer.await
+        };
+        match timeout(REFRESH_TIMEOUT, answers).await {
             Ok(Ok(response)) if !response.brokers.is_empty() => {
                 let update =
                     |view: &mut Arc<Metadata>| *view = view.updated(response, &address).into();
                 self.metadata.send_modify(update);
                 *self.last_failure.lock() = None;
-                *self.answered_at.lock() = Instant::now();
+                let heard_until =
+                    transport.quiet_until().into_iter().fold(Instant::now(), Ord::max);
+                let earlier = *self.answered_at.lock();
+                *self.answered_at.lock() = earlier.max(heard_until);
+                transport.unthrottled().await;
                 return (address, Some(transport));
             }
             Ok(Err(Error::Unreachable { reason, .. })) => *self.last_failure.lock() = Some(reason),
+            Ok(Err(error)) => *self.last_failure.lock() = Some(error.to_string()),
             _ => {}
         }
         (address, None)

@@ -14,8 +14,8 @@ use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
-    Batch, Batches, BrokerId, Client, Connection, FetchOutcome, FetchPartition, OffsetOf, Position,
-    Scratch,
+    Batch, Batches, BrokerId, Client, Connection, ErrorCode, FetchOutcome, FetchPartition,
+    OffsetOf, Position, Scratch,
 };
 use ledgerline_protocol::{Epoch, LaneId, LogPosition, Mark, Partition, ShardId};
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use super::Destinations;
 use super::link::READ_LIMITS;
-use super::signature::POSITION_HEADER;
+use super::signature::{EPOCH_HEADER, POSITION_HEADER};
 use super::topics::ResultsTopics;
 use crate::TopicNames;
 use crate::topics::is_lost;
@@ -87,7 +87,17 @@ impl Published {
     pub async fn partitions(&self) -> Vec<Partition> {
         let Destinations { topics, posted, .. } = Destinations::of(&self.names);
         let names = [topics, posted].concat();
-        let metadata = persist(|| async { Ok(self.client.describe(&names).await?) }).await;
+        let described = || async {
+            let metadata = self.client.describe(&names).await?;
+            // A topic that a broker cannot describe for a moment is a witness all the same.
+            let mut errors = names.iter().filter_map(|name| metadata.topic(name).err());
+            let missing = Some(ErrorCode::UnknownTopicOrPartition);
+            match errors.find(|it| it.may_pass() && it.code() != missing) {
+                Some(error) => Err(error.into()),
+                None => Ok(metadata),
+            }
+        };
+        let metadata = persist(described).await;
         self.topics.partitions(&metadata).into_iter().map(|(partition, _)| partition).collect()
     }
 
@@ -192,8 +202,10 @@ impl Published {
         let (mut read, mut epoch) = (None, None);
         let _ = batch.read(&mut Scratch::default(), 0, |record| {
             read = read.or_else(|| signer.position_in(record.header(POSITION_HEADER)?));
-            if record.offset + 1 == batch.end_offset() {
-                epoch = record.value.and_then(|json| epoch_of(partition, json));
+            if let Some(header) = record.header(EPOCH_HEADER) {
+                epoch = str::from_utf8(header).ok().and_then(|it| it.parse().ok()).map(Epoch);
+            } else if epoch.is_none() && record.offset + 1 == batch.end_offset() {
+                epoch = record.value.and_then(|json| epoch_in_json(partition, json));
             }
             ControlFlow::Continue(())
         });
@@ -202,8 +214,9 @@ impl Published {
     }
 }
 
-/// An application's output is merged into its result, and may have a member named `result` too.
-fn epoch_of(partition: Partition, record: &[u8]) -> Option<Epoch> {
+/// Earlier releases wrote no [`EPOCH_HEADER`], and their results are witnesses too. An application's
+/// output is merged into its result, and may have a member named `result` too.
+fn epoch_in_json(partition: Partition, record: &[u8]) -> Option<Epoch> {
     #[derive(Deserialize)]
     struct Dated {
         epoch: Epoch,

@@ -31,9 +31,6 @@ pub(super) struct Report {
     /// The file's zones, if no node runs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub planned_zones: Vec<String>,
-    /// The brokers that the ledger does not wait for.
-    #[serde(skip)]
-    pub sidelined: Vec<String>,
 }
 
 #[derive(Clone, Copy, Serialize)]

@@ -19,6 +19,8 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --stores HOST,...   S3 servers, which share the load  [the first loader]
   --nodes HOST,...    each shard's first replica in turn, then their second; a host may repeat
   --spares HOST,...   machines for the further nodes of a `resize`
+  --zone NAME=HOST,...
+                      the machines of one zone; repeat it so that all nodes and log servers have one
   --replicas N        [2]
   --lanes N           [8]
   --wallets N         [40000000]
@@ -26,7 +28,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --versions N        the nodes hold Tallyway as versions 1 to N, for `activate`  [1]
   --unsynced-sources  brokers do not fsync the sources, so a power cut can lose events
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
-  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated  [dedicated=true]
+  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
   --set NAME=VALUE    a setting for Kafka's brokers and controllers; may be repeated
   --untuned-kafka     brokers and controllers run with Kafka's own defaults
   --ports N           the first of the ports  [9000]
@@ -70,6 +72,7 @@ TEXT
 
 replicas=2 lanes=8 wallets=40000000 entries=0 versions=1 brokers=() log_servers=() spares=() ports=9000
 logs='' tuning='' kafka='' broker_settings=()
+declare -A zones=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
     --log-servers) IFS=, read -ra log_servers <<<"$2" ;;
@@ -78,15 +81,15 @@ while [[ ${1:-} == --* ]]; do
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
     --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
     --untuned-kafka) broker_settings+=(--untuned) && shift && continue ;;
+    --zone) IFS=, read -ra members <<<"${2#*=}" && for member in "${members[@]}"; do zones[$member]=${2%%=*}; done ;;
     --tune) tuning+=$2$'\n' ;;
-    --kafka) kafka+=$2$'\n' ;;
+    --kafka) [[ $2 == dedicated* ]] && echo "Ignoring $2: brokers are no longer sidelined." >&2 || kafka+=$2$'\n' ;;
     --set) broker_settings+=(--set "$2") ;;
     *) usage && exit 2 ;;
   esac
   shift 2
 done
 (($#)) || { usage && exit 2; }
-[[ $kafka == *dedicated* ]] || kafka+=$'dedicated = true\n'
 export LEDGERLINE_JARS=$jars
 [[ -v controllers ]] || controllers=("${brokers[@]:0:3}")
 [[ -v stores ]] || stores=("${loaders[0]}")

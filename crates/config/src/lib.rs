@@ -7,6 +7,7 @@ pub mod identity;
 mod order_log;
 pub mod security;
 mod tuning;
+mod zones;
 
 use std::path::PathBuf;
 
@@ -20,6 +21,7 @@ use ledgerline_security::{SecretSource, TlsFiles};
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
 use serde::{Deserialize, Serialize};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
+pub use zones::zones_of;
 
 use self::order_log::usual_lanes;
 use crate::security::SecurityConfig;
@@ -44,7 +46,7 @@ pub struct Config {
     /// The servers that hold the order log. An embedded ledger has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub log_servers: Vec<LogServerConfig>,
-    /// Every node. A shard's replicas are numbered in the order in which they are listed.
+    /// Every node. A shard's replicas are numbered by their zones, or else in the order of this list.
     pub nodes: Vec<NodeConfig>,
 }
 
@@ -58,12 +60,27 @@ pub struct CheckpointsConfig {
     pub endpoint: Option<String>,
     /// The bucket's region.
     pub region: Option<String>,
-    /// Sends requests unsigned. Otherwise credentials come from the usual `AWS_*` variables.
+    /// Sends requests unsigned. Otherwise credentials come from `credentials`, or else from the usual
+    /// `AWS_*` variables.
     #[serde(default)]
     pub anonymous: bool,
+    /// A key for the store, which may be renewed without a restart.
+    pub credentials: Option<StoreCredentials>,
     /// More locations, which share the large files. They are fixed when the ledger is created.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more: Vec<CheckpointsConfig>,
+}
+
+/// An access key of an S3 store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreCredentials {
+    /// Where the key's id is.
+    pub access_key_id: SecretSource,
+    /// Where its secret is.
+    pub secret_access_key: SecretSource,
+    /// Where its token is, if it is temporary.
+    pub session_token: Option<SecretSource>,
 }
 
 impl CheckpointsConfig {
@@ -88,10 +105,6 @@ pub struct KafkaConfig {
     /// A copy of `lanes` under `[order_log]`, for code that is given only this section.
     #[serde(skip, default = "usual_lanes")]
     pub lanes: u16,
-    /// Says that the brokers serve only this ledger. The nodes then sideline a slow broker by
-    /// themselves, which changes brokers' settings and moves leaders. Otherwise they only name it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub dedicated: bool,
     /// Leaves the placement of new topics to Kafka. Otherwise each lane's sources and results go on
     /// one of several disjoint groups of brokers, so that a slow broker delays only its own group.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -141,7 +154,7 @@ impl KafkaConfig {
     /// What the brokers ask of a client, with the password read.
     pub fn security(&self) -> anyhow::Result<Security> {
         let login = |SaslConfig { mechanism, username, password }| {
-            let password = password.read().context("cannot get the password for Kafka")?;
+            let password = password.renewed().context("cannot get the password for Kafka")?;
             anyhow::Ok(Login { mechanism, username, password })
         };
         Ok(Security { tls: self.tls.clone(), login: self.sasl.clone().map(login).transpose()? })
@@ -160,6 +173,10 @@ pub struct NodeConfig {
     pub name: String,
     /// The shard that it holds, from 0.
     pub shard: u16,
+    /// The group of machines that it may fail with. No zone may hold all of a shard's replicas.
+    /// After a change, run `zones apply`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its folder. Relative folders start at the configuration file.
     pub dir: PathBuf,
     /// The `host:port` at which peers reach it. Left out for an embedded ledger.

@@ -1,12 +1,12 @@
 //! The `[order_log]` section and the `[[log_servers]]` that hold it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_order_log::{Client, ClientConfig, Member};
 use serde::{Deserialize, Serialize};
 
-use super::Config;
+use super::{Config, zones_of};
 
 const USUAL_REPLICATION: usize = 3;
 
@@ -24,6 +24,9 @@ pub struct OrderLogConfig {
     /// How many log servers hold each lane: 3 by default, or 5. A ledger with one log server is
     /// for trials only. After a change, run `order-log apply`.
     pub replication: Option<usize>,
+    /// A folder in tmpfs that outlives a log server's process, `/dev/shm` by default. Each server notes
+    /// there what it has acknowledged, so that it counts at once after a crash.
+    pub tmpfs: Option<PathBuf>,
 }
 
 /// One log server.
@@ -32,6 +35,10 @@ pub struct OrderLogConfig {
 pub struct LogServerConfig {
     /// The name given to `log-server --name`.
     pub name: String,
+    /// The group of machines that it may fail with. No zone gets the majority of a lane's copies.
+    /// After a change, run `zones apply`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its folder. Relative folders start at the configuration file.
     pub dir: PathBuf,
     /// The `host:port` at which nodes and other log servers reach it, with the mesh's TLS.
@@ -83,11 +90,24 @@ impl LogServers {
         listed.iter().chain(unlisted).cloned().collect()
     }
 
+    /// The listed servers, where one without a zone keeps the zone that it has. So a file from before
+    /// the zones cannot undo them.
+    pub fn with_zones(&self, listed: &[LogServerConfig]) -> Vec<LogServerConfig> {
+        let zone = |it: &LogServerConfig| it.zone.clone().or_else(|| self.zone_of(&it.name));
+        listed.iter().map(|it| LogServerConfig { zone: zone(it), ..it.clone() }).collect()
+    }
+
+    fn zone_of(&self, name: &str) -> Option<String> {
+        self.current.iter().find(|server| server.name == name)?.zone.clone()
+    }
+
     /// Brings a file's list up to date. An address that the ledger never had stays, since the file
     /// may be newer than the ledger, or may name a proxy.
     pub fn update(&self, listed: &[LogServerConfig]) -> Vec<LogServerConfig> {
         let kept = listed.iter().filter(|server| !self.former.contains(&server.member()));
-        self.added_to(&kept.cloned().collect::<Vec<_>>())
+        let zone = |it: &LogServerConfig| self.zone_of(&it.name).or_else(|| it.zone.clone());
+        let kept = kept.map(|it| LogServerConfig { zone: zone(it), ..it.clone() });
+        self.added_to(&kept.collect::<Vec<_>>())
     }
 }
 
@@ -99,6 +119,11 @@ pub(super) fn usual_lanes() -> u16 {
 }
 
 impl OrderLogConfig {
+    /// Where log servers keep their notes.
+    pub fn tmpfs(&self) -> &Path {
+        self.tmpfs.as_deref().unwrap_or(Path::new("/dev/shm"))
+    }
+
     pub(super) fn is_default(&self) -> bool {
         *self == OrderLogConfig::default()
     }
@@ -139,8 +164,9 @@ impl Config {
     /// A client of the order log of the ledger with this id. It must be made inside a tokio runtime.
     pub fn log_client(&self, ledger: u64) -> anyhow::Result<Client> {
         ensure!(!self.log_servers.is_empty(), NO_LOG_SERVERS);
-        let tls = self.security.mesh.as_ref().map(|files| files.connector()).transpose();
+        let tls = self.security.mesh.as_ref().map(|files| files.mutual_connector()).transpose();
         let connector = tls.context("in [security.mesh]")?.unwrap_or_default();
-        Ok(Client::new(ClientConfig { ledger, servers: self.log_members(), connector }))
+        let client = Client::new(ClientConfig { ledger, servers: self.log_members(), connector });
+        Ok(client.in_zones(zones_of(&self.log_servers)))
     }
 }

@@ -13,10 +13,10 @@ use ledgerline_engine::{
     Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
     Setup, Threads,
 };
-use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
-    Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipt,
+    Checkpoint, ChunkBuilder, Epoch, LaneId, Layout, NodeId, Partition, Position, Receipts,
     Settings, ShardId,
 };
 use serde::{Deserialize, Serialize};
@@ -41,7 +41,7 @@ thread_local! {
 }
 
 impl Event for Touch {
-    type Output = ();
+    type Output = &'static str;
 
     fn declare(&self, keys: &mut Keys) {
         DECLARED_AT.with_borrow_mut(|all| all.push((&raw const all).addr()));
@@ -49,9 +49,10 @@ impl Event for Touch {
         self.reads.inspect(|key| _ = keys.read(MARKS, key));
     }
 
-    fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
+    fn apply(&self, transaction: &mut Transaction) -> Result<&'static str, Rejection> {
         self.writes.inspect(|key| transaction.put(MARKS, key, &Mark { is_set: true }));
-        Ok(())
+        // Its frame has 18 bytes, by which the tests choose where a slice ends.
+        Ok("padded")
     }
 }
 
@@ -142,7 +143,8 @@ impl Bench {
         let [from, to] = [offset, end].map(|offset| Position { offset, ..Position::START });
         let partition = Partition { stream: StreamId(0), index: lane.into() };
         let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
-        let (batch, digest) = Batch::encode(1, header, &runs, &[], &[], &Default::default());
+        let (batch, digest) =
+            Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
         let input = self.log(LaneId(lane), batch);
         self.give(input);
@@ -171,7 +173,7 @@ impl Bench {
                         fetch.keys().for_each(|_| fetched.push(None));
                         inputs.push_back(Input::Fetched(fetched));
                     }
-                    Output::Log(LogCommand::Append { lane, batch }) if Receipt::are_in(&batch) => {
+                    Output::Log(LogCommand::Append { lane, batch }) if Receipts::are_in(&batch) => {
                         self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
                     }

@@ -60,10 +60,12 @@ mod rights;
 mod security;
 mod settings;
 mod transport;
+mod versions;
 
 pub use admin::{NewTopic, TRANSACTION_STATE_TOPIC};
 pub use batch::{
-    Batch, BatchWriter, Batches, Compression, Ending, ProducerSequence, Record, Scratch,
+    Batch, BatchWriter, Batches, Compression, Ending, Produced, ProducedLimits, ProducerSequence,
+    Record, Refusal, Scratch, number_batch,
 };
 pub use client::Client;
 pub use connection::Connection;
@@ -71,9 +73,10 @@ pub use consumer::{Consumer, ConsumerOptions, Content, Deliveries, Delivery};
 pub use ends::Ends;
 pub use error::{Error, Result};
 pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
+pub use guarded::Guarded;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use landmark::Landmark;
-pub use leaders::{LeaderChanges, ReplicaOrders, swap_others};
+pub use leaders::ReplicaOrders;
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;

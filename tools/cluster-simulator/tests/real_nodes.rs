@@ -35,11 +35,15 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "keys reused",
         "layers merged",
         "layouts changed",
+        "log copies proven",
+        "log servers killed",
+        "log servers rebooted cleanly",
         "nodes retired",
         "objects collected",
         "old disks",
         "order logs resumed",
         "pauses noticed",
+        "requests throttled",
         "result batches repeated",
         "results recalled",
         "rows expired",
@@ -74,6 +78,13 @@ fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_s
 fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
     let text = simulate(&["0..100", "--change-lanes"]);
     expect_paths(&text, &["keys reused", "lanes added", "lanes retired", "order logs resumed"], 10);
+}
+
+#[test]
+fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
+    let text = simulate(&["0..60", "--zones"]);
+    expect_paths(&text, &["zones crashed", "zones cut off", "zones done without"], 10);
+    expect_paths(&text, &["idle ledgers measured"], 3);
 }
 
 #[test]

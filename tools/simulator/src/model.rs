@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, TableSchema};
+use ledgerline_api::erased::{LedgerTime, StreamId, TableSchema};
 use ledgerline_protocol::Limits;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
+use crate::resends::{Answer, Firsts};
+use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, logic_for, stir};
 
 /// A row is at most 64 KiB, and a text of about that length is stored after three bytes.
 const LONGEST_TEXT: usize = 65_536 - 3;
@@ -36,10 +37,13 @@ pub struct Model {
     pub stored: Tables,
     /// Whether some events are rejected as poison.
     pub has_verdicts: bool,
+    /// As [`Flaw::Hotfix`](crate::Flaw::Hotfix), if such a build runs the next event.
+    pub hotfix: Option<u64>,
     time: LedgerTime,
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
     limits: Limits,
+    firsts: Firsts,
 }
 
 impl Model {
@@ -50,9 +54,11 @@ impl Model {
             rows: BTreeMap::new(),
             stored,
             has_verdicts,
+            hotfix: None,
             time,
             deadlines,
             limits,
+            firsts: Firsts::default(),
         };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
         model
@@ -81,7 +87,25 @@ impl Model {
     pub fn equals(&self, tables: &Tables) -> bool {
         let live =
             tables.iter().filter(|(key, row)| !has_expired(&self.application, key, row, self.time));
-        live.eq(&self.checkpoint())
+        // What those rows hold shows in the results of repeats.
+        let is_outcome = |key: &[u8]| {
+            self.application.tables()[usize::from(key[0])].name().ends_with("_outcomes")
+        };
+        let (outcomes, others): (Vec<_>, Vec<_>) = live.partition(|(key, _)| is_outcome(key));
+        outcomes.len() == self.firsts.count(self.time) && others.into_iter().eq(&self.checkpoint())
+    }
+
+    /// Runs an event of a stream, unless it is a repeat.
+    pub fn answer(&mut self, stream: StreamId, content: &Content) -> Answer {
+        let script = if let Content::Script(script) = content { Some(script) } else { None };
+        if let Some(repeat) = script.and_then(|it| self.firsts.repeat(stream, it, self.time)) {
+            return repeat;
+        }
+        let outcome = self.run(content);
+        if let Some(script) = script {
+            self.firsts.note((&self.application, stream), (script, outcome), self.time);
+        }
+        Answer { outcome, is_repeat: false, body_differs: false }
     }
 
     pub fn run(&mut self, content: &Content) -> Outcome {
@@ -94,7 +118,7 @@ impl Model {
             Content::Oversized => return Err("too_large"),
         };
         let mut draft = Draft { script, before: &self.rows, changes: BTreeMap::new() };
-        let outcome = draft.run(self.application.version());
+        let outcome = draft.run(logic_for(script.id, self.application.version(), self.hotfix));
         if matches!(outcome, Ok(_) | Err("refused")) {
             draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
         }

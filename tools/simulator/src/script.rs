@@ -65,6 +65,13 @@ pub enum Content {
     Oversized,
 }
 
+impl Content {
+    /// The id that its result has.
+    pub fn id(&self) -> Option<u64> {
+        if let Content::Script(script) = self { Some(script.id) } else { None }
+    }
+}
+
 /// What a script has seen at its start. It differs by version, so the wrong version's run shows.
 pub fn first_seen(id: u64, version: u32) -> u64 {
     id + u64::from(version - 1)
@@ -78,4 +85,9 @@ pub fn stir(seen: u64, row: Option<u64>) -> u64 {
 
 pub fn letter(seen: u64) -> char {
     char::from(b'a' + (seen % 26) as u8)
+}
+
+/// The version whose logic runs a script, under a hotfix that changes one script in so many.
+pub fn logic_for(id: u64, version: u32, hotfix: Option<u64>) -> u32 {
+    version + 100 * u32::from(hotfix.is_some_and(|one_in| id % one_in == one_in - 1))
 }

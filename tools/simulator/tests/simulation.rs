@@ -100,6 +100,23 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn each_id_runs_once_under_faults_and_while_layouts_and_versions_change() {
+    let coverage = run_all((0..600).map(|seed| {
+        let scenario = Scenario::from_seed(seed);
+        match seed % 3 {
+            0 => scenario.with_resends(),
+            1 => scenario.with_reconfigurations().with_resends(),
+            _ => scenario.with_lane_changes().with_resends(),
+        }
+    }));
+    for what in ["repeats of applied events", "repeats of rejections", "repeats with another body"]
+    {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn every_promise_holds_while_lanes_change_under_faults() {
     let coverage = run_all((0..1000).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_lane_changes();
@@ -213,6 +230,37 @@ fn losing_any_one_replica_delays_no_result_by_a_quarter_of_a_second() {
     (0..150).into_par_iter().for_each(|seed| {
         let wait = Scenario::failover(seed, 4, 2).run().map(|summary| summary.longest_wait);
         assert!(matches!(wait, Ok(wait) if wait.as_millis() < 250), "seed {seed}: {wait:?}");
+    });
+}
+
+#[test]
+fn no_order_of_deploying_builds_changes_an_answer_or_halts_the_ledger_under_faults() {
+    let coverage = run_all((0..1200).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_builds();
+        match seed % 6 {
+            0 => scenario.with_lane_changes(),
+            1 => scenario.with_lone_survivors(),
+            2 => {
+                let mut scenario = scenario.with_expiry();
+                scenario.has_verdicts = true;
+                scenario
+            }
+            _ => scenario,
+        }
+    }));
+    for what in ["builds on trial", "builds that exit alone", "shadows"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+/// The time is simulated. Only a rollout that takes all of a shard's replicas first makes events wait.
+#[test]
+fn a_rollout_ends_in_any_order_and_neither_it_nor_a_hotfix_delays_a_result_by_a_second() {
+    (0..90).into_par_iter().for_each(|seed| {
+        let wait = Scenario::any_rollout(seed).run().map(|summary| summary.longest_wait);
+        let is_shuffled = seed % 3 == 1;
+        assert!(matches!(wait, Ok(it) if is_shuffled || it.as_secs() < 1), "seed {seed}: {wait:?}");
     });
 }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{Effects, StreamId};
+use ledgerline_api::erased::{Effects, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Limits, RangeId, spilled};
@@ -21,7 +21,10 @@ use crate::planner::plan::Use;
 use crate::transaction::{Transaction, put_read_outcome};
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
-pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_large","detail":"the rows that the event declares have more than 64 MiB in all""#;
+pub(crate) const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
+    "too_large",
+    br#""detail":"the rows that the event declares have more than 64 MiB in all""#,
+);
 
 /// Some consecutive transactions of one lane.
 #[derive(Clone)]
@@ -73,7 +76,7 @@ pub(crate) struct Ran {
     /// The bytes of the rows and outcomes of its events.
     pub weight: usize,
     /// The sum of its transactions' [digests](Runner::writes).
-    pub writes: u64,
+    pub writes: u128,
 }
 
 /// On whose behalf, and under which guard, a thread calls the application.
@@ -181,7 +184,8 @@ pub(crate) struct Runner {
     pub read_bytes: usize,
     /// A digest of the rows that the last transaction changed, for the caller to take. It goes by
     /// their values and the event's position, so it does not depend on how the epoch was planned.
-    pub writes: u64,
+    /// Its upper half also goes by their keys.
+    pub writes: u128,
 }
 
 impl Runner {
@@ -248,7 +252,7 @@ impl Runner {
         // The first test spares nearly every event the sum.
         let most_declared = if planted!("a-size-depends-on-neighbours") { 0 } else { most_bytes };
         if self.rows.bytes() > most_bytes && self.declared_bytes() > most_declared {
-            outcomes.put_bytes(ROWS_TOO_LARGE);
+            outcomes.put_bytes(&ROWS_TOO_LARGE.to_frame());
             return Ok(());
         }
         let (application, Runner { declared, effects, rows, writes, .. }) =
@@ -264,7 +268,7 @@ impl Runner {
         match guard.enter(&Call { id, partition, offset, event, keys, row: &row }) {
             Ruling::Run => application.apply(stream, event, keys, &row, effects),
             Ruling::Reject => {
-                outcomes.put_bytes(POISON);
+                outcomes.put_bytes(&POISON.to_frame());
                 return Ok(());
             }
             Ruling::Hold => return Err(Unfinished::Held),
@@ -275,11 +279,13 @@ impl Runner {
         for (key, value) in effects.writes() {
             if rows.get(declared[key]) != value {
                 let seed = id.position << 1 | u64::from(value.is_some());
-                *writes = writes.wrapping_add(xxh3_64_with_seed(value.unwrap_or_default(), seed));
+                let of_value = xxh3_64_with_seed(value.unwrap_or_default(), seed);
+                let of_key = xxh3_64_with_seed(effects.key(key), of_value);
+                *writes = writes.wrapping_add(u128::from(of_key) << 64 | u128::from(of_value));
             }
             rows.set(declared[key], value);
         }
-        outcomes.put_bytes(effects.outcome());
+        outcomes.put_bytes(effects.outcome().0);
         Ok(())
     }
 }

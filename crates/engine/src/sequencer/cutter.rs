@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
+use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE, Sections};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::posted::{Piece, Pieces, Retention};
 use ledgerline_protocol::{
@@ -223,7 +223,7 @@ impl Sequencer {
         self.deadline = Duration::MAX;
         self.clock.handle_finished(pace.finished, context.now);
         self.reads.drop_abandoned(context.now);
-        if head.at_end {
+        if head.at_end && context.builds.is_named() {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It
             // has all the batches that it needs in order to catch up.
             let lags = head.epoch > context.done.plus(context.settings().epochs_in_flight);
@@ -241,7 +241,8 @@ impl Sequencer {
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {
-        !self.under_way.is_empty() || self.leadership.is_this_replica(context)
+        context.builds.is_named()
+            && (!self.under_way.is_empty() || self.leadership.is_this_replica(context))
     }
 
     /// Whether it leads, and no sibling says that it does.
@@ -433,8 +434,9 @@ impl Sequencer {
         let source_runs = runs.len();
         runs.extend(posted_runs);
         let proposals = std::mem::take(&mut self.proposals);
-        let (record, digest) =
-            Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals, &pieces);
+        let sections =
+            Sections { runs: &runs, reads: &reads, proposals: &proposals, posted: Some(&pieces) };
+        let (record, digest) = Batch::encode(context.setup.ledger, header, sections);
         runs.truncate(source_runs);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
         if self.under_way.is_empty() {

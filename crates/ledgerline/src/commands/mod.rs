@@ -18,6 +18,7 @@ mod skip_input;
 mod snapshot;
 mod status;
 mod topics;
+mod zones;
 
 use std::sync::Arc;
 
@@ -57,7 +58,7 @@ pub enum Command {
     /// Acts on topics that were deleted or recreated.
     #[command(subcommand)]
     Topics(topics::Topics),
-    /// Sidelines a slow broker, brings it back, or readies Kafka for a broker with an empty disk.
+    /// Readies Kafka for a broker with an empty disk, or mends Kafka's jars.
     #[command(subcommand)]
     Kafka(kafka::Kafka),
     /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can
@@ -66,6 +67,9 @@ pub enum Command {
     /// Changes a running cluster's shards, replicas or nodes.
     #[command(subcommand)]
     Layout(reconfiguration::Layout),
+    /// Gives a running cluster zones, or replaces a zone that will not return.
+    #[command(subcommand)]
+    Zones(zones::Zones),
     /// Switches a running ledger to a later version of its application.
     #[command(subcommand)]
     Version(reconfiguration::Version),
@@ -83,7 +87,10 @@ impl Command {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,
             Self::Doctor(command) => command.run(application).await,
-            Self::Init(command) => command.run(application).await,
+            Self::Init(command) => {
+                application.check_overflow()?;
+                command.run(application).await
+            }
             Self::Kafka(command) => command.run(&application).await,
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,
@@ -96,6 +103,7 @@ impl Command {
             Self::Status(command) => command.run().await,
             Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,
+            Self::Zones(command) => command.run(&application).await,
             Self::Version(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,
         }

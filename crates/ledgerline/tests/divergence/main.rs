@@ -5,7 +5,9 @@
 mod builds;
 mod lost_disks;
 mod replay;
+mod rollouts;
 mod salvage;
+mod samples;
 mod upgrades;
 
 use std::process::ExitCode;
@@ -71,7 +73,7 @@ fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
 
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
-        if let Some(application) = upgrades::application() {
+        if let Some(application) = upgrades::application().or_else(samples::application) {
             return ledgerline::main(application);
         }
         let first = version(1, MARKS).build().unwrap();
@@ -95,16 +97,21 @@ fn main() -> ExitCode {
     builds::a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation();
     builds::a_build_is_refused_for_a_key_that_was_stored_after_a_sibling_had_tried_it();
     builds::a_build_is_refused_for_a_key_of_any_shard();
-    builds::a_node_stops_at_a_key_that_another_shards_build_places_elsewhere();
     println!("test no build hides a row ... ok");
+    rollouts::a_build_that_disagrees_exits_alone_while_the_ledger_goes_on();
+    rollouts::a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on();
+    rollouts::a_build_that_agrees_is_rolled_out_under_load_in_any_order();
+    println!("test no deploy changes an answer ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
     upgrades::an_older_ledger_refuses_another_form_once_it_has_run();
     upgrades::a_version_is_activated_only_if_it_reads_every_stored_row();
     upgrades::a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activation();
+    upgrades::an_older_ledger_refuses_its_first_start_until_the_application_is_confirmed_unchanged(
+    );
     println!("test no build misreads a row ... ok");
-    let passes = upgrades::an_older_ledger_refuses_another_form_at_its_first_start();
-    assert!(!passes, "this bug is fixed, so take it out of the README's known issues");
-    println!("test an older ledger refuses another form at its first start ... failed as expected");
+    samples::an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event();
+    samples::a_cluster_refuses_a_version_that_would_reject_a_kept_event();
+    println!("test no version rejects what the ledger has run ... ok");
     salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
     println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS

@@ -11,12 +11,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::builds::is_build;
 use crate::{MARKS, Mark};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) const ADD: &str = "/v1/streams/adds/events";
 pub(crate) const CHANGED: &str = "gives other results or rows";
+/// The name of a build that gives other results.
+pub(crate) const HOTFIX: &str = "hotfix";
 
 /// No made-up key is this one.
 pub(crate) const KEY: u32 = 4_711_000;
@@ -38,7 +41,7 @@ impl Event for Add {
         let edit = fs::read_to_string(&self.edit).unwrap_or_default();
         let value = transaction.get(MARKS, &KEY).map_or(0, |it| it.value) + 1;
         transaction.put(MARKS, &KEY, &Mark { value: value + u32::from(edit == "row") });
-        Ok(Mark { value: value + u32::from(edit == "result") })
+        Ok(Mark { value: value + u32::from(edit == "result" || is_build(HOTFIX)) })
     }
 }
 
@@ -102,10 +105,14 @@ impl Embedded {
 
     /// Kills it and starts it again. The error is the log of a process that ended in its replay.
     pub(crate) fn restart(&mut self) -> Result<(), String> {
+        self.restart_with(&[])
+    }
+
+    pub(crate) fn restart_with(&mut self, flags: &[&str]) -> Result<(), String> {
         self.kill();
         let mut serve = Command::new(&self.binary);
         serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
-        serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
+        serve.args(flags).arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
         let (url, mut has_ended) = (self.url("/v1/status"), false);
         // A node is ready already with a few epochs left to replay.

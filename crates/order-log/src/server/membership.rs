@@ -85,18 +85,34 @@ async fn next_change(
 
     let needed = caught_up_at.max(end_of(*stored.log_id()));
     let matched = |id: RaftId| *metrics.replication.as_ref()?.get(&id)?;
+    // Four voters in three zones would not bear the loss of one zone. So a group goes between three
+    // and five in one step, unless a newcomer is down.
+    let is_down = |name: &str| shared.heartbeats.is_down(name, copy.lane);
+    let stays = |id| {
+        let is_replaced = || live_id(name_of(id)).is_some_and(|successor| successor != id);
+        is_assigned(id) && (id == copy.id || !(is_down(name_of(id)) || is_replaced()))
+    };
+    let newcomers = assigned.iter().filter(|it| current.iter().all(|&id| name_of(id) != it.name));
+    let grows_by_two = (current.len(), assigned.len()) == (3, 5)
+        && current.iter().all(|&id| stays(id))
+        && newcomers.filter(|it| !is_down(&it.name)).count() == 2;
+    let joining = if grows_by_two { 2 } else { 1 };
+    let leaving = if (current.len(), assigned.len()) == (5, 3) { 2 } else { 1 };
+
     let mut next = current.clone();
-    if let Some(learner) =
-        membership.non_write_voter_ids().find(|&id| is_live(id) && end_of(matched(id)) >= needed)
-    {
+    let has_caught_up = |&id: &RaftId| is_live(id) && end_of(matched(id)) >= needed;
+    let learners = Vec::from_iter(membership.non_write_voter_ids().filter(has_caught_up));
+    for &learner in learners.get(..joining).unwrap_or_default() {
         next.retain(|&id| name_of(id) != name_of(learner));
         next.insert(learner);
     }
     // A leader that is no longer assigned hands over, and its successor removes it.
-    let spare = next.iter().copied().filter(|&id| !is_assigned(id) && id != copy.id);
-    if let Some(spare) = spare.min_by_key(|&id| is_live(id)).filter(|_| next.len() > assigned.len())
-    {
-        next.remove(&spare);
+    let mut spare =
+        Vec::from_iter(next.iter().copied().filter(|&id| !is_assigned(id) && id != copy.id));
+    spare.sort_by_key(|&id| is_live(id));
+    if next.len() > assigned.len() {
+        let leaving = if next.len() == 5 { leaving } else { 1 };
+        spare.get(..leaving).unwrap_or_default().iter().for_each(|id| _ = next.remove(id));
     }
     if next != *current && is_majority(&next, is_live) {
         return Some(Change::ReplaceAllVoters(next));

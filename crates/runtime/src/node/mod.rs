@@ -16,6 +16,7 @@ mod warm_up;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,14 +25,13 @@ use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Stop;
-use ledgerline_kafka_connector::{TopicNames, sideline};
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
 use ledgerline_state::{Resources, StateStoreError};
 use ledgerline_support::Inputs;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
@@ -63,6 +63,8 @@ pub struct Node {
     memory: MemoryGauge,
     only_replays: bool,
     replay: Replay,
+    /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
+    has_regrouped: AtomicBool,
 }
 
 /// What outlasts a state sync.
@@ -75,6 +77,7 @@ struct Ledger {
 impl Node {
     /// The node that `config` calls `name`. It turns requests away until it runs.
     pub fn new(application: Arc<Application>, mut config: Config, name: &str) -> Result<Node> {
+        application.check_overflow()?;
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
         config.tuning.memory_mib = Some(config.memory_bytes_of(&own) >> 20);
         config.check_memory(application.tables().len())?;
@@ -92,6 +95,7 @@ impl Node {
             memory,
             only_replays: false,
             replay: Replay::default(),
+            has_regrouped: AtomicBool::new(false),
         })
     }
 
@@ -136,20 +140,10 @@ impl Node {
             self.gateway.close(Phase::Stopping);
             std::future::pending().await
         };
-        let _guard = self.guard_sidelines()?;
         tokio::select! {
             outcome = self.live(&stopping, &drain) => outcome,
             never = stop_when_asked => never,
         }
-    }
-
-    fn guard_sidelines(&self) -> Result<Option<AbortOnDropHandle<()>>> {
-        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays) else {
-            return Ok(None);
-        };
-        let names = TopicNames::new(kafka, &self.application);
-        let guard = sideline::guard(kafka.client()?, names, self.config.nodes.len());
-        Ok(Some(AbortOnDropHandle::new(tokio::spawn(guard))))
     }
 
     async fn live<F: Future<Output = ()>>(
@@ -160,7 +154,11 @@ impl Node {
         let Some(ledger) = stopping.run_until_cancelled(self.open()).await.transpose()? else {
             return Ok(());
         };
-        let outcome = self.run_replicas(&ledger, stopping).await;
+        let (samples, store) = (&self.gateway.samples, &ledger.checkpoint_store);
+        let outcome = tokio::select! {
+            outcome = self.run_replicas(&ledger, stopping) => outcome,
+            never = samples.keep_in(store), if !self.only_replays => match never {},
+        };
         self.gateway.close(Phase::Stopping);
         self.gateway.tickets.abandon_all();
         self.gateway.posts.abandon_all();
@@ -168,6 +166,7 @@ impl Node {
             timeout(SHUTDOWN_STEP, drain()),
             timeout(SHUTDOWN_STEP, ledger.state_stores.clone().close()),
             timeout(SHUTDOWN_STEP, ledger.checkpoint_store.save_marks()),
+            timeout(SHUTDOWN_STEP, samples.save()),
             self.stand_down(&ledger),
         );
         outcome
@@ -320,9 +319,6 @@ impl Node {
             self.gateway.close(Phase::Restoring);
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
-            if !self.only_replays {
-                patiently(|| store.adopt_forms(identity, application)).await?;
-            }
             patiently(|| store.check_forms(identity, application)).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
@@ -332,10 +328,13 @@ impl Node {
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
             let role = Role { identity, id, application, state_store };
-            self.start_replica(&role, &ledger.checkpoint_store).await
+            let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
+            anyhow::Ok(started.map(|started| (started, role.state_store)))
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
+        let Some(((driver, inputs, sentry), state_store)) = started.flatten() else {
+            return Ok(());
+        };
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
@@ -353,16 +352,23 @@ impl Node {
         // A replica's last message tells its peers that it has diverged, and the mesh must outlive
         // the replica to send it.
         let has_diverged = match &ending {
-            Ok(Ending::Stop(Stop::Diverged(_), _)) => true,
-            // Other shards may have saved parts of a checkpoint with what this build has computed.
-            Ok(Ending::Stop(Stop::Changed(_), _)) => self.config.is_cluster() && !self.only_replays,
+            Ok((Ending::Stop(Stop::Diverged(_), _), _)) => true,
+            // The replica that gave the receipt may be the faulty one, and may have saved a checkpoint.
+            Ok((Ending::Stop(Stop::Changed(_), _), _)) => {
+                self.config.is_cluster() && !self.only_replays
+            }
             _ => false,
         };
         let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
-        match ending? {
+        let (ending, vouched) = ending?;
+        match ending {
             Ending::Dismissed => {}
-            Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
+            Ending::StateSync { regroups } => {
+                self.has_regrouped.store(regroups, Relaxed);
+                let company = if regroups { ", along with this build's other nodes" } else { "" };
+                tracing::info!("beginning a state sync to the newest checkpoint{company}");
+            }
             Ending::Stop(stop, trusted) => {
                 if has_diverged {
                     let reason = stop.to_string();
@@ -371,6 +377,9 @@ impl Node {
                 }
                 return Err(stop.into());
             }
+        }
+        if !stopping.is_cancelled() {
+            spawn_blocking(move || state_store.writer().forget_rows_after(vouched)).await??;
         }
         Ok(())
     }

@@ -2,6 +2,8 @@
 
 mod files;
 mod lanes;
+mod verdicts;
+mod zones;
 
 use std::fs::{self, File};
 use std::io::Write;

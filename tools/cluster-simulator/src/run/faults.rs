@@ -7,7 +7,7 @@ use ledgerline_simulated_os::{self as os, Cut, MachineId};
 use ledgerline_simulator::shared::millis;
 
 use super::disks::{damage_state_store, replace_folder};
-use super::machines::{FIRST_BROKER, MOST_MACHINES, Machine, Role, STORE};
+use super::machines::{FIRST_BROKER, MOST_MACHINES, Machine, Role, STORE, ZONES};
 use super::{World, after};
 
 const LONGEST_LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -56,9 +56,14 @@ pub enum Fault {
     Impostor,
     /// The older records of the results partitions are deleted.
     ResultsDeleted,
+    /// A zone's nodes and log servers are killed, or lose power.
+    CrashZone,
+    /// They reach only each other.
+    CutZone,
 }
 
 impl Fault {
+    pub const OF_ZONES: [Fault; 2] = [Fault::CrashZone, Fault::CutZone];
     pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
@@ -194,6 +199,7 @@ impl World {
             Fault::CrashAll => self.those(Machine::is_node),
             Fault::CrashLogServer => vec![self.any_machine(false)],
             Fault::Blackout => self.those(|_| true),
+            Fault::CrashZone => self.zone_of(any),
             _ => Vec::new(),
         };
         let cuts_power = cuts_power || fault == Fault::Blackout;
@@ -201,6 +207,8 @@ impl World {
             doomed.into_iter().map(|it| self.crash(it, cuts_power)).collect();
         match fault {
             Fault::Crash | Fault::CrashShard | Fault::CrashAll | Fault::CrashLogServer => {}
+            Fault::CrashZone => self.note("zones crashed"),
+            Fault::CutZone => remedies = self.isolate(&self.zone_of(any)),
             Fault::Blackout | Fault::KafkaLoss => self.cut_brokers_power(),
             Fault::Stop => remedies.push(self.ask_to_stop(any)),
             Fault::Pause => remedies.push(self.pause(any)),
@@ -218,7 +226,6 @@ impl World {
             Fault::FullDisk => {
                 self.witness.say(format_args!("=== the disk of {} is full", self.name_of(any)));
                 self.machines[any].fillings += 1;
-                self.machines[any].starts += 1;
                 let limits_files = self.dice.one_in(2);
                 os::with_machine(any_id, |it| (it.is_full, it.limits_files) = (true, limits_files));
                 remedies.push(Remedy::MakeRoom(any));
@@ -249,6 +256,9 @@ impl World {
     /// Puts replicas out of action in any way, but leaves every shard one that is healthy, in this
     /// configuration and in those to come. One of three log servers may go too.
     pub(super) fn lose_replicas(&mut self) -> (Vec<usize>, Vec<Remedy>) {
+        if self.scenario.has_zones {
+            return self.lose_zone();
+        }
         let fewest = self.scenario.shapes[self.configuration..].iter().map(|it| it.replicas).min();
         let (fewest, percent) = (u16::from(fewest.unwrap_or(1)), self.dice.pick(&[30, 100]));
         let (turn, mut lost, mut remedies) = (self.dice.index(6) as u16, Vec::new(), Vec::new());
@@ -263,6 +273,30 @@ impl World {
             }
         }
         (lost, remedies)
+    }
+
+    fn lose_zone(&mut self) -> (Vec<usize>, Vec<Remedy>) {
+        self.note("zones done without");
+        let (zone, way) = (self.dice.index(ZONES.into()) as u16, self.dice.index(3));
+        let lost = self.those(|it| it.role.zone() == zone && !it.is_twin);
+        let remedies = match way {
+            0 => self.isolate(&lost),
+            _ => lost.iter().map(|&index| self.crash(index, way == 1)).collect(),
+        };
+        (lost, remedies)
+    }
+
+    /// The machines in this one's zone.
+    fn zone_of(&self, index: usize) -> Vec<usize> {
+        self.those(|it| it.role.zone() == self.machines[index].role.zone())
+    }
+
+    /// Cuts these machines off from the others, the store and the brokers.
+    fn isolate(&mut self, inside: &[usize]) -> Vec<Remedy> {
+        self.note("zones cut off");
+        let outside = (0..self.machines.len()).filter(|index| !inside.contains(index));
+        let outside = outside.map(|index| self.machines[index].id).chain([STORE]);
+        self.cut_off(inside, outside.chain(self.broker_machines()).collect())
     }
 
     pub(super) fn put_out_of_action(&mut self, index: usize) -> Vec<Remedy> {
@@ -301,6 +335,9 @@ impl World {
             Role::Node(_) => self.scenario.log_servers > 0,
             Role::LogServer(number) => self.scenario.log_servers == 3 && number == 0,
         };
+        if cuts_power {
+            machine.lose_memory();
+        }
         if cuts_power && os::lose_unsynced_writes(&disk) > 0 {
             self.witness.note("unsynced writes lost");
         }
@@ -308,11 +345,13 @@ impl World {
             0 if may_lose_disk => {
                 replace_folder(&disk, Path::new("nothing"));
                 machine.has_lost_disk = true;
+                machine.doubts += 1;
                 "disks emptied"
             }
             1 | 2 if may_lose_disk && old_disk.exists() => {
                 replace_folder(&disk, &old_disk);
                 machine.has_lost_disk = true;
+                machine.doubts += 1;
                 "old disks"
             }
             3 if may_lose_disk && machine.is_node() => {
@@ -348,9 +387,10 @@ impl World {
         });
     }
 
-    fn ask_to_stop(&mut self, index: usize) -> Remedy {
+    pub(super) fn ask_to_stop(&mut self, index: usize) -> Remedy {
         self.witness.say(format_args!("=== {} is asked to stop", self.name_of(index)));
         self.machines[index].downs += 1;
+        self.machines[index].doubts += 1;
         if let Some(process) = &mut self.machines[index].process {
             process.is_asked_to_end = true;
             os::terminate(process.id);

@@ -33,12 +33,21 @@ struct Arguments {
     /// Lets two of the three tables expire, and makes clocks leap.
     #[arg(long, conflicts_with = "failover")]
     expiry: bool,
+    /// As --expiry, and sends events again to streams that run each id once.
+    #[arg(long, conflicts_with = "failover")]
+    resends: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
     /// Sets one machine's wall clock wrong, with its node, log server and clients.
     #[arg(long, conflicts_with = "failover")]
     wrong_clock: bool,
+    /// Deploys two or three builds in any order during the storm. They may disagree.
+    #[arg(long, conflicts_with = "failover")]
+    builds: bool,
+    /// Rolls a second build out under steady traffic, on 1 to 4 shards, in one of three orders.
+    #[arg(long, conflicts_with_all = ["failover", "builds"])]
+    rollout: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -84,6 +93,12 @@ fn main() -> ExitCode {
 fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     let mut scenario =
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
+    if arguments.rollout {
+        scenario = Scenario::any_rollout(seed);
+    }
+    if arguments.builds {
+        scenario = scenario.with_builds();
+    }
     if arguments.reconfigure {
         scenario = scenario.with_reconfigurations();
     }
@@ -92,6 +107,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();
+    }
+    if arguments.resends {
+        scenario = scenario.with_resends();
     }
     if arguments.liveness {
         scenario = scenario.with_lone_survivors();
@@ -107,7 +125,7 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
         println!("{scenario:#?}");
     }
     scenario.run().inspect(|summary| {
-        if arguments.failover {
+        if arguments.failover || arguments.rollout {
             println!("seed {seed}: the longest wait was {} ms", summary.longest_wait.as_millis());
         }
     })

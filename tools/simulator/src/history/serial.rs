@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_protocol::{Epoch, ReadAnswer};
+use ledgerline_protocol::batch::POSITIONS_PER_LANE;
+use ledgerline_protocol::{Epoch, LaneId, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
+use crate::resends::Answer;
 use crate::verdict::{Coverage, Verdict, check};
 
 enum Moment<'a> {
@@ -55,6 +57,8 @@ impl History {
                     let rival = event.rival.and_then(|rival| self.point_of(rival));
                     check!(rival.is_none(), ExactlyOnce, "event {id} ran under a key in use");
                     check!(is_in_turn, InputOrder, "event {id} ran after event {last_id:?}");
+                    let lane = LaneId((fields.position / POSITIONS_PER_LANE as u64) as u16);
+                    model.hotfix = self.hotfixes.get(&(lane, epoch)).copied();
                     check_result(event, json, fields, &mut model, coverage)?;
                 }
             }
@@ -96,11 +100,21 @@ fn check_result(
     model: &mut Model,
     coverage: &mut Coverage,
 ) -> Verdict {
-    let outcome = model.run(&event.content);
+    let answer @ Answer { outcome, is_repeat, body_differs } =
+        model.answer(event.partition.stream, &event.content);
+    if is_repeat {
+        coverage.note(if body_differs { "repeats with another body" } else { "repeats" });
+        coverage.note(if outcome.is_ok() {
+            "repeats of applied events"
+        } else {
+            "repeats of rejections"
+        });
+    }
     coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
     let status = if outcome.is_ok() { "applied" } else { "rejected" };
     let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());
-    let agrees = got == (status, outcome.ok(), outcome.err());
-    check!(agrees, Serial, "{} should be {outcome:?}: {:?}", text(json), event.content);
+    let agrees = got == (status, outcome.ok(), outcome.err())
+        && (fields.repeat, fields.body_differs) == (is_repeat, body_differs);
+    check!(agrees, Serial, "{} should be {answer:?}: {:?}", text(json), event.content);
     Ok(())
 }

@@ -18,6 +18,8 @@ const ADDED_PARTITIONS: u32 = 2;
 
 pub struct Configuration {
     pub application: Arc<Application>,
+    /// How many partitions each of its streams has.
+    pub partitions: Vec<u32>,
     pub layout: Layout,
     /// The checkpoint that it starts from, once that is complete.
     pub began: Option<Epoch>,
@@ -33,8 +35,12 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
         let Reconfiguration { shards, replicas, upgrades, lanes, balances } = *it;
         version += u32::from(upgrades);
         partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
-        let application =
-            Arc::new(application::build(version, &partitions, scenario.lifetime, None));
+        let application = Arc::new(application::build_for(
+            scenario.resends,
+            version,
+            &partitions,
+            scenario.lifetime,
+        ));
         let mut layout = Layout {
             events_per_executor: scenario.events_per_executor,
             relay_above_shards: scenario.relay_above_shards,
@@ -49,7 +55,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             layout = layout.balanced(&all.map(load).collect());
         }
         before = layout.clone();
-        Configuration { application, layout, began: None }
+        Configuration { application, partitions: partitions.clone(), layout, began: None }
     });
     configurations.collect()
 }

@@ -73,7 +73,8 @@ impl Cluster {
             .for_each(|it| it.version = version);
         let io_threads =
             (cores() / shape.nodes().count().max(1)).max(LEAST_IO_THREADS).min(cores());
-        let nodes = shape.nodes().map(|(shard, name, [http, mesh])| Node {
+        let nodes = shape.nodes().zip(0..).map(|((shard, name, [http, mesh]), index)| Node {
+            zone: shape.zone(shard + index % shape.replicas),
             dir: dir.join(&name),
             name,
             shard,
@@ -84,14 +85,16 @@ impl Cluster {
             probe: "/readyz",
             io_threads,
         });
-        let log_servers = shape.log_servers().map(|(name, [http, address])| LogServer {
-            dir: dir.join(&name),
-            name,
-            config_file: dir.join(CONFIG_FILE),
-            http: loopback(http),
-            address: loopback(address),
-            secured: secured.clone(),
-        });
+        let log_servers =
+            shape.log_servers().zip(0..).map(|((name, [http, address]), at)| LogServer {
+                zone: shape.zone(at),
+                dir: dir.join(&name),
+                name,
+                config_file: dir.join(CONFIG_FILE),
+                http: loopback(http),
+                address: loopback(address),
+                secured: secured.clone(),
+            });
         let (nodes, log_servers) = (nodes.collect(), log_servers.collect());
         let write_back = WriteBackProcess::of(dir);
         Cluster { dir: dir.to_owned(), servers, write_back, log_servers, nodes, shape }
@@ -221,7 +224,6 @@ impl Cluster {
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
                 allow_event_loss_by_skipped_markers: false,
-                dedicated: true,
                 let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,
                 fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
@@ -232,7 +234,7 @@ impl Cluster {
                     password: files.kafka_password(),
                 }),
             }),
-            order_log: OrderLogConfig { lanes: Some(self.shape.lanes), replication: None },
+            order_log: OrderLogConfig { lanes: Some(self.shape.lanes), ..Default::default() },
             log_servers: self.log_servers.iter().map(LogServer::config).collect(),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
@@ -240,6 +242,20 @@ impl Cluster {
         };
         config.check_memory(1)?;
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
+    }
+
+    /// Removes the line that earlier releases wrote into every cluster's file, and that is now refused.
+    pub fn drop_dedicated(&self) -> Result<()> {
+        const LINE: &str = "\ndedicated = true\n";
+        let text = fs::read_to_string(self.config_file())?;
+        if text.contains(LINE) {
+            self.write(CONFIG_FILE, &text.replace(LINE, "\n"))?;
+            eprintln!(
+                "Brokers are no longer sidelined, so `dedicated` was removed from {CONFIG_FILE}. \
+                 Run `doctor`, which names any throttle that is left."
+            );
+        }
+        Ok(())
     }
 
     /// Lists this cluster's nodes and log servers in the configuration, and keeps its other settings.
@@ -255,9 +271,15 @@ impl Cluster {
     /// Writes `cluster.json`. A process that is down has a null `pid`.
     pub fn write_listing(&self) -> Result<()> {
         let servers = &self.servers;
-        let nodes = self.nodes.iter().map(|it| entry(it, "node", Some(it.shard), Some(it.http)));
+        let in_zone = |mut entry: Value, zone: &Option<String>| {
+            zone.iter().for_each(|zone| entry["zone"] = json!(zone));
+            entry
+        };
+        let node = |it: &Node| in_zone(entry(it, "node", Some(it.shard), Some(it.http)), &it.zone);
+        let log_server = |it: &LogServer| in_zone(entry(it, "log", None, Some(it.http)), &it.zone);
+        let nodes = self.nodes.iter().map(node);
         let processes: Vec<Value> = nodes
-            .chain(self.log_servers.iter().map(|it| entry(it, "log", None, Some(it.http))))
+            .chain(self.log_servers.iter().map(log_server))
             .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None, None)))
             .chain(servers.controllers.iter().map(|server| entry(server, "controller", None, None)))
             .chain([

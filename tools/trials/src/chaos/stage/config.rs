@@ -68,7 +68,7 @@ impl Stage {
         if self.shape.brokers > 0 {
             _ = writeln!(
                 text,
-                "[kafka]\ndedicated = true\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}",
+                "[kafka]\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}",
                 Vec::from_iter(self.servers.brokers.iter().map(|broker| dialled(broker.port))),
                 self.shape.brokers.min(3),
                 self.shape.unsynced_sources,
@@ -86,6 +86,7 @@ impl Stage {
             let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
             let http = loopback(process.http_port);
             _ = writeln!(text, "name = '{name}'\ndir = {dir:?}\nhttp = '{http}'");
+            text.extend(self.zone_of(listed).map(|zone| format!("zone = 'zone-{zone}'\n")));
         }
         text
     }

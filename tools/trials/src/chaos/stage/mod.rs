@@ -16,6 +16,7 @@ mod reads;
 mod reconfiguration;
 mod relays;
 mod stranger;
+mod zones;
 
 use std::fs;
 use std::process::{Command, Stdio};
@@ -49,6 +50,8 @@ pub struct Shape {
     pub shards: u16,
     /// How many nodes hold each.
     pub replicas: u16,
+    /// How many zones its nodes and log servers are dealt out to, if any.
+    pub zones: Option<u16>,
     /// How many Kafka brokers it has.
     pub brokers: u16,
     /// Whether they leave the sources unsynced.
@@ -79,8 +82,8 @@ pub(super) struct Stage {
     former_links: Vec<network::Link>,
     twin: Option<Process>,
     brakes: Option<Brakes>,
-    straggler: Option<brokers::Straggler>,
-    has_had_a_slow_broker: bool,
+    /// A slow broker, which may be out of sync until all is mended.
+    straggler: Option<usize>,
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
     applying: Option<Running>,
@@ -119,7 +122,6 @@ impl Stage {
             earlier_layouts: Vec::new(),
             brakes,
             straggler: None,
-            has_had_a_slow_broker: false,
             stranger: None,
             applying: None,
             may_bypass_relays: false,

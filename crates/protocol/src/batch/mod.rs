@@ -1,0 +1,164 @@
+//! A record of the order log: one lane's share of one epoch.
+//!
+//! ```text
+//! "LLB" version | ledger | digest of the rest | configuration lane epoch follows
+//! leading_replica boundary time | sections
+//! ```
+//!
+//! Each kind of input has one of the tagged `sections`.
+
+mod sections;
+
+use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::sections::Sections;
+use crate::boundary::Boundary;
+use crate::codec::{Malformed, Put, Reader};
+use crate::posted::Pieces;
+use crate::{Epoch, LaneId, Partition, Position, Proposal, Read};
+
+const MAGIC: &[u8] = b"LLB";
+const VERSION: u8 = 4;
+const OLDEST_VERSION: u8 = 2;
+const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
+const CONTENT_AT: usize = DIGEST_AT + 8;
+
+/// A result's position is its lane times this, plus its place in the batch.
+pub const POSITIONS_PER_LANE: usize = 1_000_000;
+
+/// What a batch says about itself.
+#[derive(Clone, Copy, Default)]
+pub struct Header {
+    /// The configuration of the replica that appended it. It may be run in a later one.
+    pub configuration: u32,
+    /// The lane that it is for.
+    pub lane: LaneId,
+    /// The epoch that it is for.
+    pub epoch: Epoch,
+    /// The digest of the batch before it. Batches are hash-chained, so this pins that batch's whole
+    /// content, and not only its position.
+    pub follows: u64,
+    /// The replica that appended it.
+    pub leading_replica: u8,
+    /// What ends with the epoch. Only lane 0 says so.
+    pub boundary: Boundary,
+    /// The lane's time, by which it forgets keys. Lane 0's is also the ledger's time in the epoch.
+    pub time: LedgerTime,
+}
+
+/// A batch's events come first, run by run, and then its reads.
+#[derive(Default)]
+pub struct Batch {
+    /// Its place in the lane, and who appended it.
+    pub header: Header,
+    /// Its checksum, which the next batch must name.
+    pub digest: u64,
+    /// The size of its record.
+    pub bytes: usize,
+    /// Its events, partition by partition.
+    pub runs: Vec<Run>,
+    /// The reads that it orders.
+    pub reads: Vec<Read>,
+    /// The operators' decisions that it records.
+    pub proposals: Vec<Proposal>,
+    /// Which requests its posted events belong to.
+    pub posted: Pieces,
+}
+
+/// A batch's records from one partition; possibly none, if only the position moved.
+pub struct Run {
+    /// The partition that the events come from.
+    pub partition: Partition,
+    /// The position after the last of them. The record holds only what is new in its trail.
+    pub to: Position,
+    /// How many events there are.
+    pub count: u32,
+    /// The events, each as a [`Record`](crate::source::Record).
+    pub records: Bytes,
+}
+
+impl Batch {
+    /// Returns the record and its digest.
+    pub fn encode(ledger: u64, header: Header, sections: Sections) -> (Bytes, u64) {
+        let mut out = Vec::with_capacity(64 + sections.bytes());
+        out.extend_from_slice(MAGIC);
+        out.push(VERSION);
+        out.put_fixed(ledger);
+        out.put_fixed(0);
+        out.put_number(header.configuration.into());
+        out.put_number(header.lane.0.into());
+        out.put_number(header.epoch.0);
+        out.put_fixed(header.follows);
+        out.extend([header.leading_replica, header.boundary as u8]);
+        out.put_number(header.time.0);
+        sections.write(&mut out);
+        let digest = xxh3_64(&out[CONTENT_AT..]);
+        out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
+        (out.into(), digest)
+    }
+
+    /// Reads a record. One that this ledger did not write is `None`, the same on every replica.
+    pub fn decode(ledger: u64, bytes: &Bytes) -> Result<Option<Batch>, Malformed> {
+        if bytes.len() < CONTENT_AT || !bytes.starts_with(MAGIC) {
+            return Ok(None);
+        }
+        let reader = &mut Reader(&bytes[MAGIC.len()..]);
+        let version = reader.byte()?;
+        if reader.fixed()? != ledger {
+            return Ok(None);
+        }
+        if !(OLDEST_VERSION..=VERSION).contains(&version) {
+            return Err(Malformed("it was written by another version of Ledgerline"));
+        }
+        let digest = reader.fixed()?;
+        if digest != xxh3_64(reader.0) {
+            return Err(Malformed("its digest is wrong"));
+        }
+        let (configuration, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
+        let header = Header {
+            configuration,
+            lane: LaneId(lane),
+            epoch: Epoch(epoch),
+            follows: reader.fixed()?,
+            leading_replica: reader.byte()?,
+            boundary: Boundary::read(reader)?,
+            time: LedgerTime(reader.number()?),
+        };
+        let mut batch = Batch { header, digest, bytes: bytes.len(), ..Batch::default() };
+        batch.read_sections(version, reader, bytes)?;
+        if !batch.pieces_match_runs() {
+            return Err(Malformed("its posted events and their requests do not match"));
+        }
+        if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
+            return Err(Malformed("it holds too many events"));
+        }
+        Ok(Some(batch))
+    }
+
+    fn pieces_match_runs(&self) -> bool {
+        let runs = self.runs.iter().filter(|run| run.partition.is_posted());
+        let by_stream = self.posted.pieces.chunk_by(|a, b| a.stream == b.stream).map(|pieces| {
+            let count: u64 = pieces.iter().map(|piece| u64::from(piece.count)).sum();
+            (Partition::posted(pieces[0].stream, self.header.lane), count)
+        });
+        self.posted.pieces.is_sorted_by_key(|piece| piece.stream)
+            && runs.map(|run| (run.partition, run.count.into())).eq(by_stream)
+    }
+
+    /// Whether it is next in this lane, after the batch of this epoch and digest. It is not if it was
+    /// cut before the configuration that the lane was dealt its partitions in.
+    pub fn follows(&self, (lane, dealt_in): (LaneId, u32), epoch: Epoch, digest: u64) -> bool {
+        self.header.lane == lane
+            && self.header.configuration
+                >= dealt_in.saturating_sub(planted!("a-batch-outlives-its-deal").into())
+            && self.header.epoch == epoch.next()
+            && self.header.follows == digest
+    }
+
+    /// How many events it holds.
+    pub fn events(&self) -> usize {
+        self.runs.iter().map(|run| run.count as usize).sum()
+    }
+}

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Runs every check: format, licences, layout, clippy, docs, tests, and what surrounds the binary.
+# Runs every check: format, licences, layout, linters, clippy, docs, tests, and what surrounds the binary.
 #
-#   scripts/check.sh [--fast]    # --fast: format, layout, clippy, 300 seeds, and the quick tests
+#   scripts/check.sh [--fast]    # --fast: format, layout, linters, clippy, 300 seeds, and the quick tests
 #
 # One profile serves them all. RocksDB is prebuilt where it can be; see scripts/prebuilt-rocksdb.sh.
 set -euo pipefail
@@ -30,11 +30,11 @@ longest=(cluster real_nodes simulation heavy bench log_servers poison local chec
 jobs=$((($(nproc) + 7) / 8))
 export RUST_TEST_THREADS=${RUST_TEST_THREADS:-$(($(nproc) / jobs))}
 
-# Runs one suite, and prints its output only if it fails.
+# Runs one suite. If it fails, its output is printed and kept.
 suite() {
   local log status=0 test=(cargo test --release --locked --workspace --no-fail-fast)
   local built=${CARGO_TARGET_DIR:-target}/release
-  log=$(mktemp)
+  log=$(mktemp -t "ledgerline-check-$1-XXXX.log")
   case $1 in
     lib | bins | doc) "${test[@]}" "--$1" ;;
     few_seeds) "$built/simulate" 0..300 ;;
@@ -47,8 +47,11 @@ suite() {
     *) "${test[@]}" --test "$1" ;;
   esac >"$log" 2>&1 </dev/null || status=1
   if ((status)); then cat "$log"; else grep -E '^skipped: |NOT checked' "$log" || true; fi
-  rm "$log"
-  printf '%-6s %4d s  %s\n' "$( ((status)) && echo FAILED || echo ok)" $SECONDS "$1" | tee -a "$summary"
+  if ((status)); then
+    printf 'FAILED %4d s  %s. Its output is in %s\n' $SECONDS "$1" "$log"
+  else
+    rm "$log" && printf 'ok     %4d s  %s\n' $SECONDS "$1"
+  fi | tee -a "$summary"
   return $status
 }
 
@@ -63,6 +66,7 @@ run_suites() {
 
 cargo fmt --all --check
 scripts/layout.sh
+scripts/lint.sh
 scripts/planted-bugs.sh --check
 if [[ $* == --fast ]]; then
   cargo clippy --release --locked --workspace --all-targets -- -D warnings

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what building and testing Ledgerline needs, or says exactly how.
 #
-#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and curl, strace and unzip
+#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and the tools of the checks
 #
 # checks/operations/run.sh installs its own tools, such as Chromium.
 set -euo pipefail
@@ -31,6 +31,8 @@ if [ "${1:-}" != --build-only ]; then
   command -v mvn >/dev/null || missing+=(maven)
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)
+  command -v shellcheck >/dev/null || missing+=(shellcheck)
+  "${PYTHON:-/usr/bin/python3}" -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
 
@@ -46,6 +48,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl strace unzip
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl strace unzip ShellCheck python3
 TEXT
 exit 1

@@ -6,6 +6,7 @@ means that its set-up failed. That shows nothing, and so fails this check.
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -27,7 +28,8 @@ APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mo
 def run(ledgerline, line):
     application, script, *arguments = line.split()
     began = time.monotonic()
-    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+", errors="replace") as log:
+    scratch = tempfile.mkdtemp()
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
         environment = os.environ | {
             "LEDGERLINE": str(ledgerline.with_name(application)),
             "PORT": "10000",
@@ -46,8 +48,11 @@ def run(ledgerline, line):
         verdict = NOT_SHOWN
     else:
         verdict = SHOWN if status == 1 and not OWN_FAILURE.search(said) else NO_VERDICT
-    if verdict != NO_VERDICT:
+    if verdict == NO_VERDICT:
+        said += f"\nWhat it left is in {scratch}."
+    else:
         said = said.rpartition("\n")[2][:200]
+        shutil.rmtree(scratch)
     name = " ".join([script, *arguments])
     print(f"{verdict:18} {time.monotonic() - began:4.0f} s  {name}: {said}", flush=True)
     return verdict

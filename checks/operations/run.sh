@@ -12,8 +12,9 @@ python=${PYTHON:-/usr/bin/python3}
 
 scratch=$(mktemp -d)
 clean_up() {
+  local status=$?
   [ ! -e "$scratch/cluster" ] || "$ledgerline" local down --dir "$scratch/cluster" >/dev/null
-  rm -rf "$scratch"
+  if ((status)); then echo "The check failed. Its logs are in $scratch." >&2; else rm -rf "$scratch"; fi
 }
 trap clean_up EXIT
 

@@ -7,12 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledgerline_local::Ports;
+use ledgerline_local::{TempDir, Ports};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 const FIRST: &str = env!("CARGO_BIN_EXE_orders");
 const SECOND: &str = env!("CARGO_BIN_EXE_orders2");

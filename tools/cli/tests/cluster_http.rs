@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use ledgerline_local::Ports;
+use ledgerline_local::{TempDir, Ports};
 use reqwest::blocking::Client;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tempfile::TempDir;
 
 /// One broker, its controller, the S3 server, and two each for four nodes and three log servers.
 const PORTS: u16 = 17;

@@ -8,9 +8,8 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use ledgerline_kafka::{BatchWriter, Client, Compression, OffsetOf, Partition, TopicPartition};
-use ledgerline_local::{Ports, Reaper, Server, Servers, Service, Size, find, port_is_free};
+use ledgerline_local::{TempDir, Ports, Reaper, Server, Servers, Service, Size, find, port_is_free};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 /// One broker, its controller, the S3 server, and two each for two nodes and three log servers.

@@ -8,10 +8,9 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Ports, Reaper};
+use ledgerline_local::{TempDir, Ports, Reaper};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How long to watch for something that must not happen.

@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Ports, Reaper};
+use ledgerline_local::{TempDir, Ports, Reaper};
 use serde_json::Value;
-use tempfile::TempDir;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const CONFIG: &str = "--config cluster/ledgerline.toml";

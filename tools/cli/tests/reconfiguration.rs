@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, Verdict, block_on};
 use ledgerline_config::Config;
-use ledgerline_local::Ports;
+use ledgerline_local::{TempDir, Ports};
 use serde_json::Value;
-use tempfile::TempDir;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";
 /// The usual `idempotency_window_s`.

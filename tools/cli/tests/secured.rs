@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use ledgerline_local::Ports;
+use ledgerline_local::{TempDir, Ports};
 use reqwest::Method;
 use reqwest::blocking::Client;
-use tempfile::TempDir;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";
 const PATIENCE: Duration = Duration::from_secs(120);

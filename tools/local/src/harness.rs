@@ -7,9 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use ledgerline_security::TestFiles;
-use tempfile::TempDir;
 
-use crate::{Brakes, Resource, Slowness, acls, bring_up, find};
+use crate::{TempDir, Brakes, Resource, Slowness, acls, bring_up, find};
 use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Size};
 
 /// Long enough for many tests to share two cores.
@@ -90,7 +89,7 @@ impl TestClusterBuilder {
     pub fn start(self) -> TestCluster {
         Jars::locate().and_then(|jars| jars.fetch()).expect("Java and the jars are needed");
         let ports = Ports::reserve(Servers::port_count(self.brokers)).expect("free ports");
-        let dir = TempDir::with_prefix("ledgerline-test-").expect("a temporary folder");
+        let dir = TempDir::new().expect("a temporary folder");
         let mut servers = Servers::new(dir.path(), self.brokers, ports.base(), Size::Small);
         servers.keep_controllers(usize::from(self.brokers > 0));
         for server in servers.brokers.iter_mut().chain(&mut servers.controllers) {

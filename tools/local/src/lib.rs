@@ -12,6 +12,7 @@
 //!
 //! - `TestCluster` wraps all of that with free ports, faults and clean-up.
 //! - `TestLedger` adds the nodes of an application.
+//! - `TempDir` is a folder whose logs outlive a failed test.
 //! - `Brakes` slows a broker's network, host or disk.
 
 #[cfg(feature = "harness")]
@@ -32,6 +33,8 @@ mod server;
 mod servers;
 mod service;
 mod settings;
+#[cfg(feature = "harness")]
+mod temp_dir;
 mod write_back;
 
 #[cfg(feature = "harness")]
@@ -52,4 +55,6 @@ pub use server::{BUCKET, Role, Server, Size};
 pub use servers::Servers;
 pub use service::{Lifetime, Service, bring_up, find, log_tail, shut_down};
 pub use settings::{MANY_CORES, cores};
+#[cfg(feature = "harness")]
+pub use temp_dir::TempDir;
 pub use write_back::{Folder, WriteBack};

@@ -9,12 +9,11 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{
+use ledgerline_local::{TempDir, 
     BUCKET, Jars, Lifetime, Ports, Reaper, Server, Servers, Service, Size, TestCluster, bring_up,
     find, log_tail, mend_kafka,
 };
 use ledgerline_security::TestFiles;
-use tempfile::TempDir;
 
 #[test]
 fn restart_repairs_killed_paused_and_wiped_brokers_and_leaves_the_rest_alone() {

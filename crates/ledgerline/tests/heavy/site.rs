@@ -6,12 +6,11 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Ports, Service, TestLedger, find};
+use ledgerline_local::{TempDir, Ports, Service, TestLedger, find};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 use crate::application::{Chore, Model, PARTITIONS};
 

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::Config;
-use ledgerline_local::Ports;
+use ledgerline_local::{TempDir, Ports};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 use crate::{HEALTHY, PATIENCE, alert_in, assert_holds, eventually, failing, waiting_for};
 

@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::thread::{self, JoinHandle};
 
-use ledgerline_local::{Ports, Reaper, sorted_rows};
+use ledgerline_local::{TempDir, Ports, Reaper, sorted_rows};
 use serde_json::Value;
-use tempfile::TempDir;
 
 use crate::{HEALTHY, PATIENCE, TIME_LIMIT, alert_in, checkpoint_only_on_request, eventually};
 

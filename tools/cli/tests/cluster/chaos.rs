@@ -7,10 +7,9 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use ledgerline_config::Config;
-use ledgerline_local::{Ports, TestLedger, find};
+use ledgerline_local::{TempDir, Ports, TestLedger, find};
 use ledgerline_trials::chaos::{Shape, Trial};
 use ledgerline_trials::load::{Accounts, Load};
-use tempfile::TempDir;
 
 use crate::BINARY;
 

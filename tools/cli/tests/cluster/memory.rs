@@ -2,9 +2,8 @@
 
 use std::fs;
 
-use ledgerline_local::{TestLedger, find};
+use ledgerline_local::{TempDir, TestLedger, find};
 use ledgerline_trials::load::{Accounts, Generator, Load, fresh_seed};
-use tempfile::TempDir;
 
 use crate::stock::Producer;
 use crate::{BINARY, eventually, json};

@@ -6,13 +6,12 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Service, TestCluster, TestLedger, TestNode, find};
+use ledgerline_local::{TempDir, Service, TestCluster, TestLedger, TestNode, find};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::{Header, Headers, OwnedHeaders, OwnedMessage};
 use rdkafka::producer::BaseRecord;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use serde_json::Value;
-use tempfile::TempDir;
 
 use crate::stock::{PATIENCE, Producer, config};
 use crate::{BINARY, eventually, json};

@@ -2,10 +2,9 @@
 
 use std::fs;
 
-use ledgerline_local::{Service, TestLedger};
+use ledgerline_local::{TempDir, Service, TestLedger};
 use ledgerline_trials::load::{Accounts, Generator, Load, fresh_seed};
 use rdkafka::producer::Producer as _;
-use tempfile::TempDir;
 
 use crate::BINARY;
 use crate::stock::{PATIENCE, Producer, Results};

@@ -10,10 +10,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ledgerline_local::Resource::{Cluster, Groups, Topics};
-use ledgerline_local::{Jars, LIMITED_USER, Ports, Reaper, Slowness, TestCluster};
+use ledgerline_local::{TempDir, Jars, LIMITED_USER, Ports, Reaper, Slowness, TestCluster};
 use ledgerline_security::TestFiles;
 use serde_json::Value;
-use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::SystemTime;
 
-use ledgerline_local::Ports;
+use ledgerline_local::{TempDir, Ports};
 use serde_json::Value;
-use tempfile::TempDir;
 
 use crate::support::*;
 

@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Ports, Reaper};
-use tempfile::TempDir;
+use ledgerline_local::{TempDir, Ports, Reaper};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -4,8 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use ledgerline_local::Process;
-use tempfile::TempDir;
+use ledgerline_local::{TempDir, Process};
 
 use crate::cluster::Cluster;
 use crate::{CONFIG, LOGS, NODES, assert_says, epoch_of, eventually};

@@ -36,7 +36,8 @@ CHOICES = {
     "writers": [4, 8, 12],
 }
 USUAL_FAULTS = "kill kill kill kill-all wipe pause pause export resize upgrade poison".split()
-POISONS = [10, 11, 11, 12, 12, 20, 21, 22]
+POISONS = [{"InApply": how} for how in ("Hang", "Abort", "Abort", "OverflowStack", "OverflowStack")]
+POISONS += [{"InDeclare": how} for how in ("Hang", "Abort", "OverflowStack")]
 
 
 class Faults:
@@ -99,8 +100,9 @@ class Faults:
     def poison(self):
         """Posts an event that hangs, aborts or overflows its stack, restarts what crashes, and rejects what `status` names."""
         ledger, pick, answers, refusal = self.ledger, self.pick, [], None
-        op = [pick([0, 5, 7]), 3, pick(range(50)), 1, pick([1, 3]), 50, 1, 1]
-        event, headers = json.dumps({"ops": [op], "end": pick(POISONS)}), {"Idempotency-Key": f"poison-{self.done['poison']}"}
+        sweep = [pick([0, 5, 7]), "Put", pick(range(50)), 1, pick([1, 3]), 50, 1]
+        event = json.dumps({"id": 0, "declared": [], "steps": [{"Sweep": sweep}, pick(POISONS)]})
+        headers = {"Idempotency-Key": f"poison-{self.done['poison']}"}
 
         def send():
             while not answers:

@@ -1,6 +1,7 @@
 //! The application that the simulated cluster runs: an interpreter of scripts, on the public API.
 
 use std::fmt::Display;
+use std::hint::black_box;
 use std::time::Duration;
 
 use ledgerline_api::erased::MAX_RESULT_BYTES;
@@ -9,7 +10,8 @@ use ledgerline_api::{Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Key, Script, Step, first_seen, letter, stir};
+use crate::script::{Access, Key, Mischief, Put, Script, Step, first_seen, letter, stir};
+use crate::wide;
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -79,6 +81,17 @@ pub fn build_upgrading(
     versions.build().expect("the application is well formed")
 }
 
+/// This version and those before it, with so many wide tables, and the streams `a` and `b`.
+pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Application {
+    let codec = |packs| Scripts { packs, version, flaw: None };
+    let builder =
+        wide::tables(version).add(Application::builder("fuzz", version), tables, lifetime);
+    let builder = builder.stream_with("a", 2, codec(false)).stream_with("b", 3, codec(true));
+    let earlier = (version > 1).then(|| build_wide(version - 1, tables, lifetime));
+    let versions = earlier.into_iter().fold(builder, |builder, it| builder.upgrades(it));
+    versions.build().expect("the application is well formed")
+}
+
 struct Scripts {
     /// Whether events travel to their executors in a compact form, or as they came.
     packs: bool,
@@ -120,6 +133,8 @@ struct Run {
 
 #[derive(Serialize)]
 struct Report {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<u32>,
     seen: u64,
     #[serde(skip_serializing_if = "String::is_empty")]
     boast: String,
@@ -134,11 +149,17 @@ impl Event for Run {
     }
 
     fn declare(&self, keys: &mut Keys) {
-        for &(key, access) in &self.script.declared {
+        for (key, access) in self.script.all_declared() {
             match key {
                 Key::Account(id) => declare(keys, ACCOUNTS, &id, access),
                 Key::Cell(number) => declare(keys, CELLS, &cell_name(number), access),
                 Key::Note(account, number) => declare(keys, NOTES, &(account, number), access),
+                Key::Wide(table, id) => wide::tables(self.version).declare(keys, table, id, access),
+            }
+        }
+        for step in &self.script.steps {
+            if let Step::InDeclare(mischief) = step {
+                mischief.make();
             }
         }
         if self.flaw == Some(Flaw::Keys) {
@@ -147,9 +168,12 @@ impl Event for Run {
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Report, Rejection> {
-        let mut report =
-            Report { seen: first_seen(self.script.id, self.version), boast: String::new() };
-        for &step in &self.script.steps {
+        let mut report = Report {
+            version: None,
+            seen: first_seen(self.script.id, self.version),
+            boast: String::new(),
+        };
+        for step in self.script.all_steps() {
             self.take(step, transaction, &mut report)?;
         }
         report.seen ^= u64::from(self.flaw == Some(Flaw::Results));
@@ -159,9 +183,9 @@ impl Event for Run {
 
 impl Run {
     fn take(&self, step: Step, rows: &mut Transaction, out: &mut Report) -> Result<(), Rejection> {
-        let is_even = out.seen.is_multiple_of(2);
+        let (is_even, wide) = (out.seen.is_multiple_of(2), wide::tables(self.version));
         match step {
-            Step::Read(key) => out.seen = stir(out.seen, read(rows, key)),
+            Step::Read(key) => out.seen = stir(out.seen, read(rows, wide, key)),
             Step::Set(number) => {
                 let value = out.seen ^ u64::from(self.flaw == Some(Flaw::Rows));
                 rows.put(CELLS, &cell_name(number), &Cell { value });
@@ -174,6 +198,13 @@ impl Run {
             Step::Delete(Key::Account(id)) => rows.delete(ACCOUNTS, &id),
             Step::Delete(Key::Cell(number)) => rows.delete(CELLS, &cell_name(number)),
             Step::Delete(Key::Note(account, number)) => rows.delete(NOTES, &(account, number)),
+            Step::Delete(Key::Wide(table, id)) => wide.delete(rows, table, id),
+            Step::Put { table, id, letters, fill } => match Put::after(out.seen, id, letters, fill)
+            {
+                Put::Row { value, letters } => wide.put(rows, table, id, value, letters),
+                Put::Delete => wide.delete(rows, table, id),
+                Put::Nothing => {}
+            },
             Step::Transfer { from, to, amount } => {
                 let left = add(rows, from, -amount)?;
                 if left < 0 {
@@ -184,16 +215,45 @@ impl Run {
             }
             Step::MaybeAbort if is_even => return Err("aborted".into()),
             Step::MaybeRefuse if is_even => return Err(Rejection::new("refused").keeping_writes()),
-            // Unlike `panic!`, this prints nothing.
-            Step::MaybePanic if is_even => std::panic::resume_unwind(Box::new("on purpose")),
+            Step::MaybePanic if is_even => Mischief::Panic.make(),
             Step::MaybeAbort | Step::MaybeRefuse | Step::MaybePanic => {}
             Step::Boast => out.boast = "!".repeat(MAX_RESULT_BYTES),
+            Step::Report(letters) => {
+                (out.version, out.boast) = (Some(self.version), "!".repeat(letters))
+            }
+            Step::Reject { one_in, keeps_writes } if out.seen.is_multiple_of(one_in) => {
+                let rejection = match keeps_writes {
+                    true => Rejection::new("refused").keeping_writes(),
+                    false => Rejection::new("aborted"),
+                };
+                return Err(rejection.with_detail(format!("{} {}", self.version, out.seen)));
+            }
+            Step::InApply(mischief) => mischief.make(),
+            Step::Reject { .. } | Step::Sweep(_) | Step::InDeclare(_) => {}
         }
         Ok(())
     }
 }
 
-fn declare<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, key: &K, access: Access) {
+impl Mischief {
+    fn make(self) {
+        match self {
+            // Unlike `panic!`, this prints nothing.
+            Mischief::Panic => std::panic::resume_unwind(Box::new("on purpose")),
+            Mischief::SleepMs(ms) => std::thread::sleep(Duration::from_millis(ms)),
+            Mischief::Hang => std::thread::sleep(Duration::MAX),
+            Mischief::Abort => std::process::abort(),
+            Mischief::OverflowStack => _ = black_box(overflow_the_stack(0)),
+        }
+    }
+}
+
+fn overflow_the_stack(depth: u64) -> u64 {
+    let frame = black_box([depth; 64]);
+    if depth == u64::MAX { 0 } else { overflow_the_stack(depth + 1) ^ black_box(frame)[7] }
+}
+
+pub fn declare<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, key: &K, access: Access) {
     match access {
         Access::Read => keys.read(table, key),
         Access::Write => keys.write(table, key),
@@ -201,11 +261,12 @@ fn declare<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, key: &K, a
     };
 }
 
-fn read(rows: &mut Transaction, key: Key) -> Option<u64> {
+fn read(rows: &mut Transaction, wide: &dyn wide::Tables, key: Key) -> Option<u64> {
     Some(match key {
         Key::Account(id) => rows.get(ACCOUNTS, &id)?.balance as u64,
         Key::Cell(number) => rows.get(CELLS, &cell_name(number))?.value,
         Key::Note(account, number) => xxh3_64(rows.get(NOTES, &(account, number))?.text.as_bytes()),
+        Key::Wide(table, id) => wide.read(rows, table, id)?,
     })
 }
 

@@ -13,29 +13,37 @@
 //!
 //! `docs/testing.md` describes a run, and says which check holds which promise.
 
-#![expect(missing_docs, reason = "much of `shared` is plain, and serves one other tool")]
+#![expect(missing_docs, reason = "much of `shared` is plain, and serves two other tools")]
 
 mod application;
 mod dice;
+mod draft;
 mod fault;
 mod history;
 mod model;
 mod poison;
 mod scenario;
 mod script;
+mod sweep;
 mod times;
 mod verdict;
+mod wide;
 mod workload;
 mod world;
 
-/// The application, traffic and checks, which the simulator of real nodes uses too.
+/// The application, traffic and checks, which the simulator of real nodes and `tools/fuzz` use too.
 #[doc(hidden)]
 pub mod shared {
-    pub use crate::application::build_upgrading;
+    pub use crate::application::{build_upgrading, build_wide};
     pub use crate::dice::{Dice, millis};
+    pub use crate::draft::Ran;
     pub use crate::history::History;
     pub use crate::model::{Model, Row, Tables, locate, stored_key};
-    pub use crate::script::{Access, Content, Key, Script, Step};
+    pub use crate::scenario::draw_small_limits;
+    pub use crate::script::{
+        Access, CLUMPED, Content, EXPIRING, Key, Mischief, NAMED, Script, Step, letter, name,
+    };
+    pub use crate::sweep::{Kind, Sweep};
     pub use crate::workload::Workload;
     pub use crate::world::value_of;
 }

@@ -1,4 +1,5 @@
-//! The serial model: one event at a time, on one map. It is what the cluster must equal.
+//! The serial model: one event at a time, on one map. It is what the cluster must equal, in both
+//! simulators and on the real processes of `tools/fuzz`.
 //!
 //! It knows the rules of access and the size limits from the documents, and uses the application
 //! only to turn its rows into their stored form for comparison.
@@ -10,12 +11,10 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema};
 use ledgerline_protocol::Limits;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
-
-/// A row is at most 64 KiB, and a text of about that length is stored after three bytes.
-const LONGEST_TEXT: usize = 65_536 - 3;
+use crate::draft::{Draft, Ran};
+use crate::script::{CLUMPED, Content, Key, NAMED, letter, name};
+use crate::wide::table_name;
 
 /// Stored keys and their rows.
 pub type Tables = BTreeMap<Bytes, Bytes>;
@@ -23,10 +22,16 @@ pub type Tables = BTreeMap<Bytes, Bytes>;
 /// What a script had seen at its end, or why it was rejected.
 pub type Outcome = Result<u64, &'static str>;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Row {
     Number(u64),
     Text(String),
+    /// A wide row. Its padding repeats the letter of its value. The first version writes no `extra`.
+    Wide {
+        value: u32,
+        letters: u32,
+        extra: Option<u8>,
+    },
 }
 
 pub struct Model {
@@ -39,12 +44,14 @@ pub struct Model {
     time: LedgerTime,
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
+    /// The same, soonest first.
+    due: BTreeSet<(u64, Key)>,
     limits: Limits,
 }
 
 impl Model {
     pub fn new(application: Arc<Application>, rows: &[(Key, Row)], limits: Limits) -> Model {
-        let (stored, has_verdicts, time, deadlines) = Default::default();
+        let (stored, has_verdicts, time, deadlines, due) = Default::default();
         let mut model = Model {
             application,
             rows: BTreeMap::new(),
@@ -52,6 +59,7 @@ impl Model {
             has_verdicts,
             time,
             deadlines,
+            due,
             limits,
         };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
@@ -61,8 +69,8 @@ impl Model {
     /// Goes on at this time with this version, and returns how many rows that expires.
     pub fn enter_epoch(&mut self, time: LedgerTime, application: Arc<Application>) -> usize {
         (self.time, self.application) = (time, application);
-        let due = self.deadlines.iter().filter(|(_, deadline)| **deadline <= time.0);
-        let expired: Vec<Key> = due.map(|(key, _)| *key).collect();
+        let due = self.due.iter().take_while(|(deadline, _)| *deadline <= time.0);
+        let expired: Vec<Key> = due.map(|(_, key)| *key).collect();
         expired.iter().for_each(|&key| self.set(key, None));
         expired.len()
     }
@@ -84,49 +92,67 @@ impl Model {
         live.eq(&self.checkpoint())
     }
 
-    pub fn run(&mut self, content: &Content) -> Outcome {
-        let script = match content {
-            // The application is never called for such an event, so it cannot be found to be poison.
-            Content::Script(script) if self.declares_too_much(script) => return Err("too_large"),
-            _ if self.has_verdicts && crate::poison::is_condemned(content) => return Err("poison"),
-            Content::Script(script) => script,
-            Content::Garbage | Content::Null => return Err("malformed"),
-            Content::Oversized => return Err("too_large"),
-        };
-        let mut draft = Draft { script, before: &self.rows, changes: BTreeMap::new() };
-        let outcome = draft.run(self.application.version());
-        if matches!(outcome, Ok(_) | Err("refused")) {
-            draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
-        }
-        outcome
+    pub fn rows(&self) -> &BTreeMap<Key, Row> {
+        &self.rows
     }
 
-    fn declares_too_much(&self, script: &Script) -> bool {
-        let keys: BTreeSet<Key> = script.declared.iter().map(|(key, _)| *key).collect();
+    pub fn run(&mut self, content: &Content) -> Ran {
+        let is_condemned = self.has_verdicts && crate::poison::is_condemned(content);
+        let script = match content {
+            Content::Script(script) => script,
+            _ if is_condemned => return Ran::rejected("poison"),
+            Content::Garbage | Content::Null => return Ran::rejected("malformed"),
+            Content::Oversized => return Ran::rejected("too_large"),
+        };
+        let draft = match Draft::declare(script, &self.rows) {
+            Err(reason) => return Ran::rejected(reason),
+            // The application is never called for such an event, so it cannot be found to be poison.
+            Ok(draft) if self.declares_too_much(&draft) => return Ran::rejected("too_large"),
+            Ok(_) if is_condemned => return Ran::rejected("poison"),
+            Ok(draft) => draft,
+        };
+        let (ran, changes) = draft.run(self.application.version());
+        changes.into_iter().for_each(|(key, row)| self.set(key, row));
+        ran
+    }
+
+    fn declares_too_much(&self, draft: &Draft) -> bool {
         let row = |key| self.stored.get(stored_key(&self.application, key).as_slice());
-        let bytes: usize = keys.into_iter().filter_map(row).map(Bytes::len).sum();
+        let bytes: usize = draft.keys().filter_map(row).map(Bytes::len).sum();
         bytes > self.limits.transaction_bytes
     }
 
     fn set(&mut self, key: Key, row: Option<Row>) {
+        if let Some(deadline) = self.deadlines.remove(&key) {
+            self.due.remove(&(deadline, key));
+        }
         let Some(row) = row else {
             self.stored.remove(stored_key(&self.application, key).as_slice());
             self.rows.remove(&key);
-            self.deadlines.remove(&key);
             return;
         };
         let (table, key_text) = locate(&self.application, key);
-        let value = match &row {
-            Row::Number(number) => number.to_string(),
-            Row::Text(text) => text.clone(),
+        let values = match &row {
+            Row::Number(number) => vec![number.to_string()],
+            Row::Text(text) => vec![text.clone()],
+            &Row::Wide { value, letters, extra } => {
+                let padding = letter(value.into()).to_string().repeat(letters as usize);
+                [value.to_string(), padding]
+                    .into_iter()
+                    .chain(extra.map(|it| it.to_string()))
+                    .collect()
+            }
         };
         let (mut key_bytes, mut row_bytes) = (Vec::new(), Vec::new());
-        let cells = key_text.split(',').chain([value.as_str()]);
+        let key_cells = key_text.splitn(table.key_columns().len(), ',');
+        let cells = key_cells.chain(values.iter().map(String::as_str));
         table.encode_text(cells, &mut key_bytes, &mut row_bytes).expect("the row fits its table");
         self.stored.insert(key_bytes.into(), row_bytes.into());
         self.rows.insert(key, row);
         if let Some(lifetime) = table.lifetime() {
-            self.deadlines.insert(key, self.time.0 + lifetime.as_millis() as u64);
+            let deadline = self.time.0 + lifetime.as_millis() as u64;
+            self.deadlines.insert(key, deadline);
+            self.due.insert((deadline, key));
         }
     }
 }
@@ -153,93 +179,9 @@ pub fn locate(application: &Application, key: Key) -> (&TableSchema, String) {
         Key::Account(id) => ("accounts", id.to_string()),
         Key::Cell(number) => ("cells", format!("cell-{number}")),
         Key::Note(account, number) => ("notes", format!("{account},{number}")),
+        Key::Wide(NAMED, id) => (table_name(NAMED), name(id)),
+        Key::Wide(CLUMPED, id) => (table_name(CLUMPED), format!("{},{id}", id % 3)),
+        Key::Wide(table, id) => (table_name(table), id.to_string()),
     };
     (application.table_named(table).expect("the application has this table"), text)
-}
-
-/// One script under way.
-struct Draft<'a> {
-    script: &'a Script,
-    before: &'a BTreeMap<Key, Row>,
-    changes: BTreeMap<Key, Option<Row>>,
-}
-
-impl Draft<'_> {
-    fn run(&mut self, version: u32) -> Outcome {
-        let (mut seen, mut boasted) = (first_seen(self.script.id, version), false);
-        for &step in &self.script.steps {
-            match step {
-                Step::Read(key) => {
-                    let summed_up = self.look(key)?.map(|row| match row {
-                        Row::Number(number) => number,
-                        Row::Text(text) => xxh3_64(text.as_bytes()),
-                    });
-                    seen = stir(seen, summed_up);
-                }
-                Step::Set(cell) => self.change(Key::Cell(cell), Some(Row::Number(seen)))?,
-                Step::Delete(key) => self.change(key, None)?,
-                Step::Grow((account, number), letters) => {
-                    self.grow(
-                        Key::Note(account, number),
-                        letter(seen).to_string().repeat(letters),
-                    )?;
-                }
-                Step::Transfer { from, to, amount } => {
-                    seen = stir(seen, Some(self.transfer(from, to, amount as u64)?));
-                }
-                Step::Boast => boasted = true,
-                _ if seen % 2 == 1 => {}
-                Step::MaybeAbort => return Err("aborted"),
-                Step::MaybeRefuse => return Err("refused"),
-                Step::MaybePanic => return Err("panicked"),
-            }
-        }
-        if boasted { Err("too_large") } else { Ok(seen) }
-    }
-
-    fn grow(&mut self, key: Key, more: String) -> Result<(), &'static str> {
-        let text = match self.look(key)? {
-            Some(Row::Text(text)) => text + &more,
-            _ => more,
-        };
-        let fits = text.len() <= LONGEST_TEXT;
-        self.change(key, Some(Row::Text(text)))?;
-        if fits { Ok(()) } else { Err("too_large") }
-    }
-
-    /// Returns what the payer has left before the payee, who may be the same, is paid.
-    fn transfer(&mut self, from: u64, to: u64, amount: u64) -> Outcome {
-        let left = self.balance(from)?.checked_sub(amount);
-        self.change(Key::Account(from), left.map(Row::Number))?;
-        let left = left.ok_or("insufficient_funds")?;
-        let raised = self.balance(to)? + amount;
-        self.change(Key::Account(to), Some(Row::Number(raised)))?;
-        Ok(left)
-    }
-
-    fn balance(&self, id: u64) -> Outcome {
-        match self.look(Key::Account(id))? {
-            Some(Row::Number(balance)) => Ok(balance),
-            _ => Err("unknown_account"),
-        }
-    }
-
-    /// A script may always read back what it wrote.
-    fn look(&self, key: Key) -> Result<Option<Row>, &'static str> {
-        if let Some(row) = self.changes.get(&key) {
-            return Ok(row.clone());
-        }
-        self.require(key, Access::Read).map(|()| self.before.get(&key).cloned())
-    }
-
-    fn change(&mut self, key: Key, row: Option<Row>) -> Result<(), &'static str> {
-        self.require(key, Access::Write)?;
-        self.changes.insert(key, row);
-        Ok(())
-    }
-
-    fn require(&self, key: Key, access: Access) -> Result<(), &'static str> {
-        let has = |access| self.script.declared.contains(&(key, access));
-        if has(access) || has(Access::Both) { Ok(()) } else { Err("undeclared_access") }
-    }
 }

@@ -331,12 +331,13 @@ fn draw_shape(dice: &mut Dice) -> (u16, u8) {
     (shards as u16, dice.pick(&[1, 2, 2, 3]))
 }
 
-/// Rows have a few bytes, or now and then a few thousand.
 fn draw_limits(dice: &mut Dice) -> Limits {
+    if dice.one_in(4) { Limits::default() } else { draw_small_limits(dice) }
+}
+
+/// Rows have a few bytes, or now and then a few thousand.
+pub fn draw_small_limits(dice: &mut Dice) -> Limits {
     let usual = Limits::default();
-    if dice.one_in(4) {
-        return usual;
-    }
     Limits {
         transaction_bytes: dice.pick(&[30, 300, 5_000, usual.transaction_bytes]),
         slice_bytes: dice.pick(&[100, 400, 2_000, 20_000]),

@@ -125,6 +125,6 @@ fn needs(step: Step) -> Vec<(Key, Access)> {
             (Key::Account(to), Access::Both),
             (Key::Account(from), Access::Write),
         ],
-        Step::MaybeAbort | Step::MaybeRefuse | Step::MaybePanic | Step::Boast => Vec::new(),
+        _ => Vec::new(),
     }
 }

@@ -176,11 +176,7 @@ struct RowsFound {
 
 /// Asks any node once, and says whether it answered.
 async fn read(tables: &Application, keys: &[Key]) -> bool {
-    let wanted = keys.iter().map(|key| match *key {
-        Key::Account(id) => json!({"table": "accounts", "key": id}),
-        Key::Cell(number) => json!({"table": "cells", "key": format!("cell-{number}")}),
-        Key::Note(account, number) => json!({"table": "notes", "key": [account, number]}),
-    });
+    let wanted = keys.iter().map(|key| key.to_json());
     let wanted = json!({"rows": wanted.collect::<Vec<_>>()});
     let stored = keys.iter().map(|&key| stored_key(tables, key)).collect();
     let (question, request) = world(|it| (it.history.ask(stored), it.post_anywhere("/v1/reads")));

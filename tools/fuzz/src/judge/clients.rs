@@ -7,18 +7,18 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use ledgerline_simulator::shared::{Key, Ran, Script};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::history::{History, Seen};
-use crate::model::{Outcome, Shown};
-use crate::programs::{CLUMPED, NAMED, Program, Random, Shape, is_too_long, name};
+use crate::history::{History, Seen, shown};
+use crate::programs::{Random, Shape};
 use crate::{stalled, wrong};
 
 const PATIENCE: Duration = Duration::from_secs(150);
 const PHASE_S: u64 = 3;
 const REASONS: [&str; 6] =
-    ["abort", "kept", "panicked", "too_large", "too_many_keys", "undeclared_access"];
+    ["aborted", "refused", "panicked", "too_large", "too_many_keys", "undeclared_access"];
 
 /// One line of an answer.
 #[derive(Deserialize)]
@@ -27,24 +27,28 @@ struct Line<'a> {
     position: u64,
     reason: Option<&'a str>,
     detail: Option<String>,
-    version: Option<u8>,
-    sum: Option<u32>,
-    pad: Option<&'a str>,
+    version: Option<u32>,
+    seen: Option<u64>,
+    boast: Option<&'a str>,
 }
 
 impl Line<'_> {
-    fn outcome(&self) -> Option<Outcome> {
+    fn outcome(&self) -> Option<Ran> {
         let Some(reason) = self.reason else {
-            let padding = self.pad.map_or(0, |pad| pad.matches('o').count() as u32);
-            let (version, sum) = (self.version?, self.sum?);
-            return Some(Outcome { status: "applied", version, sum, padding });
+            let letters = self.boast.map_or(0, |boast| boast.matches('!').count());
+            return Some(Ran {
+                outcome: Ok(self.seen?),
+                version: self.version,
+                seen: None,
+                letters,
+            });
         };
-        let status = REASONS.into_iter().find(|&known| known == reason)?;
-        if !["abort", "kept"].contains(&status) {
-            return Some(Outcome { status, ..Outcome::default() });
+        let ran = Ran::rejected(REASONS.into_iter().find(|&known| known == reason)?);
+        if !["aborted", "refused"].contains(&reason) {
+            return Some(ran);
         }
-        let (version, sum) = self.detail.as_ref()?.split_once(' ')?;
-        Some(Outcome { status, version: version.parse().ok()?, sum: sum.parse().ok()?, padding: 0 })
+        let (version, seen) = self.detail.as_ref()?.split_once(' ')?;
+        Some(Ran { version: version.parse().ok(), seen: seen.parse().ok(), ..ran })
     }
 }
 
@@ -116,7 +120,8 @@ impl Clients {
         let programs = shape.programs();
         let path = random.pick(&["/v1/streams/a/batch", "/v1/streams/b/batch"]);
         let key = format!("idempotency-key: {}\r\n", shape.seed);
-        let body: String = programs.iter().map(Program::to_line).collect();
+        let to_line = |script| serde_json::to_string(script).unwrap() + "\n";
+        let body: String = programs.iter().map(to_line).collect();
         let answer = self.send(random, path, &key, &body).unwrap_or_default();
 
         let parse = |text| {
@@ -151,26 +156,19 @@ impl Clients {
     /// Reads some of the rows that programs use at this time.
     pub fn read(&self, random: &mut Random) {
         let programs = self.shape(random).programs();
-        let keys: Vec<_> = (programs.iter().flat_map(|program| &program.ops))
-            .flat_map(|op| op.ids().take(150).map(|id| (op.table, id)))
-            .filter(|&(table, id)| !is_too_long(table, id))
+        let keys: Vec<_> = (programs.iter().flat_map(Script::sweeps))
+            .flat_map(|sweep| sweep.ids().take(150).map(move |id| Key::Wide(sweep.table, id)))
+            .filter(|key| !key.is_too_long())
             .take(random.pick(&[1, 1, 5, 50, 400]))
             .collect();
-        let wanted = keys.iter().map(|&(table, id)| {
-            let key = match table {
-                NAMED => json!(name(id)),
-                CLUMPED => json!([id % 3, id]),
-                _ => json!(id),
-            };
-            json!({"table": format!("t{table}"), "key": key})
-        });
+        let wanted = keys.iter().map(|key| key.to_json());
         let body = json!({"rows": Vec::from_iter(wanted)}).to_string();
         let after = self.newest_epoch.load(SeqCst);
         let Some(text) = self.send(random, "/v1/reads", "", &body) else { return };
 
         let shown = |row: &Value| {
             let extra = row["extra"].as_u64().unwrap_or(0);
-            Some(Shown::new(row["v"].as_u64()?, row["pad"].as_str()?, extra))
+            Some(shown(row["value"].as_u64()?, row["padding"].as_str()?, extra))
         };
         let parse = || {
             let answer: Value = serde_json::from_str(&text).ok()?;

@@ -1,22 +1,25 @@
 //! Compares every result, read and export with the model, in the order that they claim.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use ledgerline_api::erased::LedgerTime;
+use ledgerline_simulator::shared::{CLUMPED, Content, Key, Model, NAMED, Ran, Row, letter, name};
 use serde_json::Value;
 
-use crate::model::{Key, Model, Outcome, Shown};
-use crate::programs::{CLUMPED, NAMED, Shape, name};
-use crate::{setting, table_count, unjudged, wrong};
+use crate::programs::Shape;
+use crate::settings::{application, setting, table_count};
+use crate::{unjudged, wrong};
 
 /// An epoch and a position.
 type Point = (u64, u64);
 const END_OF_EPOCH: u64 = u64::MAX;
 
 pub enum Seen {
-    Result { request: usize, line: usize, outcome: Outcome },
-    Read(Vec<(Key, Option<Shown>)>),
+    Result { request: usize, line: usize, outcome: Ran },
+    Read(Vec<(Key, Option<Row>)>),
     Export(PathBuf),
 }
 
@@ -34,27 +37,32 @@ impl History {
         let times = ledger_times(dir);
         // The version changes between epochs, and an epoch's results say which it had.
         let upgrade = self.seen.iter().find_map(|((epoch, _), seen)| {
-            matches!(seen, Seen::Result { outcome, .. } if outcome.version == 2).then_some(*epoch)
+            matches!(seen, Seen::Result { outcome, .. } if outcome.version == Some(2))
+                .then_some(*epoch)
         });
-        let mut model = Model::new(setting("FUZZ_EXPIRY_MS"));
+        let (versions, mut now_ms) = ([1, 2].map(|version| Arc::new(application(version))), 0);
+        let mut model = Model::new(versions[0].clone(), &[], Default::default());
+        let has_expiry = setting("FUZZ_EXPIRY_MS").is_some();
         let (mut open_requests, mut counts, mut last) = (HashMap::new(), BTreeMap::new(), None);
         for &(at @ (epoch, position), ref seen) in &self.seen {
             if last.replace(at) == Some(at) && position != END_OF_EPOCH {
                 wrong(format!("two answers are at {at:?}"));
             }
-            model.version = if upgrade.is_some_and(|upgrade| epoch >= upgrade) { 2 } else { 1 };
-            if model.lifetime_ms.is_some() && epoch > 0 {
+            if has_expiry && epoch > 0 {
                 let Some(&time_ms) = times.get(&epoch) else {
                     unjudged(format!("no node logged the time of {epoch}; before it: {counts:?}"))
                 };
-                if time_ms < model.time_ms {
+                if time_ms < now_ms {
                     wrong(format!("the time steps back at {at:?}"));
                 }
-                model.time_ms = time_ms;
+                now_ms = time_ms;
             }
+            let is_upgraded = upgrade.is_some_and(|upgrade| epoch >= upgrade);
+            model.enter_epoch(LedgerTime(now_ms), versions[usize::from(is_upgraded)].clone());
             let kind = match seen {
                 &Seen::Result { request, line, outcome } => {
-                    let draw = || self.requests[request].programs();
+                    let scripts = || self.requests[request].programs().into_iter();
+                    let draw = || Vec::from_iter(scripts().map(Content::Script));
                     let programs = open_requests.entry(request).or_insert_with(draw);
                     let (program, wanted) = (&programs[line], model.run(&programs[line]));
                     if wanted != outcome {
@@ -63,11 +71,11 @@ impl History {
                     if line + 1 == programs.len() {
                         open_requests.remove(&request);
                     }
-                    outcome.status
+                    outcome.outcome.err().unwrap_or("applied")
                 }
                 Seen::Read(rows) => {
-                    for &(key, row) in rows {
-                        expect_row(&model, key, row, || format!("a read at {at:?}"));
+                    for (key, row) in rows {
+                        expect_row(&model, *key, row.clone(), || format!("a read at {at:?}"));
                     }
                     "reads"
                 }
@@ -82,8 +90,19 @@ impl History {
     }
 }
 
-fn expect_row(model: &Model, key: Key, row: Option<Shown>, place: impl Fn() -> String) {
-    let wanted = model.shown(key);
+/// A row as a read or an export shows it. No row of the model equals one with a damaged padding.
+pub fn shown(value: u64, padding: &str, extra: u64) -> Row {
+    let is_whole = padding.chars().all(|it| it == letter(value));
+    let letters = if is_whole { padding.len() as u32 } else { u32::MAX };
+    Row::Wide { value: value as u32, letters, extra: Some(extra as u8) }
+}
+
+fn expect_row(model: &Model, key: Key, row: Option<Row>, place: impl Fn() -> String) {
+    let mut wanted = model.rows().get(&key).cloned();
+    // A row of the first version shows the added column's default.
+    if let Some(Row::Wide { extra, .. }) = &mut wanted {
+        extra.get_or_insert(0);
+    }
     if row != wanted {
         wrong(format!("{} has {key:?} as {row:?}, not {wanted:?}", place()));
     }
@@ -105,23 +124,23 @@ fn ledger_times(dir: &Path) -> HashMap<u64, u64> {
 }
 
 fn check_export(dir: &Path, model: &Model) {
-    let mut keys = HashSet::new();
-    for table in 0..table_count() {
+    let mut keys = BTreeSet::new();
+    for table in (0..table_count()).map(|table| table as u8) {
         let text = fs::read_to_string(dir.join(format!("t{table}.csv"))).unwrap();
         let (_header, rows) = text.split_once('\n').unwrap();
         each_csv_row(rows, |fields| {
             let fields = &fields[usize::from(table == CLUMPED)..];
             let digits = fields[0].trim_start_matches(|it: char| !it.is_ascii_digit());
             let id = digits.parse().unwrap_or(0);
-            if !keys.insert((table, id)) || table == NAMED && fields[0] != name(id) {
+            if !keys.insert(Key::Wide(table, id)) || table == NAMED && fields[0] != name(id) {
                 wrong(format!("{dir:?} has {:?} in t{table} twice, or misspelt", fields[0]));
             }
             let extra = fields.get(3).map_or(0, |extra| extra.parse().unwrap());
-            let row = Shown::new(fields[1].parse().unwrap(), &fields[2], extra);
-            expect_row(model, (table, id), Some(row), || format!("{dir:?}"));
+            let row = shown(fields[1].parse().unwrap(), &fields[2], extra);
+            expect_row(model, Key::Wide(table, id), Some(row), || format!("{dir:?}"));
         });
     }
-    if let Some(key) = model.keys().find(|key| !keys.contains(key)) {
+    if let Some(key) = model.rows().keys().find(|key| !keys.contains(*key)) {
         wrong(format!("{dir:?} lacks {key:?}"));
     }
 }

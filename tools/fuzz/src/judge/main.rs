@@ -1,5 +1,5 @@
 //! Posts random programs and reads to a ledger of the `fuzz` application, and then checks every
-//! result, read and export against a serial model. It uses nothing of Ledgerline.
+//! result, read and export against the simulators' serial model.
 //!
 //! `fuzz.py` runs it as `ledgerline-fuzz-judge DIR SEED WRITERS PROFILES`, and talks to it through files in DIR.
 //!
@@ -12,8 +12,9 @@
 
 mod clients;
 mod history;
-mod model;
 mod programs;
+#[path = "../settings.rs"]
+mod settings;
 
 use std::path::PathBuf;
 use std::process::exit;
@@ -27,14 +28,6 @@ const READERS: u64 = 2;
 const MOST_ANSWERS: usize = 8_000_000;
 /// A judge whose `fuzz.py` has died ends after this time.
 const LONGEST_RUN: Duration = Duration::from_secs(3600);
-
-fn setting(name: &str) -> Option<u64> {
-    std::env::var(name).ok()?.parse().ok()
-}
-
-fn table_count() -> u64 {
-    setting("FUZZ_TABLES").unwrap_or(8)
-}
 
 fn wrong(what: String) -> ! {
     println!("WRONG: {what:.3000}");

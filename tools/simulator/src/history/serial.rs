@@ -96,7 +96,7 @@ fn check_result(
     model: &mut Model,
     coverage: &mut Coverage,
 ) -> Verdict {
-    let outcome = model.run(&event.content);
+    let outcome = model.run(&event.content).outcome;
     coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
     let status = if outcome.is_ok() { "applied" } else { "rejected" };
     let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());

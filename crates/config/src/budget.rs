@@ -6,7 +6,7 @@
 
 use ledgerline_api::Application;
 use ledgerline_kafka::ConsumerOptions;
-use ledgerline_protocol::{LEAST_EXECUTORS, Layout, Settings};
+use ledgerline_protocol::{LEAST_EXECUTORS, Layout, Limits, Settings};
 use ledgerline_publisher as publisher;
 
 use crate::tuning::LEAST_MEMORY_MIB;
@@ -22,6 +22,22 @@ const OPEN_COPIES: usize = 3;
 const KEY_BYTES: usize = 144;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
 
+/// Bounds of a few hundred bytes in place of megabytes, so that a small simulated ledger reaches
+/// slices, spills and backpressure.
+#[derive(Clone, Copy, Debug)]
+pub struct ScaledDown {
+    /// All nodes must have the same.
+    pub limits: Limits,
+    /// What no checkpoint holds yet.
+    pub unsaved_bytes: u64,
+    /// What oversized epochs may leave in memory.
+    pub spill_bytes: usize,
+    /// The payloads that the mesh keeps in memory.
+    pub kept_bytes: u64,
+    /// Results that Kafka has yet to take.
+    pub backlog_bytes: u64,
+}
+
 /// One node's memory, and the input that it must buffer as a sequencer.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -33,6 +49,7 @@ pub struct Budget {
     pub(super) all_lanes: usize,
     /// About how many source partitions those lanes have.
     partitions: usize,
+    scaled_down: Option<ScaledDown>,
 }
 
 impl Budget {
@@ -49,7 +66,13 @@ impl Budget {
             lanes,
             all_lanes: layout.lanes.into(),
             partitions: (all * lanes).div_ceil(layout.lanes.into()),
+            scaled_down: None,
         }
+    }
+
+    /// The same budget, with these bounds if there are any.
+    pub fn scaled_down(self, scaled_down: Option<ScaledDown>) -> Budget {
+        Budget { scaled_down, ..self }
     }
 
     /// Lowers the engine's bounds to fit: a sixteenth of the memory for the epochs in flight, and a
@@ -62,7 +85,7 @@ impl Budget {
         let read_room = self.buffer_bytes(self.lanes * 2);
         let free_bytes = self.memory_bytes - FIXED_BYTES.min(self.memory_bytes / 2);
         Settings {
-            unsaved_bytes: free_bytes as u64 / 4,
+            unsaved_bytes: self.scaled_down.map_or(free_bytes as u64 / 4, |it| it.unsaved_bytes),
             batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
             busy_batch_events: wanted.busy_batch_events.min(batch_room / OPEN_EVENT_BYTES),
             batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
@@ -97,7 +120,7 @@ impl Budget {
 
     /// What oversized epochs leave behind gets a thirty-second, and beyond that goes to disk.
     pub fn spill_bytes(self) -> usize {
-        self.buffer_bytes(1)
+        self.scaled_down.map_or(self.buffer_bytes(1), |it| it.spill_bytes)
     }
 
     /// Spare copies of the checkpoint store's files of keys, which take under a third of what their
@@ -110,6 +133,7 @@ impl Budget {
     pub fn publisher(self) -> publisher::Settings {
         let ample = publisher::Settings::default();
         let backlog_bytes = ample.backlog_bytes.min(self.memory_bytes as u64 / 16);
+        let backlog_bytes = self.scaled_down.map_or(backlog_bytes, |it| it.backlog_bytes);
         publisher::Settings { backlog_bytes, ..ample }
     }
 

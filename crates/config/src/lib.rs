@@ -11,7 +11,7 @@ mod tuning;
 use std::path::PathBuf;
 
 use anyhow::Context;
-pub use budget::Budget;
+pub use budget::{Budget, ScaledDown};
 use ledgerline_api::Application;
 pub use ledgerline_kafka::Mechanism;
 use ledgerline_kafka::{Client, Login, Security};

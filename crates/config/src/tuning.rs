@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_protocol::Settings;
 use serde::{Deserialize, Serialize};
 
-use super::{Budget, Config, NodeConfig};
+use super::{Budget, Config, NodeConfig, ScaledDown};
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
@@ -67,6 +67,9 @@ pub struct Tuning {
     /// With more shards than this, by default 48, payloads go through relays. It is part of the
     /// layout.
     pub relay_above_shards: Option<u16>,
+    /// No file can set this. The simulation of real nodes does.
+    #[serde(skip)]
+    pub scaled_down: Option<ScaledDown>,
 }
 
 impl Config {

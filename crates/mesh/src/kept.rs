@@ -167,6 +167,7 @@ impl Keeper {
         }
         match MutexGuard::unlocked(state, || self.spill.write(&oldest)) {
             Ok(places) => {
+                tracing::debug!(bytes, "kept payloads went to the disk");
                 state.failed_at = None;
                 for (payload, place) in oldest.iter().zip(places) {
                     state.memory.remove(&payload.name);

@@ -120,7 +120,10 @@ impl Mesh {
         dir: &Path,
         inputs: Inputs,
     ) -> anyhow::Result<Mesh> {
-        let limits = Limits::for_memory(config.memory_bytes());
+        let mut limits = Limits::for_memory(config.memory_bytes());
+        if let Some(scaled_down) = config.tuning.scaled_down {
+            limits.kept_memory_bytes = scaled_down.kept_bytes;
+        }
         Mesh::start_with(limits, config, identity, bulletins, dir, inputs)
     }
 

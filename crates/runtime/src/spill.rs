@@ -53,7 +53,9 @@ pub(crate) struct Spiller {
 impl SpillStore for Spiller {
     fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes {
         let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
-        if !fits && bytes.len() >= LEAST_FILE_BYTES {
+        // Only a simulation has a share that is smaller than that.
+        if !fits && bytes.len() >= LEAST_FILE_BYTES.min(self.memory_bytes) {
+            tracing::debug!(bytes = bytes.len(), "spilling to a file");
             self.gauge.note_large_rows();
             let mapped =
                 self.new_file().and_then(|mut file| self.clone().keep_in(&mut file, &bytes));

@@ -8,7 +8,9 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use ledgerline_kafka::{BatchWriter, Client, Compression, OffsetOf, Partition, TopicPartition};
-use ledgerline_local::{TempDir, Ports, Reaper, Server, Servers, Service, Size, find, port_is_free};
+use ledgerline_local::{
+    Ports, Reaper, Server, Servers, Service, Size, TempDir, find, port_is_free,
+};
 use serde_json::{Value, json};
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");

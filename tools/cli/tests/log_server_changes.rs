@@ -8,7 +8,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{TempDir, Ports, Reaper};
+use ledgerline_local::{Ports, Reaper, TempDir};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{TempDir, Ports, Reaper};
+use ledgerline_local::{Ports, Reaper, TempDir};
 use serde_json::Value;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use ledgerline_local::{TempDir, BUCKET, Jars, Ports, Reaper, TestCluster};
+use ledgerline_local::{BUCKET, Jars, Ports, Reaper, TempDir, TestCluster};
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const GENERATE: &str = "generate --wallets 100 --entries 5000 --into-config ledgerline.toml";

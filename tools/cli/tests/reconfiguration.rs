@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, Verdict, block_on};
 use ledgerline_config::Config;
-use ledgerline_local::{TempDir, Ports};
+use ledgerline_local::{Ports, TempDir};
 use serde_json::Value;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";

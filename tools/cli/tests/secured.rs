@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use ledgerline_local::{TempDir, Ports};
+use ledgerline_local::{Ports, TempDir};
 use reqwest::Method;
 use reqwest::blocking::Client;
 

@@ -39,6 +39,9 @@ struct Arguments {
     /// Reconfigures the ledger more often, and changes its lanes and which partitions each has.
     #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
     change_lanes: bool,
+    /// Scales the nodes' limits down, so that they reach slices, spills and backpressure.
+    #[arg(long)]
+    small_limits: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

@@ -77,6 +77,21 @@ fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
 }
 
 #[test]
+fn every_promise_holds_for_real_nodes_in_slices_and_spills_and_under_backpressure() {
+    let text = simulate(&["0..100", "--small-limits"]);
+    let rare_paths = [
+        "backpressure for a checkpoint",
+        "backpressure for the publisher",
+        "epochs in slices",
+        "epochs without a plan",
+        "generations flushed",
+        "kept payloads spilled",
+        "pieces spilled",
+    ];
+    expect_paths(&text, &rare_paths, 10);
+}
+
+#[test]
 fn an_application_that_is_not_deterministic_stops_every_real_node() {
     simulate(&["0..100", "--flawed"]);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_security::TestFiles;
 
-use crate::{TempDir, Brakes, Resource, Slowness, acls, bring_up, find};
+use crate::{Brakes, Resource, Slowness, TempDir, acls, bring_up, find};
 use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Size};
 
 /// Long enough for many tests to share two cores.

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io, thread};
 
 /// Like [`tempfile::TempDir`], but a test that fails keeps the logs and settings in it, and says where.
+#[derive(Debug)]
 pub struct TempDir(tempfile::TempDir);
 
 impl TempDir {

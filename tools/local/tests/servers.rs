@@ -9,9 +9,9 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{TempDir, 
-    BUCKET, Jars, Lifetime, Ports, Reaper, Server, Servers, Service, Size, TestCluster, bring_up,
-    find, log_tail, mend_kafka,
+use ledgerline_local::{
+    BUCKET, Jars, Lifetime, Ports, Reaper, Server, Servers, Service, Size, TempDir, TestCluster,
+    bring_up, find, log_tail, mend_kafka,
 };
 use ledgerline_security::TestFiles;
 

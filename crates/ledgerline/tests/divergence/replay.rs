@@ -6,7 +6,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use ledgerline::{Event, Keys, Rejection, Transaction};
-use ledgerline_local::{TempDir, Ports, Reaper, Service, TestLedger, shut_down};
+use ledgerline_local::{Ports, Reaper, Service, TempDir, TestLedger, shut_down};
 use serde::Deserialize;
 use serde_json::{Value, json};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::Config;
-use ledgerline_local::{TempDir, Ports};
+use ledgerline_local::{Ports, TempDir};
 use serde_json::{Value, json};
 
 use crate::{HEALTHY, PATIENCE, alert_in, assert_holds, eventually, failing, waiting_for};

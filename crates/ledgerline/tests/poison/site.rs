@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::thread::{self, JoinHandle};
 
-use ledgerline_local::{TempDir, Ports, Reaper, sorted_rows};
+use ledgerline_local::{Ports, Reaper, TempDir, sorted_rows};
 use serde_json::Value;
 
 use crate::{HEALTHY, PATIENCE, TIME_LIMIT, alert_in, checkpoint_only_on_request, eventually};

@@ -268,6 +268,7 @@ impl Uploader {
         let delta = Arc::new(background::run("sort", sort).await);
         if !delta.is_empty() {
             store(&self.writer, &delta, Stamp::UNCONFIRMED).await?;
+            tracing::debug!("flushed rows ahead of their checkpoint");
             self.flushed.push(delta);
         }
         self.inputs.send(Input::Flushed);

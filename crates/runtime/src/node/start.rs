@@ -126,6 +126,9 @@ impl Node {
             filter: state_store.key_filter(),
             issuer,
         };
+        if let Some(scaled_down) = self.config.tuning.scaled_down {
+            setup.layout.limits = scaled_down.limits;
+        }
         if self.only_replays {
             setup.settings.source_buffer_bytes = 0;
         }
@@ -160,6 +163,7 @@ impl Node {
 
     fn budget(&self, role: &Role) -> Budget {
         Budget::new(self.config.memory_bytes(), role.application, &role.identity.layout)
+            .scaled_down(self.config.tuning.scaled_down)
     }
 
     async fn start_log(

@@ -7,6 +7,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_checkpoints::{Proposal, SortedPart, Verdict};
+use ledgerline_engine::Part;
+use ledgerline_protocol::ShardId;
 use ledgerline_runtime::checkpoint::restore;
 use tempfile::tempdir;
 
@@ -28,6 +31,30 @@ async fn a_disk_of_any_age_reaches_the_newest_checkpoint_also_while_it_is_open()
             check_holds(state_store, epoch);
         }
     }
+}
+
+/// A node learns its configuration, and the ledger may move on before the node restores.
+#[tokio::test]
+async fn a_restore_takes_no_checkpoint_of_a_later_configuration() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    let (state_store, checkpoint_store) = (ledger.store("own"), &ledger.checkpoint_store);
+    ledger.upload([1]).await;
+    assert_eq!(ledger.restore(&state_store).await, 1);
+
+    let tables = ["first", "second", "third"].map(String::from).into();
+    let (expiring, starts, replacements) = Default::default();
+    let next = Proposal { identity: identity(2), tables, expiring, starts, replacements };
+    let next = checkpoint_store.propose(0, next).await.unwrap().configuration();
+    checkpoint_store.decide(next, Verdict::Approved).await.unwrap();
+    let last = Part { ends_configuration: true, ..ledger.part(2, &changes_at(2)) };
+    checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&last, 1)).await.unwrap();
+
+    assert_eq!(restore(&state_store, checkpoint_store, 0).await.unwrap(), None);
+    check_holds(&state_store, 1);
+    let reached = restore(&state_store, checkpoint_store, next).await.unwrap();
+    assert_eq!(reached.unwrap().epoch.0, 2);
+    check_holds(&state_store, 2);
 }
 
 #[tokio::test]

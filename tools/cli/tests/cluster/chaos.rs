@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use ledgerline_config::Config;
-use ledgerline_local::{TempDir, Ports, TestLedger, find};
+use ledgerline_local::{Ports, TempDir, TestLedger, find};
 use ledgerline_trials::chaos::{Shape, Trial};
 use ledgerline_trials::load::{Accounts, Load};
 

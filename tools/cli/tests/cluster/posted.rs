@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{TempDir, Service, TestCluster, TestLedger, TestNode, find};
+use ledgerline_local::{Service, TempDir, TestCluster, TestLedger, TestNode, find};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::{Header, Headers, OwnedHeaders, OwnedMessage};
 use rdkafka::producer::BaseRecord;

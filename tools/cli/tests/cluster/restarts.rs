@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ledgerline_local::{TempDir, Service, TestLedger};
+use ledgerline_local::{Service, TempDir, TestLedger};
 use ledgerline_trials::load::{Accounts, Generator, Load, fresh_seed};
 use rdkafka::producer::Producer as _;
 

@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ledgerline_local::Resource::{Cluster, Groups, Topics};
-use ledgerline_local::{TempDir, Jars, LIMITED_USER, Ports, Reaper, Slowness, TestCluster};
+use ledgerline_local::{Jars, LIMITED_USER, Ports, Reaper, Slowness, TempDir, TestCluster};
 use ledgerline_security::TestFiles;
 use serde_json::Value;
 

@@ -7,11 +7,11 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use ledgerline_local::TempDir;
 use reqwest::StatusCode;
 use reqwest::blocking::Body;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use ledgerline_local::TempDir;
 
 /// Only a failing test waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{TempDir, Ports, Reaper};
+use ledgerline_local::{Ports, Reaper, TempDir};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);

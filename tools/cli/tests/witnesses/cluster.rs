@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_checkpoints::{CheckpointStore, Deposition, block_on};
 use ledgerline_config::Config;
-use ledgerline_local::{TempDir, Ports, Process, Reaper};
+use ledgerline_local::{Ports, Process, Reaper, TempDir};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use serde_json::Value;
 

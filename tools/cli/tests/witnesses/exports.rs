@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use ledgerline_local::{TempDir, Process};
+use ledgerline_local::{Process, TempDir};
 
 use crate::cluster::Cluster;
 use crate::{CONFIG, LOGS, NODES, assert_says, epoch_of, eventually};

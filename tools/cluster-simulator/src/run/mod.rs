@@ -18,7 +18,6 @@ mod witness;
 use std::cell::RefCell;
 use std::time::Duration;
 
-use ledgerline_protocol::Limits;
 use ledgerline_simulated_os as os;
 use ledgerline_simulator::shared::{Dice, History, Key, Model, Row, millis};
 use ledgerline_simulator::{Failure, Promise};
@@ -67,7 +66,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
     let _ = rlimit::increase_nofile_limit(1 << 20);
     let _ = Resource::CPU.set(MOST_CPU_SECONDS, MOST_CPU_SECONDS);
     os::run(seed, machines::MOST_MACHINES, move || {
-        let witness = Witness::start(prints_trace);
+        let witness = Witness::start(prints_trace, arguments.small_limits);
         witness.watch_process("world");
         let scenario: &Scenario = Box::leak(Box::new(Scenario::from_seed(seed, &arguments)));
         witness.say(format_args!("{scenario:#?}"));
@@ -106,7 +105,7 @@ impl World {
     }
 
     fn starting_model(&self) -> Model {
-        Model::new(self.scenario.version(1), &self.starting_rows, Limits::default())
+        Model::new(self.scenario.version(1), &self.starting_rows, self.scenario.limits())
     }
 
     fn note(&self, what: &'static str) {

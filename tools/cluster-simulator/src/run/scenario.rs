@@ -1,16 +1,20 @@
 //! All that a seed decides before a run starts.
 //!
 //! Each run has only some kinds of fault. With all at once, runs would spend their time stalled in
-//! the same way. Nodes are set up only by what a configuration file can say.
+//! the same way. Nodes are set up only by what a configuration file can say, unless their limits
+//! are scaled down.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_config::Tuning;
+use ledgerline_config::{ScaledDown, Tuning};
+use ledgerline_protocol::Limits;
 use ledgerline_simulated_os::Weather;
 use ledgerline_simulator::Flaw;
-use ledgerline_simulator::shared::{Dice, Key, Row, Workload, build_upgrading, millis};
+use ledgerline_simulator::shared::{
+    Dice, Key, Row, Workload, build_upgrading, draw_small_limits, millis,
+};
 
 use super::faults::Fault;
 use crate::Arguments;
@@ -80,6 +84,32 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
+        let mut scenario = Scenario::draw(seed, arguments);
+        if arguments.small_limits {
+            scenario.scale_down(&mut Dice::new(seed.rotate_left(32)));
+        }
+        scenario
+    }
+
+    /// Nodes share the engine's limits, and may differ in their memory.
+    fn scale_down(&mut self, dice: &mut Dice) {
+        let limits = draw_small_limits(dice);
+        for tuning in &mut self.tunings {
+            tuning.scaled_down = Some(ScaledDown {
+                limits,
+                unsaved_bytes: dice.pick(&[4_000, 40_000, 400_000]),
+                spill_bytes: dice.pick(&[100, 2_000]),
+                kept_bytes: dice.pick(&[4_000, 100_000]),
+                backlog_bytes: dice.pick(&[2_000, 100_000]),
+            });
+        }
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.tunings[0].scaled_down.map_or_else(Limits::default, |it| it.limits)
+    }
+
+    fn draw(seed: u64, arguments: &Arguments) -> Scenario {
         let Arguments { without_faults, flawed, liveness, change_lanes, .. } = *arguments;
         let dice = &mut Dice::new(!seed);
         let log_servers = dice.pick(&[0, 1, 1, 1, 3, 3, 3, 3]);

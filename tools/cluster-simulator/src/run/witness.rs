@@ -20,7 +20,7 @@ use crate::seeds::{REPORT_FILE, Report};
 const EPOCH_FIELD: &str = "trace";
 const LINE_CHARACTERS: usize = 400;
 /// Lines of the log that show a rare path being taken, and the name that each is counted under.
-const RARE_PATHS: [(&str, &str); 28] = [
+const RARE_PATHS: &[(&str, &str)] = &[
     ("a table becomes resident", "tables made resident"),
     ("a resident table was evicted", "resident tables evicted"),
     ("forgetting rows from after", "rows from after a checkpoint"),
@@ -49,10 +49,22 @@ const RARE_PATHS: [(&str, &str); 28] = [
     ("this copy is damaged", "log copies damaged"),
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),
+    ("spilling to a file", "pieces spilled"),
+    ("kept payloads went to the disk", "kept payloads spilled"),
+    ("flushed rows ahead", "generations flushed"),
+    ("not taking results fast enough", "backpressure for the publisher"),
+];
+/// What an epoch's line says unless it took a rare path, and the name that this is counted under.
+const USUAL_EPOCH: [(&str, &str); 3] = [
+    ("later_slices: 0,", "epochs in slices"),
+    ("unplanned: false", "epochs without a plan"),
+    ("held_back: 0ns", "backpressure for a checkpoint"),
 ];
 
 pub struct Witness {
     prints_trace: bool,
+    /// Whether it reads each epoch's whole line, which takes a while.
+    studies_epochs: bool,
     seen: Mutex<Seen>,
 }
 
@@ -65,8 +77,8 @@ struct Seen {
 }
 
 impl Witness {
-    pub fn start(prints_trace: bool) -> &'static Witness {
-        Box::leak(Box::new(Witness { prints_trace, seen: Mutex::default() }))
+    pub fn start(prints_trace: bool, studies_epochs: bool) -> &'static Witness {
+        Box::leak(Box::new(Witness { prints_trace, studies_epochs, seen: Mutex::default() }))
     }
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
@@ -135,6 +147,7 @@ struct Listener {
 struct Line {
     text: String,
     is_epoch: bool,
+    epoch_characters: usize,
 }
 
 impl Visit for Line {
@@ -151,7 +164,7 @@ impl Visit for Line {
 impl Write for Line {
     fn write_str(&mut self, more: &str) -> fmt::Result {
         self.text.push_str(more);
-        let most = if self.is_epoch { 80 } else { LINE_CHARACTERS };
+        let most = if self.is_epoch { self.epoch_characters } else { LINE_CHARACTERS };
         if self.text.len() < most { Ok(()) } else { Err(fmt::Error) }
     }
 }
@@ -164,9 +177,11 @@ impl Subscriber for Listener {
     }
 
     fn event(&self, event: &Event) {
-        let (mut line, Listener { witness, name }) = (Line::default(), self);
+        let Listener { witness, name } = self;
+        let epoch_characters = if witness.studies_epochs { usize::MAX } else { 80 };
+        let mut line = Line { epoch_characters, ..Line::default() };
         event.record(&mut line);
-        let Line { text, is_epoch } = line;
+        let Line { text, is_epoch, .. } = line;
         if is_epoch {
             let mut numbers = text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
             let [epoch, time] = [(); 2].map(|()| numbers.next().expect("it names both"));
@@ -174,6 +189,10 @@ impl Subscriber for Listener {
             seen.epochs.push((Epoch(epoch), LedgerTime(time), os::now()));
             seen.newest_epoch = seen.newest_epoch.max(Epoch(epoch));
             drop(seen);
+            let paths = USUAL_EPOCH
+                .iter()
+                .filter(|(words, _)| witness.studies_epochs && !text.contains(words));
+            paths.for_each(|(_, what)| witness.note(what));
             return witness.say(format_args!("{name}: did epoch {epoch}"));
         }
         let paths = RARE_PATHS.iter().filter(|(words, _)| text.contains(words));

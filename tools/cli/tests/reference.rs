@@ -138,7 +138,7 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
     let (wrapper, name) = unwrap_type(&field.ty);
     let (kind, zero) = match name.as_str() {
         _ if !fields_of(&name, items).is_empty() => return None,
-        _ if serde_options(&field.attrs).starts_with("skip ,") => return None,
+        _ if serde_options(&field.attrs).split(" ,").any(|it| it == "skip") => return None,
         "String" | "Mechanism" => ("text", "empty"),
         "PathBuf" => ("path", "empty"),
         "SecretSource" => ("secret", "unset"),

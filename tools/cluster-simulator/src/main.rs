@@ -42,6 +42,9 @@ struct Arguments {
     /// Scales the nodes' limits down, so that they reach slices, spills and backpressure.
     #[arg(long)]
     small_limits: bool,
+    /// Puts the machines in three zones, which the storm cuts off and crashes. One is then done without.
+    #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
+    zones: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

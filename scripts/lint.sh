@@ -3,8 +3,8 @@
 # It installs ruff and mypy into a cache folder. scripts/setup.sh installs shellcheck.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-packages=(ruff==0.17.9 mypy==2.5.0)
-tools=${XDG_CACHE_HOME:-$HOME/.cache}/ledgerline/lint-$(cksum <<<"${packages[*]}" | cut -d' ' -f1)
+packages=scripts/lint-requirements.txt
+tools=${XDG_CACHE_HOME:-$HOME/.cache}/ledgerline/lint-$(cksum <$packages | cut -d' ' -f1)
 
 scripts/setup.sh
 mkdir -p "$(dirname "$tools")"
@@ -12,8 +12,8 @@ mkdir -p "$(dirname "$tools")"
   # Another check may be installing them just now.
   flock 9
   [[ ! -e $tools/installed ]] || exit 0
-  "${PYTHON:-/usr/bin/python3}" -m venv --clear "$tools"
-  "$tools/bin/pip" install --quiet --disable-pip-version-check "${packages[@]}"
+  rm -rf "$tools"
+  scripts/python-environment.sh "$tools" $packages
   touch "$tools/installed"
 ) 9>"$tools.lock"
 

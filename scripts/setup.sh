@@ -32,7 +32,6 @@ if [ "${1:-}" != --build-only ]; then
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)
   command -v shellcheck >/dev/null || missing+=(shellcheck)
-  "${PYTHON:-/usr/bin/python3}" -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
 

@@ -99,7 +99,7 @@ impl Scenario {
         for tuning in &mut self.tunings {
             tuning.scaled_down = Some(ScaledDown {
                 limits,
-                unsaved_bytes: dice.pick(&[4_000, 40_000, 400_000]),
+                unsaved_bytes: dice.pick(&[1_000, 4_000, 40_000, 400_000]),
                 spill_bytes: dice.pick(&[100, 2_000]),
                 kept_bytes: dice.pick(&[4_000, 100_000]),
                 backlog_bytes: dice.pick(&[2_000, 100_000]),

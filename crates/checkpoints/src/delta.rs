@@ -10,7 +10,7 @@ use std::iter::from_fn;
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
 use ledgerline_engine::{Changes, Spill};
-use ledgerline_protocol::spilled;
+use ledgerline_protocol::Spillable;
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
@@ -25,7 +25,7 @@ const RUN_BYTES: usize = 24 << 20;
 /// The rows that one shard changed between two checkpoints, in key order.
 pub struct Delta {
     /// Encoded rows by table, in consecutive pieces.
-    tables: Vec<Vec<Bytes>>,
+    tables: Vec<Vec<Spillable>>,
     rows: usize,
     digest: u64,
     /// Where the pieces are, if they were too large for memory.
@@ -45,11 +45,11 @@ impl Delta {
         ranges: impl IntoIterator<Item = R, IntoIter: Send>,
         threads: usize,
     ) -> Self {
-        let all = Mutex::new((Vec::<Bytes>::new(), 0));
+        let all = Mutex::new((Vec::<Spillable>::new(), 0));
         let Ok(()) = background::share(threads, ranges, |changes| {
             let (buckets, count) = sort(changes);
             let (all, rows) = &mut *all.lock();
-            all.resize(all.len().max(buckets.len()), Bytes::new());
+            all.resize(all.len().max(buckets.len()), Spillable::default());
             for (place, bucket) in all.iter_mut().zip(buckets).filter(|it| !it.1.is_empty()) {
                 assert!(place.is_empty(), "a slot is in one range");
                 *place = bucket.into();
@@ -58,7 +58,7 @@ impl Delta {
             Ok::<(), Infallible>(())
         });
         let ((buckets, rows), mut hasher) = (all.into_inner(), Xxh3::new());
-        buckets.iter().for_each(|bucket| hasher.update(bucket));
+        buckets.iter().for_each(|bucket| bucket.read(|rows| hasher.update(rows)));
         let tables = buckets.chunks(SLOTS.into()).map(Vec::from).collect();
         Self { tables, rows, digest: hasher.digest(), spill: Spill::default() }
     }
@@ -136,10 +136,10 @@ impl Delta {
     }
 
     /// The rows in some of its pieces.
-    pub fn rows_in<'a>(&'a self, pieces: &'a [Bytes]) -> impl Iterator<Item = Row<'a>> {
+    pub fn rows_in<'a>(&'a self, pieces: &'a [Spillable]) -> impl Iterator<Item = Row<'a>> {
         pieces.iter().flat_map(|piece| {
             self.spill.note_reading(piece.len());
-            spilled::checking(piece, rows_in(piece))
+            piece.items(rows_in)
         })
     }
 
@@ -150,9 +150,9 @@ impl Delta {
         table: TableId,
         most: usize,
         least_bytes: usize,
-    ) -> impl Iterator<Item = &[Bytes]> {
+    ) -> impl Iterator<Item = &[Spillable]> {
         let pieces = self.tables.get(usize::from(table.0)).map_or(&[][..], Vec::as_slice);
-        let bytes: usize = pieces.iter().map(Bytes::len).sum();
+        let bytes: usize = pieces.iter().map(Spillable::len).sum();
         let shares = (bytes / least_bytes).min(most).max(1);
         pieces.chunks(pieces.len().div_ceil(shares).max(1))
     }

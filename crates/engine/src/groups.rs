@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::Malformed;
-use ledgerline_protocol::{Epoch, LaneId, Name, Step};
+use ledgerline_protocol::{Epoch, LaneId, Name, Spillable, Step};
 
 use crate::context::Urgency;
 use crate::exchange::Gather;
@@ -117,11 +117,13 @@ impl Groups {
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
             shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                planner::plan(setup, epoch, &declarations).map(Product::Planned)
+                let planned =
+                    Spillable::read_all(&declarations, |all| planner::plan(setup, epoch, all));
+                planned.map(Product::Planned)
             });
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
-            let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
+            let mut plan = Plan::decode(&bodies[0].open(), &shard.context.setup)?;
             placed_keys::check(&shard.context.setup, &plan.placed_keys)?;
             if plan.boundary == Boundary::Configuration {
                 shard.context.last = Some(epoch);

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_protocol::receipt::Round;
-use ledgerline_protocol::{Epoch, Layout, Name, NodeId, Payload, Settings};
+use ledgerline_protocol::{Epoch, Layout, Name, NodeId, Payload, Settings, Spillable};
 
 use crate::{KeyFilter, Spill, Threads};
 
@@ -59,7 +58,7 @@ impl Issuer {
 impl Setup {
     /// Spills a body that one huge transaction has made far larger than a slice. A node may have to
     /// hold one for each executor at once.
-    pub(crate) fn spill_if_huge(&self, body: impl Into<Bytes>) -> Bytes {
+    pub(crate) fn spill_if_huge(&self, body: impl Into<Spillable>) -> Spillable {
         let body = body.into();
         if body.len() > 2 * self.layout.limits.slice_bytes { self.spill.keep(body) } else { body }
     }

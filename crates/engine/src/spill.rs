@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_protocol::Spillable;
 
 /// Where a shell keeps bytes outside memory.
 pub trait SpillStore: Send + Sync {
@@ -31,19 +32,15 @@ impl Spill {
         Spill(Some(store))
     }
 
-    /// Returns the same bytes, which may now be backed by a file. Their readers must
-    /// [check](ledgerline_protocol::spilled::check) them.
-    pub fn keep(&self, bytes: impl Into<Bytes>) -> Bytes {
+    /// Returns the same bytes, which may now be backed by a file.
+    pub fn keep(&self, bytes: impl Into<Spillable>) -> Spillable {
         let bytes = bytes.into();
-        match &self.0 {
-            Some(store) if !bytes.is_empty() => {
-                // They may be spilled already, and a copy must not get checksums of their damage.
-                let kept = store.clone().keep(bytes.clone());
-                ledgerline_protocol::spilled::check(&bytes);
-                kept
-            }
-            _ => bytes,
-        }
+        let Some(store) = self.0.clone().filter(|_| !bytes.is_empty()) else { return bytes };
+        // They may be spilled already, and a copy must not get checksums of their damage.
+        let opened = bytes.open();
+        let kept = store.keep(Bytes::clone(&opened));
+        opened.check_again();
+        kept.into()
     }
 
     /// Whoever goes quickly through many kept bytes says so, piece by piece.

@@ -20,7 +20,7 @@ pub(super) async fn read(
     let message = Message::decode(&bytes).context("a message makes no sense")?;
     let body_bytes = match &message {
         Message::Payload(payload) => {
-            ensure!(xxh3_64(&payload.body) == payload.digest, "{} is damaged", payload.name);
+            ensure!(payload.body.read(xxh3_64) == payload.digest, "{} is damaged", payload.name);
             payload.body.len()
         }
         _ => 0,

@@ -53,7 +53,7 @@ impl Spill {
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &*file);
         let mut places = Vec::with_capacity(all.len());
         for payload in all {
-            writer.write_all(&payload.body)?;
+            payload.body.read(|body| writer.write_all(body))?;
             let bytes = payload.body.len() as u64;
             places.push(Spilled { file: file.clone(), offset, digest: payload.digest, bytes });
             offset += bytes;

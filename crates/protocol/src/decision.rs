@@ -36,7 +36,7 @@ pub enum Decision {
 }
 
 /// A decision on its way into the order log. Its ticket gets an empty reply once it is durable.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// Where the confirmation goes.
     pub ticket: Ticket,

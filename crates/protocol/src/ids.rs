@@ -109,7 +109,7 @@ impl Partition {
 }
 
 /// Travels with a posted request or a read, so that its answer finds the node where a client waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket {
     /// The node that gets the reply.
     pub node: NodeId,

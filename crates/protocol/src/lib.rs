@@ -47,4 +47,5 @@ pub use replacement::{Replacement, StreamTopic};
 pub use results::Results;
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
+pub use spilled::Spillable;
 pub use trail::Trail;

@@ -80,7 +80,7 @@ pub struct Marks {
 }
 
 /// How far a replica has seen a partition published.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     /// The partition.
     pub partition: Partition,
@@ -89,19 +89,4 @@ pub struct Published {
     pub count: u64,
     /// The proof, which saves a sibling from reading the partition up to there.
     pub mark: Mark,
-}
-
-impl Published {
-    /// Appends its encoding to `out`.
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_partition(self.partition);
-        out.put_number(self.count);
-        self.mark.write(out);
-    }
-
-    /// Decodes one from the front of `reader`.
-    pub fn read(reader: &mut Reader) -> Result<Published, Malformed> {
-        let (partition, count) = (reader.partition()?, reader.number()?);
-        Ok(Published { partition, count, mark: Mark::read(reader)? })
-    }
 }

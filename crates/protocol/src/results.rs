@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, Partition, spilled};
+use crate::{Epoch, Partition, Spillable};
 
 /// How a posted event's record, `{"event":TEXT,"result":{...}}`, begins.
 pub const EVENT: &[u8] = br#"{"event":"#;
@@ -25,7 +25,7 @@ pub struct Results {
     /// How many results there are.
     pub count: u32,
     /// Each result's key and value, as [`Results::iter`] reads them.
-    pub records: Bytes,
+    pub records: Spillable,
 }
 
 impl Results {
@@ -57,9 +57,10 @@ impl Results {
 
     /// Each result's key, which is its event's id, and its JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
-        let mut reader = Reader(&self.records);
-        let next = move || Some((reader.optional().ok()?, reader.bytes().ok()?));
-        spilled::checking(&self.records, std::iter::from_fn(next))
+        self.records.items(|records| {
+            let mut reader = Reader(records);
+            std::iter::from_fn(move || Some((reader.optional().ok()?, reader.bytes().ok()?)))
+        })
     }
 
     /// Appends those of the posted events' results with these numbers that it holds, as a client
@@ -88,8 +89,7 @@ impl Results {
         head.put_count(pieces.iter().map(Results::bytes).sum());
         each(&head);
         for piece in pieces {
-            each(&piece.records);
-            spilled::check(&piece.records);
+            piece.records.read(&mut each);
         }
     }
 
@@ -103,7 +103,7 @@ impl Results {
                 epoch: Epoch(reader.number()?),
                 first: reader.number::<i64>()? as u64,
                 count: reader.number()?,
-                records: bytes.slice_ref(reader.bytes()?),
+                records: bytes.slice_ref(reader.bytes()?).into(),
             };
             if results.iter().count() != results.count as usize {
                 return Err(Malformed("it holds another number of results than it says"));

@@ -1,16 +1,141 @@
-//! Checking bytes that a node may have spilled to its disk.
+//! Bytes that a node may have spilled to its disk.
 //!
-//! Spilled bytes are a mapped file. They look like any others, and are sliced and passed on as
-//! such, but every read of them may come from the disk again. So whoever reads bytes that may be
-//! spilled calls [`check`], and a reader that takes long calls it again before it lets out what it
-//! has made of them. The address tells whether they are spilled. While nothing is, a check is one load.
+//! Spilled bytes are a mapped file, so every read of them may come from the disk again. They
+//! therefore travel as a [`Spillable`], which lets nobody read them unchecked. The address tells
+//! whether they are spilled. While nothing is, a check is one load.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Bytes that may be spilled. Reading damaged ones stops the node, and panics. So they must not be
+/// read from within the application, where a panic would reject an event.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Spillable(Bytes);
+
+impl Spillable {
+    /// How many there are.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A part of them, which is no copy.
+    pub fn slice(&self, range: Range<usize>) -> Spillable {
+        Spillable(self.0.slice(range))
+    }
+
+    /// Checks them before `read` runs, and again before what it has made of them gets out.
+    #[inline]
+    pub fn read<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {
+        let made = read(check(&self.0));
+        check(&self.0);
+        made
+    }
+
+    /// As [`read`](Self::read), for several at once.
+    pub fn read_all<'a, T>(
+        all: impl IntoIterator<Item = &'a Spillable>,
+        read: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        let all = Vec::from_iter(all.into_iter().map(|it| check(&it.0)));
+        let made = read(&all);
+        all.into_iter().for_each(|bytes| _ = check(bytes));
+        made
+    }
+
+    /// Checks them before the first of the items that are read from them, and after the last.
+    pub fn items<'a, I>(&'a self, items: impl FnOnce(&'a [u8]) -> I) -> Checking<'a, I> {
+        Checking { bytes: &self.0, items: items(check(&self.0)) }
+    }
+
+    /// Checks only a small part, which must be used at once.
+    #[inline]
+    pub fn part(&self, range: Range<usize>) -> &[u8] {
+        check(&self.0[range])
+    }
+
+    /// For a reader that may keep them for long: a checked copy if they are spilled, and else themselves.
+    pub fn into_memory(self) -> Bytes {
+        if FILE_COUNT.load(Ordering::Acquire) == 0 || find(&self.0).is_none() {
+            return self.0;
+        }
+        self.read(Bytes::copy_from_slice)
+    }
+
+    /// Checks them once, for work that no closure can span, such as that of several threads.
+    pub fn open(&self) -> Opened {
+        check(&self.0);
+        Opened(self.0.clone())
+    }
+
+    /// While `decode` reads `message`, a `Spillable` that it finds is a slice of that, and no copy.
+    pub(crate) fn slicing<T>(message: &Bytes, decode: impl FnOnce() -> T) -> T {
+        MESSAGE.set(Some(message.clone()));
+        let decoded = decode();
+        MESSAGE.take();
+        decoded
+    }
+}
+
+// serde has no way to hand a field the buffer that it is read from.
+thread_local!(static MESSAGE: RefCell<Option<Bytes>> = const { RefCell::new(None) });
+
+impl<T: Into<Bytes>> From<T> for Spillable {
+    fn from(bytes: T) -> Spillable {
+        Spillable(bytes.into())
+    }
+}
+
+impl Serialize for Spillable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.read(|bytes| serializer.serialize_bytes(bytes))
+    }
+}
+
+impl<'a> Deserialize<'a> for Spillable {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Spillable, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        let slice = MESSAGE.with_borrow(|message| Some(message.as_ref()?.slice_ref(bytes)));
+        Ok(Spillable(slice.unwrap_or_else(|| Bytes::copy_from_slice(bytes))))
+    }
+}
+
+/// What [`Spillable::open`] returns. Its holder [checks it again](Opened::check_again) when the
+/// work is done.
+#[derive(Clone)]
+pub struct Opened(Bytes);
+
+impl Opened {
+    /// The part of it that `part` is.
+    pub fn slice_ref(&self, part: &[u8]) -> Opened {
+        Opened(self.0.slice_ref(part))
+    }
+
+    /// Returns only if it still reads as it was written.
+    pub fn check_again(&self) {
+        check(&self.0);
+    }
+}
+
+impl Deref for Opened {
+    type Target = Bytes;
+
+    #[inline]
+    fn deref(&self) -> &Bytes {
+        &self.0
+    }
+}
 
 /// A file that is mapped into memory, with the checksums of what was written to it.
 pub trait SpillFile: Send + Sync {
@@ -25,7 +150,7 @@ pub trait SpillFile: Send + Sync {
 static FILES: RwLock<BTreeMap<usize, Arc<dyn SpillFile>>> = RwLock::new(BTreeMap::new());
 static FILE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-/// A file's bytes, which [`check`] knows of until this is dropped.
+/// A file's bytes, which a [`Spillable`] is checked against until this is dropped.
 pub struct Spilled(Arc<dyn SpillFile>);
 
 impl Spilled {
@@ -53,32 +178,15 @@ impl Drop for Spilled {
 }
 
 /// Returns `bytes`, unless they are spilled and damaged. Then it stops the node, and panics.
-///
-/// It must not be called from within the application, where a panic would reject an event.
 #[inline]
-pub fn check(bytes: &[u8]) -> &[u8] {
+fn check(bytes: &[u8]) -> &[u8] {
     if FILE_COUNT.load(Ordering::Acquire) > 0 && !bytes.is_empty() {
         check_if_spilled(bytes);
     }
     bytes
 }
 
-/// The same bytes, for a reader that will not check them: a checked copy, if they are spilled.
-pub fn in_memory(bytes: Bytes) -> Bytes {
-    if FILE_COUNT.load(Ordering::Acquire) == 0 || find(&bytes).is_none() {
-        return bytes;
-    }
-    let copy = Bytes::copy_from_slice(&bytes);
-    check(&bytes);
-    copy
-}
-
-/// Checks `bytes` before the first of the `items` that are read from them, and after the last.
-pub fn checking<I>(bytes: &[u8], items: I) -> Checking<'_, I> {
-    Checking { bytes: check(bytes), items }
-}
-
-/// What [`checking`] returns.
+/// What [`Spillable::items`] returns.
 #[derive(Clone)]
 pub struct Checking<'a, I> {
     bytes: &'a [u8],

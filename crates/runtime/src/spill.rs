@@ -3,7 +3,7 @@
 //! They stay in memory while they fit into a share of it. Beyond that each piece is written to a
 //! file without a name and mapped, so that all its readers still see plain bytes. The system frees
 //! the file with the last of them, or with the process, and a restarted node recomputes it.
-//! The files' checksums stay in memory, and readers [check](ledgerline_protocol::spilled) against them.
+//! The files' checksums stay in memory, and a [`Spillable`](ledgerline_protocol::Spillable) is checked against them.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -208,7 +208,7 @@ mod tests {
     use ledgerline_api::erased::StreamId;
     use ledgerline_checkpoints::Delta;
     use ledgerline_engine::Spill;
-    use ledgerline_protocol::{Epoch, LaneId, Message, Partition, Reply, Results, spilled};
+    use ledgerline_protocol::{Epoch, LaneId, Message, Partition, Reply, Results, Spillable};
 
     use super::*;
 
@@ -247,7 +247,8 @@ mod tests {
         spiller.mapped.lock().push(Weak::new());
         let (mut file, rows) = (tempfile::tempfile().unwrap(), vec![7; 4 * SWEEP_EVERY_BYTES]);
         let kept = Arc::new(spiller).keep_in(&mut file, &rows).unwrap();
-        kept.chunks(60_000).for_each(|row| _ = spilled::check(row));
+        let (rows, starts) = (Spillable::from(kept.clone()), (0..kept.len()).step_by(60_000));
+        starts.for_each(|start| _ = rows.part(start..kept.len().min(start + 60_000)));
 
         let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
         let (_, own) = maps.split_once(&format!("\n{:08x}-", kept.as_ptr().addr())).unwrap();
@@ -280,7 +281,7 @@ mod tests {
     #[test]
     fn a_damaged_reply_is_neither_sent_nor_answered() {
         let make = |spill: &Spill| spill.keep(vec![7; 50_000]).slice(10_000..11_000);
-        assert_damage_stops_the_node(make, |body| _ = spilled::in_memory(body.clone()));
+        assert_damage_stops_the_node(make, |body| _ = body.clone().into_memory());
         assert_damage_stops_the_node(make, |body| {
             Message::Replies(vec![Reply { number: 0, body: body.clone() }]).encode(&mut Vec::new());
         });

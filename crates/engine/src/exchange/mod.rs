@@ -16,8 +16,9 @@ mod waiting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
-use ledgerline_protocol::{Bundle, Epoch, Hop, Layout, Message, Name, NodeId, Payload, Progress};
+use ledgerline_protocol::{
+    Bundle, Epoch, Hop, Layout, Message, Name, NodeId, Payload, Progress, Spillable,
+};
 
 use self::peers::Peers;
 use self::relay::{Grid, Relay};
@@ -69,7 +70,7 @@ enum Content {
     Offered(NodeId, Duration),
     /// It came when there was no room, and is to be asked for as soon as it is needed.
     Dropped,
-    Arrived(Bytes),
+    Arrived(Spillable),
     Used,
 }
 
@@ -115,7 +116,7 @@ impl Exchange {
         &mut self,
         from: NodeId,
         (name, digest): (Name, u64),
-        body: Option<Bytes>,
+        body: Option<Spillable>,
         context: &mut Context,
     ) -> Result<(), Stop> {
         let (sender, receiver) = (name.sender(context.layout()), name.receiver(context.layout()));
@@ -158,7 +159,7 @@ impl Exchange {
         from: NodeId,
         name: Name,
         digest: u64,
-        body: Option<Bytes>,
+        body: Option<Spillable>,
     ) -> Result<(), Stop> {
         let first = Seen { digest, witness: from, content: Content::Missing, was_asked_for: false };
         let seen = self.seen.entry(name).or_insert(first);

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use ledgerline_protocol::{Epoch, Message, Name, NodeId};
+use ledgerline_protocol::{Epoch, Message, Name, NodeId, Spillable};
 
 use super::{Content, Exchange, Seen};
 use crate::context::Context;
@@ -27,7 +26,7 @@ pub(super) struct Wanted {
 /// Waits for several payloads, to be used together.
 pub(crate) struct Gather {
     names: Vec<Name>,
-    bodies: Vec<Bytes>,
+    bodies: Vec<Spillable>,
 }
 
 impl Exchange {
@@ -60,7 +59,7 @@ impl Exchange {
     }
 
     /// Once all the payloads of a gather are here, ends it and returns the bodies in its order.
-    pub fn collect(&mut self, gather: &mut Option<Gather>) -> Option<Vec<Bytes>> {
+    pub fn collect(&mut self, gather: &mut Option<Gather>) -> Option<Vec<Spillable>> {
         let Gather { names, bodies } = gather.as_mut()?;
         for name in &names[bodies.len()..] {
             let Content::Arrived(body) = &self.seen.get(name)?.content else { return None };
@@ -73,7 +72,6 @@ impl Exchange {
                 self.unused_bytes -= body.len();
             }
         }
-        bodies.iter().for_each(|body| _ = ledgerline_protocol::spilled::check(body));
         gather.take().map(|gather| gather.bodies)
     }
 

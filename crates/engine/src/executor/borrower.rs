@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Epoch, ExecutorId, Name, RangeId, Step};
+use ledgerline_protocol::{Epoch, ExecutorId, Name, RangeId, Spillable, Step};
 
 use crate::Stop;
 use crate::context::Urgency;
@@ -65,9 +65,11 @@ impl Borrower {
 
     /// Starts to run if everything is here, and otherwise goes on waiting.
     pub fn advance(mut self, epoch: Epoch, shard: &mut Shard) -> Result<Option<Borrower>, Stop> {
-        let Some(mut bodies) = shard.exchange.collect(&mut self.awaited) else {
+        let Some(bodies) = shard.exchange.collect(&mut self.awaited) else {
             return Ok(Some(self));
         };
+        // `Borrowing::check` checks them again once the slice has run.
+        let mut bodies = Vec::from_iter(bodies.iter().map(Spillable::open));
         let (slices, borrowing) = match self.stage {
             Stage::EventsAndLoans(work) => {
                 let loans = bodies.split_off(work.lanes.len());

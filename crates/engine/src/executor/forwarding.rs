@@ -14,9 +14,9 @@ use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Step};
 
 use crate::Setup;
@@ -129,16 +129,16 @@ impl Redirected {
 }
 
 /// A holder's answer to its lenders' requests: for each new executor, the rows of each owner.
-pub(crate) fn forward(
+pub(crate) fn forward<'a>(
     (epoch, holder): (Epoch, ExecutorId),
     worked: &Worked,
-    requests: impl Iterator<Item = (RangeId, Bytes)>,
+    requests: impl Iterator<Item = (RangeId, &'a [u8])>,
     layout: &Layout,
 ) -> Result<Vec<Payload>, Malformed> {
     let mut bodies: BTreeMap<u16, Vec<u8>> = BTreeMap::new();
     let mut rows = Vec::new();
     for (owner, request) in requests {
-        let (loan, mut request) = (worked.loan_of(owner), Reader(&request));
+        let (loan, mut request) = (worked.loan_of(owner), Reader(request));
         while !request.is_empty() {
             let body = bodies.entry(request.below(layout.executors())?).or_default();
             let mut places = Reader(request.bytes()?);
@@ -157,7 +157,7 @@ pub(crate) fn forward(
 }
 
 /// The executors that forward any rows of these loans.
-pub(crate) fn holders_of(loans: &[Bytes], executors: u16) -> Result<Vec<ExecutorId>, Malformed> {
+pub(crate) fn holders_of(loans: &[Opened], executors: u16) -> Result<Vec<ExecutorId>, Malformed> {
     let mut holders = Vec::new();
     for loan in loans {
         holders.extend(Reader(loan).list(|item| item.below(executors).map(ExecutorId))?);

@@ -1,7 +1,7 @@
 //! An executor's part in [row forwarding](crate::executor::forwarding): once it has run, it waits for
 //! the owners' word on which of its rows the next epoch needs, and forwards those.
 
-use ledgerline_protocol::{Epoch, ExecutorId, Name, RangeId, Step};
+use ledgerline_protocol::{Epoch, ExecutorId, Name, RangeId, Spillable, Step};
 
 use crate::Stop;
 use crate::exchange::Gather;
@@ -40,9 +40,10 @@ impl Holder {
     pub fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Stop> {
         let Some(worked) = &self.worked else { return Ok(false) };
         let Some(requests) = shard.exchange.collect(&mut self.requests) else { return Ok(false) };
-        let requests = self.owners.iter().copied().zip(requests);
-        let forwards =
-            forwarding::forward((epoch, self.executor), worked, requests, shard.context.layout())?;
+        let forwards = Spillable::read_all(&requests, |requests| {
+            let requests = self.owners.iter().copied().zip(requests.iter().copied());
+            forwarding::forward((epoch, self.executor), worked, requests, shard.context.layout())
+        })?;
         forwards.into_iter().try_for_each(|payload| shard.send(payload)).map(|()| true)
     }
 }

@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use ledgerline_api::erased::{Effects, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Limits, RangeId, spilled};
+use ledgerline_protocol::spilled::Opened;
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Limits, RangeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Setup;
@@ -31,28 +31,33 @@ pub(crate) const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
 pub(crate) struct Stretch {
     pub lane: LaneId,
     pub count: u32,
-    pub transactions: Bytes,
+    pub transactions: Opened,
 }
 
 /// The rows that have come for a slice.
 #[derive(Default)]
 pub(crate) struct Borrowing {
     /// A body from each lender.
-    pub loans: Vec<(RangeId, Bytes)>,
+    pub loans: Vec<(RangeId, Opened)>,
     /// What executors of the epoch before have forwarded.
-    pub forwards: BTreeMap<ExecutorId, Bytes>,
+    pub forwards: BTreeMap<ExecutorId, Opened>,
 }
 
 impl Borrowing {
     pub(crate) fn bytes(&self) -> usize {
-        self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values()).map(Bytes::len).sum()
+        self.loans
+            .iter()
+            .map(|(_, loan)| loan)
+            .chain(self.forwards.values())
+            .map(|it| it.len())
+            .sum()
     }
 
     /// Checks, after a slice has run, whatever of its input is spilled.
     pub(crate) fn check(&self, stretches: &[Stretch]) {
         let rows = self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values());
         let events = stretches.iter().map(|stretch| &stretch.transactions);
-        rows.chain(events).for_each(|body| _ = spilled::check(body));
+        rows.chain(events).for_each(Opened::check_again);
     }
 
     pub(crate) fn lenders(&self) -> impl ExactSizeIterator<Item = RangeId> {

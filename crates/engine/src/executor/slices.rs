@@ -12,9 +12,9 @@
 //! the only one. Each step follows from the payloads before it, so all replicas cut the same
 //! slices.
 
-use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Step};
+use ledgerline_protocol::spilled::Opened;
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Spillable, Step};
 
 use crate::Setup;
 use crate::executor::run_loop::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran, Stretch};
@@ -76,19 +76,19 @@ pub(crate) struct Trailer {
 
 impl Trailer {
     /// Cuts it off the end of a body.
-    pub fn take(body: &mut Bytes) -> Result<Trailer, Malformed> {
+    pub fn take(body: &mut Spillable) -> Result<Trailer, Malformed> {
         let at = body.len().checked_sub(16).ok_or(Malformed("outcomes are cut short"))?;
-        let trailer = body.split_off(at);
-        let mut reader = Reader(ledgerline_protocol::spilled::check(&trailer));
+        let mut reader = Reader(body.part(at..body.len()));
         let (writes, bits) = (reader.fixed()?, reader.fixed()?);
+        *body = body.slice(0..at);
         Ok(Trailer { weight: bits >> 1, writes, has_more: bits & 1 == 1 })
     }
 }
 
 impl Slices {
     /// `events` has a body for each of the work's lanes.
-    pub(crate) fn new(epoch: Epoch, work: Work, events: &[Bytes]) -> Result<Slices, Malformed> {
-        let stretch = |(&(lane, count), body): (&(LaneId, u32), &Bytes)| Stretch {
+    pub(crate) fn new(epoch: Epoch, work: Work, events: &[Opened]) -> Result<Slices, Malformed> {
+        let stretch = |(&(lane, count), body): (&(LaneId, u32), &Opened)| Stretch {
             lane,
             count,
             transactions: body.clone(),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{ExecutorId, RangeId};
 
 /// What an executor wants of the rows that it names.
@@ -42,10 +43,10 @@ impl Request {
         out.put_bytes(placed_keys);
     }
 
-    pub fn read(body: &Bytes, reader: &mut Reader) -> Result<Option<Request>, Malformed> {
+    pub fn read(reader: &mut Reader) -> Result<Option<Request>, Malformed> {
         let Some(keys) = reader.optional()? else { return Ok(None) };
         let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
-        let [keys, placed_keys] = [keys, reader.bytes()?].map(|it| body.slice_ref(it));
+        let [keys, placed_keys] = [keys, reader.bytes()?].map(Bytes::copy_from_slice);
         Ok(Some(Request { ask, keys, placed_keys }))
     }
 }
@@ -88,7 +89,7 @@ impl<'a> LoanReader<'a> {
     pub fn new(
         owner: RangeId,
         loan: &'a [u8],
-        forwards: &'a BTreeMap<ExecutorId, Bytes>,
+        forwards: &'a BTreeMap<ExecutorId, Opened>,
     ) -> Result<LoanReader<'a>, Malformed> {
         let mut lent = Reader(loan);
         let forwarded = lent.list(|item| {

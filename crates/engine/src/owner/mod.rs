@@ -12,10 +12,9 @@ pub(crate) mod rows;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::codec::{Malformed, Reader};
-use ledgerline_protocol::{Epoch, Name, Payload, RangeId, Step, spilled};
+use ledgerline_protocol::{Epoch, Name, Payload, RangeId, Spillable, Step};
 
 use crate::Stop;
 use crate::exchange::Gather;
@@ -125,9 +124,7 @@ impl Owner {
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
-        let taken = oldest.take_back(&bodies, shard);
-        bodies.iter().for_each(|body| _ = spilled::check(body));
-        taken?;
+        Spillable::read_all(&bodies, |bodies| oldest.take_back(bodies, shard))?;
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             oldest.stage = if oldest.is_planned { Stage::Fetching } else { Stage::BetweenSlices };
@@ -235,11 +232,11 @@ impl Lending {
     }
 
     /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
-    fn take_back(&mut self, bodies: &[Bytes], shard: &mut Shard) -> Result<(), Stop> {
+    fn take_back(&mut self, bodies: &[&[u8]], shard: &mut Shard) -> Result<(), Stop> {
         let (mut requests, mut returns) = (Vec::new(), Vec::new());
         for (loan, body) in self.loans.iter().zip(bodies) {
             let mut reader = Reader(body);
-            requests.push(Request::read(body, &mut reader)?);
+            requests.push(Request::read(&mut reader)?);
             returns.push((loan.range, &*loan.rows, reader.0));
         }
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;

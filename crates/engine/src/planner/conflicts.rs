@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::Epoch;
@@ -43,8 +42,8 @@ pub(crate) struct Row<'a> {
 
 impl<'a> Conflicts<'a> {
     /// Reads each lane's declaration: a boundary, a time, whether keys are left out, and the keys.
-    pub fn read(declarations: &'a [Bytes], seed: u64) -> Result<Conflicts<'a>, Malformed> {
-        let expected_keys = declarations.iter().map(Bytes::len).sum::<usize>() / 12;
+    pub fn read(declarations: &[&'a [u8]], seed: u64) -> Result<Conflicts<'a>, Malformed> {
+        let expected_keys = declarations.iter().map(|it| it.len()).sum::<usize>() / 12;
         let mut this = Conflicts {
             rows: Vec::with_capacity(expected_keys),
             declared: Vec::with_capacity(expected_keys),

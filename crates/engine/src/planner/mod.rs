@@ -6,7 +6,6 @@ pub(crate) mod placed_keys;
 pub(crate) mod plan;
 pub(crate) mod remainder;
 
-use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put};
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Step};
 
@@ -26,7 +25,7 @@ pub(crate) struct Planned {
 pub(crate) fn plan(
     setup: &Setup,
     epoch: Epoch,
-    declarations: &[Bytes],
+    declarations: &[&[u8]],
 ) -> Result<Planned, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;

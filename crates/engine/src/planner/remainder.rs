@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
-use ledgerline_protocol::{LaneId, RangeId};
+use ledgerline_protocol::{LaneId, RangeId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Setup;
@@ -111,7 +111,10 @@ impl Remainder {
                     || cutting.keys >= KEYS_PER_SLICE;
                 (count, most) = (count + 1, if is_full { 0 } else { most - 1 });
             }
-            let transactions = transactions.into();
+            // The slice runs a copy, which no later check would reach.
+            let copied = &lane.transactions[..lane.transactions.len() - reader.0.len()];
+            lane.transactions.slice_ref(copied).check_again();
+            let transactions = Spillable::from(transactions).open();
             stretches.extend((count > 0).then_some(Stretch { count, transactions, ..*lane }));
         }
         let (uses, placed_keys) =

@@ -3,14 +3,14 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use bytes::Bytes;
 use ledgerline_api::erased::EventPayload;
+use ledgerline_protocol::Spillable;
 use ledgerline_protocol::results::{EVENT, RESULT};
 
 /// Consecutive lines of one piece's answer. A piece has several passages only if its results are large.
 pub(crate) struct Passage {
     pub count: u16,
-    pub text: Bytes,
+    pub text: Spillable,
 }
 
 /// Collects a batch's answers to posted requests.
@@ -55,7 +55,7 @@ impl<'a> Lines<'a> {
     }
 
     /// Ends the passages so far. They share one buffer, which `keep` may move out of memory.
-    pub fn finish(&mut self, keep: impl Fn(Vec<u8>) -> Bytes, out: &mut Vec<Passage>) {
+    pub fn finish(&mut self, keep: impl Fn(Vec<u8>) -> Spillable, out: &mut Vec<Passage>) {
         let (text, mut start) = (keep(std::mem::take(&mut self.text)), 0);
         out.extend(self.passages.drain(..).map(|(count, end)| Passage {
             count,

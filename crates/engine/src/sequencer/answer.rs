@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use ledgerline_api::erased::{Outcome, OutcomeFrame, Status};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::{Epoch, LaneId, NodeId, Reply, Results, Ticket, spilled};
+use ledgerline_protocol::{Epoch, LaneId, NodeId, Reply, Results, Spillable, Ticket};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Setup;
@@ -18,7 +17,7 @@ use crate::sequencer::declare::{Declared, Envelope};
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
 pub(crate) struct Outcomes {
     /// For each executor, its transactions' frames as byte strings, in their order, slice by slice.
-    pub bodies: Vec<Vec<Bytes>>,
+    pub bodies: Vec<Vec<Spillable>>,
     /// For each transaction, the executor that has its outcome.
     pub body_of: Vec<u16>,
     /// The bytes of the events' rows and outcomes.
@@ -48,7 +47,9 @@ pub(crate) fn answer(
     first_results: &[u64],
     outcomes: &Outcomes,
 ) -> Result<Answers, Malformed> {
-    let mut bodies: Vec<_> = outcomes.bodies.iter().map(|all| (Reader(&[]), all.iter())).collect();
+    let opened: Vec<Vec<_>> =
+        outcomes.bodies.iter().map(|all| all.iter().map(Spillable::open).collect()).collect();
+    let mut bodies: Vec<_> = opened.iter().map(|all| (Reader(&[]), all.iter())).collect();
     let mut body_of = outcomes.body_of.iter();
     let mut next_outcome = || {
         let body = body_of.next().and_then(|&body| bodies.get_mut(usize::from(body)));
@@ -56,7 +57,7 @@ pub(crate) fn answer(
         if body.is_empty()
             && let Some(next) = later.next()
         {
-            *body = Reader(spilled::check(next));
+            *body = Reader(next);
         }
         body.bytes()
     };
@@ -105,7 +106,7 @@ pub(crate) fn answer(
             }
             let keep = |bytes: Vec<u8>| match bytes.len() > count as usize * USUAL_OUTCOME_BYTES {
                 true => setup.spill.keep(bytes),
-                false => Bytes::from(bytes),
+                false => bytes.into(),
             };
             lines.finish(keep, &mut answers.posted);
             if publishes || posted.is_some() {
@@ -131,7 +132,7 @@ pub(crate) fn answer(
         }
         answers.reply(ticket, setup.spill_if_huge(body));
     }
-    outcomes.bodies.iter().flatten().for_each(|body| _ = spilled::check(body));
+    opened.iter().flatten().for_each(|body| body.check_again());
     answers.digest = (declared.events() + declared.reads.len() > 0).then_some(digest);
     Ok(answers)
 }
@@ -144,7 +145,7 @@ impl Answers {
         }
     }
 
-    fn reply(&mut self, Ticket { node, number }: Ticket, body: Bytes) {
+    fn reply(&mut self, Ticket { node, number }: Ticket, body: Spillable) {
         self.replies.entry(node).or_default().push(Reply { number, body });
     }
 }

@@ -3,9 +3,8 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
-use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Step};
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Spillable, Step};
 
 use crate::Stop;
 use crate::context::Urgency;
@@ -33,7 +32,7 @@ pub(crate) struct Dispatch {
 /// The outcomes that one executor owes, in one body for each slice that ran any of the batch.
 struct Awaited {
     executor: ExecutorId,
-    bodies: Vec<Bytes>,
+    bodies: Vec<Spillable>,
     next: Option<Gather>,
 }
 

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{
-    Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Reply, StreamTopic, Ticket,
+    Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Reply, Spillable, StreamTopic,
+    Ticket,
 };
 
 use crate::context::Context;
@@ -233,7 +234,10 @@ impl Lane {
     /// Reads on if there is room, and appends if it is time.
     pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
         while let Some((_, ticket)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
-            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
+            context.reply(
+                ticket.node,
+                vec![Reply { number: ticket.number, body: Spillable::default() }],
+            );
         }
         self.sequencer.posts.seals.acknowledge(context);
         // Without room the log goes on unread, and this replica is in no position to append.

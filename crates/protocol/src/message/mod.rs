@@ -11,11 +11,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::wire::{check_count, copied};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::posted::Seal;
 use crate::{
-    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId, Ticket,
+    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId,
+    Spillable, Ticket,
 };
 
 /// One of the hops of an epoch.
@@ -40,7 +42,7 @@ pub enum Step {
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Name {
     /// The epoch.
     pub epoch: Epoch,
@@ -87,26 +89,26 @@ impl fmt::Display for Name {
 }
 
 /// What one shard owes another in one step of an epoch. Cloning is cheap.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
     /// What it is.
     pub name: Name,
     /// The hash of `body`, by which copies are compared.
     pub digest: u64,
     /// The content.
-    pub body: Bytes,
+    pub body: Spillable,
 }
 
 impl Payload {
     /// Names a body and computes its digest.
     pub fn new(name: Name, body: impl Into<Bytes>) -> Payload {
         let body = body.into();
-        Payload { name, digest: xxh3_64(&body), body }
+        Payload { name, digest: xxh3_64(&body), body: body.into() }
     }
 }
 
 /// Several payloads of one epoch, on their way through a relay.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
     /// The epoch.
     pub epoch: Epoch,
@@ -117,7 +119,7 @@ pub struct Bundle {
 }
 
 /// A leg of a bundle's way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hop {
     /// To a relay: deliver these to the shards of your row.
     Spread,
@@ -128,7 +130,7 @@ pub enum Hop {
 }
 
 /// Where a node stands, as it tells its peers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// It has done all its duties up to this epoch.
     pub done: Epoch,
@@ -143,16 +145,16 @@ pub struct Progress {
 }
 
 /// The answer to a ticket.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
     /// The ticket's number.
     pub number: u64,
     /// What [`crate::ReadAnswer::decode`] reads, or nothing for a proposal.
-    pub body: Bytes,
+    pub body: Spillable,
 }
 
 /// Several rows to be read at one point of the serial order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     /// Where the answer goes.
     pub ticket: Ticket,
@@ -213,8 +215,9 @@ impl ReadAnswer {
     }
 }
 
-/// Everything that crosses the mesh.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Everything that crosses the mesh. Its encoding is derived, so any change needs a new version of
+/// the mesh protocol.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// A copy of a payload. The first to arrive is used.
     Payload(Payload),
@@ -257,5 +260,5 @@ pub enum Message {
     /// Replicas disagreed, for this reason: stop.
     Diverged(String),
     /// From one shell to all others. No engine sends or sees it.
-    Bulletin(Bytes),
+    Bulletin(#[serde(with = "copied")] Bytes),
 }

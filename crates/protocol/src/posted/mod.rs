@@ -25,15 +25,16 @@ mod wire;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{MAX_EVENT_BYTES, SLOTS, StreamId};
+use serde::{Deserialize, Serialize};
 
 pub use self::times::agreed_time_ms;
 pub(crate) use self::traces::TRACES_PER_SLOT;
 pub use self::window::{KeyWindow, Retention};
 pub use self::wire::read_lines;
-use crate::{ChunkBuilder, Epoch, Partition, Ticket};
+use crate::{ChunkBuilder, Epoch, Partition, Spillable, Ticket};
 
 /// The hash of a request's `Idempotency-Key`, or a random number if it has none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestKey(pub [u64; 2]);
 
 impl RequestKey {
@@ -44,7 +45,7 @@ impl RequestKey {
 }
 
 /// One copy of a request, without its events.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// Where the answer goes.
     pub ticket: Ticket,
@@ -71,11 +72,12 @@ impl Request {
 }
 
 /// One copy of a request. Cloning is cheap.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Post {
     /// All but the events.
     pub request: Request,
     /// The events in the form that the order log holds, with their line numbers as offsets.
+    #[serde(with = "crate::message::copied")]
     pub records: Bytes,
 }
 
@@ -94,7 +96,7 @@ impl Post {
 }
 
 /// Asks a sequencer what has become of a request, without sending its events again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
     /// The request that it asks about.
     pub request: Request,
@@ -109,7 +111,7 @@ pub struct Inquiry {
 ///
 /// The lane remembers a seal as it does a key. So once it forgets the seal, it refuses the seal's
 /// time, and every copy that a gateway received while the seal's window lasted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// Gets an empty reply once the seal's epoch is done. Any later read is ordered after that.
     pub ticket: Ticket,
@@ -137,7 +139,7 @@ impl Seal {
 }
 
 /// What a sequencer says about a request.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PostReply {
     /// The number of the request's ticket.
     pub number: u64,
@@ -146,7 +148,7 @@ pub struct PostReply {
 }
 
 /// What became of a request, or of some of its lines.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PostOutcome {
     /// These lines have run. A gateway passes on each line once, in order.
     Ran {
@@ -183,10 +185,10 @@ impl PostOutcome {
 }
 
 /// The results of consecutive lines of one request.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LineResults {
     /// Each result as JSON, with a newline after it.
-    Text(Bytes),
+    Text(Spillable),
     /// A complete checkpoint holds them. [`crate::Results::write_lines`] makes the same text of them.
     Stored {
         /// The partition that they belong to.

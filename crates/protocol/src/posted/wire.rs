@@ -1,23 +1,10 @@
-//! Requests, replies and pieces as bytes.
+//! Pieces and seals as the order log holds them, and the checks of what comes over the mesh.
 
-use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 
-use super::{
-    Inquiry, LineResults, Piece, Pieces, Post, PostOutcome, PostReply, Request, RequestKey,
-    Retention, Seal,
-};
-use crate::Epoch;
+use super::{LineResults, Piece, Pieces, Post, PostOutcome, Request, RequestKey, Retention, Seal};
 use crate::codec::{Malformed, Put, Reader};
 use crate::source::Record;
-
-const TEXT: u8 = 0;
-const STORED: u8 = 1;
-const KEY_REUSED: u8 = 2;
-const EXPIRED: u8 = 3;
-const BUSY: u8 = 4;
-const WANTED: u8 = 5;
-const STALE: u8 = 6;
 
 impl RequestKey {
     /// Appends its encoding to `out`.
@@ -34,10 +21,14 @@ impl RequestKey {
 /// Reads a first line and a count of lines.
 pub fn read_lines(reader: &mut Reader) -> Result<(u16, u16), Malformed> {
     let (first_line, count): (u16, u16) = (reader.number()?, reader.number()?);
+    check_lines(first_line, count).map(|()| (first_line, count))
+}
+
+fn check_lines(first_line: u16, count: u16) -> Result<(), Malformed> {
     if count == 0 || usize::from(first_line) + usize::from(count) > Request::MAX_LINES {
         return Err(Malformed("a request has no lines, or too many"));
     }
-    Ok((first_line, count))
+    Ok(())
 }
 
 impl Piece {
@@ -106,104 +97,27 @@ impl Seal {
 }
 
 impl Request {
-    fn write(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.ticket.to_bytes());
-        out.put_number(self.after.0);
-        Piece::whole(self).write(out);
-    }
-
-    fn read(reader: &mut Reader) -> Result<Request, Malformed> {
-        let (ticket, after) = (reader.ticket()?, Epoch(reader.number()?));
-        let Piece { key, is_keyed, fingerprint, stream, sent_ms, count, .. } = Piece::read(reader)?;
-        Ok(Request { ticket, key, is_keyed, fingerprint, stream, lines: count, sent_ms, after })
+    pub(crate) fn check(&self) -> Result<(), Malformed> {
+        check_lines(0, self.lines)
     }
 }
 
 impl Post {
-    /// Appends its encoding to `out`.
-    pub fn write(&self, out: &mut Vec<u8>) {
-        self.request.write(out);
-        out.put_bytes(&self.records);
-    }
-
-    /// Checks every record, as whatever enters the order log is replayed. The events are copied,
-    /// so that a request that waits keeps no more memory alive than it is charged for.
-    pub fn read(reader: &mut Reader) -> Result<Post, Malformed> {
-        let (request, records) = (Request::read(reader)?, reader.bytes()?);
-        let mut rest = Reader(records);
-        (0..request.lines).try_for_each(|_| Record::read(&mut rest).map(drop))?;
-        if !rest.is_empty() {
-            return Err(Malformed("a request holds more events than it says"));
-        }
-        Ok(Post { request, records: Bytes::copy_from_slice(records) })
+    /// Checks every record, as whatever enters the order log is replayed.
+    pub(crate) fn check(&self) -> Result<(), Malformed> {
+        self.request.check()?;
+        let mut rest = Reader(&self.records);
+        (0..self.request.lines).try_for_each(|_| Record::read(&mut rest).map(drop))?;
+        rest.is_empty().then_some(()).ok_or(Malformed("a request holds more events than it says"))
     }
 }
 
-impl Inquiry {
-    /// Appends its encoding to `out`.
-    pub fn write(&self, out: &mut Vec<u8>) {
-        self.request.write(out);
-        out.put_number(self.answered_lines.into());
-        out.push(self.was_sent.into());
-    }
-
-    /// Decodes one from the front of `reader`.
-    pub fn read(reader: &mut Reader) -> Result<Inquiry, Malformed> {
-        let request = Request::read(reader)?;
-        Ok(Inquiry { request, answered_lines: reader.number()?, was_sent: reader.flag()? })
-    }
-}
-
-impl PostReply {
-    /// Appends its encoding to `out`.
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_fixed(self.number);
-        match &self.outcome {
-            PostOutcome::Ran { first_line, count, results } => {
-                out.push(if matches!(results, LineResults::Text(_)) { TEXT } else { STORED });
-                out.put_number((*first_line).into());
-                out.put_number((*count).into());
-                match results {
-                    LineResults::Text(text) => {
-                        out.put_bytes(text);
-                        crate::spilled::check(text);
-                    }
-                    LineResults::Stored { partition, first } => {
-                        out.put_partition(*partition);
-                        out.put_number(*first);
-                    }
-                }
-            }
-            PostOutcome::KeyReused => out.push(KEY_REUSED),
-            PostOutcome::Expired => out.push(EXPIRED),
-            PostOutcome::Stale => out.push(STALE),
-            PostOutcome::Busy => out.push(BUSY),
-            PostOutcome::Wanted => out.push(WANTED),
+impl PostOutcome {
+    pub(crate) fn check(&self) -> Result<(), Malformed> {
+        let PostOutcome::Ran { first_line, count, results } = self else { return Ok(()) };
+        if let LineResults::Stored { first, .. } = results {
+            crate::message::check_count(*first)?;
         }
-    }
-
-    /// `reader` reads a part of `message`.
-    pub fn read(reader: &mut Reader, message: &Bytes) -> Result<PostReply, Malformed> {
-        let number = reader.fixed()?;
-        let outcome = match reader.byte()? {
-            kind @ (TEXT | STORED) => {
-                let (first_line, count) = read_lines(reader)?;
-                let results = match kind {
-                    TEXT => LineResults::Text(message.slice_ref(reader.bytes()?)),
-                    _ => LineResults::Stored {
-                        partition: reader.partition()?,
-                        first: reader.number::<i64>()?.cast_unsigned(),
-                    },
-                };
-                PostOutcome::Ran { first_line, count, results }
-            }
-            KEY_REUSED => PostOutcome::KeyReused,
-            EXPIRED => PostOutcome::Expired,
-            STALE => PostOutcome::Stale,
-            BUSY => PostOutcome::Busy,
-            WANTED => PostOutcome::Wanted,
-            _ => return Err(Malformed("a reply is of an unknown kind")),
-        };
-        Ok(PostReply { number, outcome })
+        check_lines(*first_line, *count)
     }
 }

@@ -23,7 +23,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{Input, Report};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket, spilled};
+use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
@@ -244,8 +244,6 @@ impl Gateway {
             }
             reply = self.ask(waits_ms, request).await?;
         }
-        // The rows are slices of the reply, and a slow client would read a spilled one much later.
-        let reply = spilled::in_memory(reply);
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }

@@ -164,10 +164,7 @@ impl Gateway {
         let mut lines = Vec::new();
         for (count, results) in pieces {
             match results {
-                LineResults::Text(text) => {
-                    lines.extend_from_slice(&text);
-                    ledgerline_protocol::spilled::check(&text);
-                }
+                LineResults::Text(text) => text.read(|text| lines.extend_from_slice(text)),
                 LineResults::Stored { partition, first } => {
                     let first =
                         first.saturating_sub(planted!("a-stored-answer-is-off-by-one").into());

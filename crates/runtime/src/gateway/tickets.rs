@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledgerline_protocol::{NodeId, Reply, Ticket};
+use ledgerline_protocol::{NodeId, Reply, Spillable, Ticket};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -14,14 +14,14 @@ pub(crate) struct Tickets {
 struct Issued {
     next_number: u64,
     /// By the number of their ticket.
-    waiters: BTreeMap<u64, oneshot::Sender<Bytes>>,
+    waiters: BTreeMap<u64, oneshot::Sender<Spillable>>,
 }
 
 /// A ticket. Replies that come after it is dropped are ignored.
 pub(crate) struct Claim<'a> {
     tickets: &'a Tickets,
     pub ticket: Ticket,
-    reply: oneshot::Receiver<Bytes>,
+    reply: oneshot::Receiver<Spillable>,
 }
 
 impl Tickets {
@@ -65,7 +65,8 @@ impl Tickets {
 impl Claim<'_> {
     /// The ticket's reply, or `None` if the node stops first.
     pub async fn reply(mut self) -> Option<Bytes> {
-        (&mut self.reply).await.ok()
+        // Rows are slices of the reply, and a slow client would read a spilled one long after its check.
+        (&mut self.reply).await.ok().map(Spillable::into_memory)
     }
 }
 

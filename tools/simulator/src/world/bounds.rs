@@ -84,7 +84,7 @@ impl World<'_> {
                 0,
             ),
             Step::Lend => {
-                let (rows, sizes) = lent_rows(body);
+                let (rows, sizes) = lent_rows(&body.open());
                 let limit_bytes = slice_bytes * 5 / 4 + rows * small_row_bytes;
                 // Only a later slice may be all the rows of one transaction.
                 match name.slice {

@@ -162,13 +162,13 @@ impl World<'_> {
             match purpose {
                 Purpose::Decision => {}
                 &Purpose::Seal(request) => self.take_seal(request),
-                Purpose::Read(..) if ReadAnswer::is_deferred(&body) => {
+                Purpose::Read(..) if ReadAnswer::is_deferred(&body.open()) => {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);
                 }
                 Purpose::Read(reader, question) => {
                     self.coverage.note("reads answered");
-                    let Ok(answer) = ReadAnswer::decode(&body) else {
+                    let Ok(answer) = ReadAnswer::decode(&body.open()) else {
                         broken!(Atomic, "the answer to ticket {number} cannot be read");
                     };
                     self.clients.readers.remove(reader);

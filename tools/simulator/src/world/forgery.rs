@@ -23,7 +23,7 @@ impl World<'_> {
         garble(&mut self.dice, &mut bytes, 0);
         match Message::decode(&bytes.into()) {
             Ok(Message::Payload(payload)) => {
-                Message::Payload(Payload::new(payload.name, payload.body))
+                Message::Payload(Payload::new(payload.name, payload.body.into_memory()))
             }
             forged => forged.unwrap_or(message),
         }

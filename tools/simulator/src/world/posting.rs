@@ -352,7 +352,7 @@ impl World<'_> {
 
     fn text_of(&mut self, results: LineResults, count: u16) -> Vec<u8> {
         let (partition, first) = match results {
-            LineResults::Text(text) => return text.into(),
+            LineResults::Text(text) => return text.into_memory().into(),
             LineResults::Stored { partition, first } => (partition, first),
         };
         self.coverage.note("answers from checkpoints");

@@ -31,7 +31,7 @@ impl Changes {
         self.generations.iter().any(|rows| rows.has_spilled())
     }
 
-    /// [Checks](ledgerline_protocol::spilled::check) the spilled rows again, for a reader that has copied them.
+    /// Checks the spilled rows again, for a reader that has copied them.
     pub fn check(&self) {
         self.generations.iter().for_each(|rows| rows.check());
     }

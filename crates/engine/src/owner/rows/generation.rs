@@ -5,8 +5,7 @@
 use std::collections::BTreeMap;
 use std::hint::black_box;
 
-use bytes::Bytes;
-use ledgerline_protocol::spilled;
+use ledgerline_protocol::Spillable;
 
 use super::index::{CellId, Index};
 use super::write_log::WriteLog;
@@ -70,7 +69,7 @@ impl Generation {
     /// Checks all of it that is spilled.
     pub fn check(&self) {
         let blocks = self.keys.spilled.values().chain(self.rows.spilled.values());
-        blocks.chain(&self.log.full).for_each(|block| _ = spilled::check(block));
+        blocks.chain(&self.log.full).for_each(|block| block.read(|_| ()));
     }
 
     pub fn cells(&self) -> usize {
@@ -233,7 +232,7 @@ impl Generation {
 struct Arena {
     /// One that is spilled is empty here, and is never written again.
     blocks: Vec<Vec<u8>>,
-    spilled: BTreeMap<u32, Bytes>,
+    spilled: BTreeMap<u32, Spillable>,
     bytes: usize,
     overflow: Overflow,
 }
@@ -282,7 +281,7 @@ impl Arena {
     fn get(&self, place: ArenaAddress, length: usize) -> &[u8] {
         let range = place.offset as usize..place.offset as usize + length;
         let in_memory = self.blocks[place.block as usize].get(range.clone());
-        in_memory.unwrap_or_else(|| spilled::check(&self.spilled[&place.block][range]))
+        in_memory.unwrap_or_else(|| self.spilled[&place.block].part(range))
     }
 
     /// `None` if its block is spilled.

@@ -1,8 +1,7 @@
 //! The writes to resident tables between two checkpoints, in the order in which they were made.
 
-use bytes::Bytes;
+use ledgerline_protocol::Spillable;
 use ledgerline_protocol::codec::{Put, Reader};
-use ledgerline_protocol::spilled;
 
 use super::generation::Overflow;
 
@@ -14,7 +13,7 @@ const LENGTHS_BYTES: usize = 8;
 /// It grows by blocks, so nothing is ever copied.
 #[derive(Default)]
 pub(super) struct WriteLog {
-    pub full: Vec<Bytes>,
+    pub full: Vec<Spillable>,
     block: Vec<u8>,
     overflow: Overflow,
     pub writes: usize,
@@ -62,10 +61,12 @@ impl WriteLog {
 
     /// Oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.full.iter().map(|block| &block[..]).chain([&self.block[..]]).flat_map(|block| {
-            let mut reader = Reader(block);
-            let next = move || reader.bytes().ok().zip(reader.optional().ok());
-            spilled::checking(block, std::iter::from_fn(next))
-        })
+        let full = self.full.iter().flat_map(|block| block.items(writes_in));
+        full.chain(writes_in(&self.block))
     }
+}
+
+fn writes_in(block: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
+    let mut reader = Reader(block);
+    std::iter::from_fn(move || reader.bytes().ok().zip(reader.optional().ok()))
 }

@@ -28,6 +28,7 @@ command -v pkg-config >/dev/null || missing+=(pkg-config)
 if [ "${1:-}" != --build-only ]; then
   command -v java >/dev/null || missing+=(default-jre-headless)
   command -v curl >/dev/null || missing+=(curl)
+  command -v kcat >/dev/null || missing+=(kcat)
   command -v mvn >/dev/null || missing+=(maven)
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)
@@ -47,6 +48,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl strace unzip ShellCheck python3
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl kcat strace unzip ShellCheck python3
 TEXT
 exit 1

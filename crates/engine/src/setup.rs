@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_protocol::receipt::Round;
-use ledgerline_protocol::{Epoch, Layout, Name, NodeId, Payload, Settings, Spillable};
+use ledgerline_protocol::{Build, Epoch, Layout, Name, NodeId, Payload, Settings, Spillable};
 
 use crate::{KeyFilter, Spill, Threads};
 
@@ -38,7 +38,10 @@ pub struct Setup {
 #[derive(Clone, Debug, Default)]
 pub struct Issuer {
     /// Names the executable.
-    pub build: u64,
+    pub build: Build,
+    /// Whether the replica before this one [regrouped](crate::Replica::regroups), so that its peers
+    /// are worth waiting for.
+    pub has_regrouped: bool,
     /// How many times they have accepted changed results, or a loss from the order log.
     pub waivers: u64,
     /// The epochs of the events that they have rejected as poison. A verdict changes all that follows.

@@ -10,7 +10,9 @@ use ledgerline_api::{Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Key, Mischief, Put, Script, Step, first_seen, letter, stir};
+use crate::script::{
+    Access, Key, Mischief, Put, Script, Step, first_seen, letter, logic_for, stir,
+};
 use crate::wide;
 
 #[derive(Serialize, Deserialize)]
@@ -42,10 +44,12 @@ pub enum Flaw {
     Rows,
     /// It reports another result.
     Results,
+    /// It is a hotfix, with other logic for one script in so many.
+    Hotfix(u64),
 }
 
 impl Flaw {
-    /// Every flaw.
+    /// Every flaw that shows in any script.
     pub const ALL: [Flaw; 3] = [Flaw::Keys, Flaw::Rows, Flaw::Results];
 }
 
@@ -168,9 +172,11 @@ impl Event for Run {
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Report, Rejection> {
+        let one_in = if let Some(Flaw::Hotfix(one_in)) = self.flaw { Some(one_in) } else { None };
+        let version = logic_for(self.script.id, self.version, one_in);
         let mut report = Report {
             version: None,
-            seen: first_seen(self.script.id, self.version),
+            seen: first_seen(self.script.id, version),
             boast: String::new(),
         };
         for step in self.script.all_steps() {

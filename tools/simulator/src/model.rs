@@ -13,7 +13,7 @@ use ledgerline_api::erased::{LedgerTime, TableSchema};
 use ledgerline_protocol::Limits;
 
 use crate::draft::{Draft, Ran};
-use crate::script::{CLUMPED, Content, Key, NAMED, letter, name};
+use crate::script::{CLUMPED, Content, Key, NAMED, letter, logic_for, name};
 use crate::wide::table_name;
 
 /// Stored keys and their rows.
@@ -41,6 +41,8 @@ pub struct Model {
     pub stored: Tables,
     /// Whether some events are rejected as poison.
     pub has_verdicts: bool,
+    /// As [`Flaw::Hotfix`](crate::Flaw::Hotfix), if such a build runs the next event.
+    pub hotfix: Option<u64>,
     time: LedgerTime,
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
@@ -57,6 +59,7 @@ impl Model {
             rows: BTreeMap::new(),
             stored,
             has_verdicts,
+            hotfix: None,
             time,
             deadlines,
             due,
@@ -111,7 +114,8 @@ impl Model {
             Ok(_) if is_condemned => return Ran::rejected("poison"),
             Ok(draft) => draft,
         };
-        let (ran, changes) = draft.run(self.application.version());
+        let (ran, changes) =
+            draft.run(logic_for(script.id, self.application.version(), self.hotfix));
         changes.into_iter().for_each(|(key, row)| self.set(key, row));
         ran
     }

@@ -45,6 +45,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [eras](eras.md): layouts and versions change by the same jump as recovery.
 - [changing-lanes](changing-lanes.md): the number of lanes follows the shards, and partitions are dealt by load.
 - [oversized-epochs](oversized-epochs.md): a few large reads killed the cluster for good; executors now run in slices.
+- [spillable](spillable.md): one type checks spilled bytes, and messages' encodings are derived.
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.
 - [posted-events](posted-events.md): requests go straight to a sequencer, and a lane remembers their keys; how one wrong clock blocked every client, and two bodies shared a hash.
 - [admission](admission.md): overload waits unread behind a window that counts epochs, and even a refusal has a price.
@@ -116,6 +117,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
 - [failures-under-load](failures-under-load.md): three tests that failed now and then, and their causes.
+- [planted-switches](planted-switches.md): planted bugs became switches that one build runs, and what a run of all of them found.
+- [fewer-judges](fewer-judges.md): a new feature is taught to two serial models, and simulated real nodes get small limits.
 - [simulating-real-nodes](simulating-real-nodes.md): the unchanged runtime under a seed, by standing in for the C library.
 - [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
 - [liveness-modes](liveness-modes.md): both simulators heal only what guarantee 7 asks for, and require progress.

@@ -82,6 +82,8 @@ scripts/licences.sh
 cargo build --release --locked --workspace --all-targets
 cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps
+# Its build would hold up every suite that calls cargo, so it goes first.
+scripts/planted-bugs.sh --sample 12
 mapfile -t all < <(cargo metadata --locked --no-deps --format-version 1 |
   grep -o '"kind":\["test"],"crate_types":\["bin"],"name":"[^"]*' | sed 's/.*"//')
 ((${#all[@]} > ${#quick[@]})) || { echo "Cargo did not list the test binaries." >&2 && exit 1; }

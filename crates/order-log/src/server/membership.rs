@@ -154,7 +154,8 @@ async fn admit(
     }
     let has_diverged =
         is_foreign || copy.lacks_commits_of(&report) || copy.has_resumed_without(&report);
-    if has_diverged && !(is_foreign && planted!("an-earlier-creation-is-taken-in")) {
+    let has_diverged = has_diverged && !(is_foreign && planted!("an-earlier-creation-is-taken-in"));
+    if has_diverged {
         // A leader that has been deposed also lacks committed entries.
         copy.raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
     }

@@ -7,7 +7,7 @@ import pandas
 import pyarrow as arrow
 import pyarrow.parquet as parquet
 
-WALLETS = {"id": [1, 2, 3], "currency": ["USD", "EUR", "USD"], "balance": [5, 7, 123456789]}
+WALLETS: dict[str, list] = {"id": [1, 2, 3], "currency": ["USD", "EUR", "USD"], "balance": [5, 7, 123456789]}
 NOTES = {"id": [1, 2], "text": ["a", "b"], "remark": [None, None], "amount": [-5, None], "is_open": [True, False]}
 
 

@@ -75,9 +75,11 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="unsynced_transactions",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
-      - series: ledgerline_alert{kind="broker_sidelined",subject="broker 1",job="ledgerline",instance="a"}
+      - series: ledgerline_alert{kind="certificate_expiring",subject="node.pem",job="ledgerline",instance="a"}
         values: _x6 1x30
-      - series: ledgerline_alert{kind="cannot_sideline",subject="broker 1",job="ledgerline",instance="a"}
+      - series: ledgerline_alert{kind="certificate_expired",subject="node.pem",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="renewal_refused",subject="node.pem",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_not_trimmed",subject="transfers",job="ledgerline",instance="a"}
         values: _x6 1x30
@@ -89,8 +91,9 @@ tests:
           - { labels: '{alertname="LedgerlineInputAboutToExpire"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsafeTopic"}', value: 1 }
           - { labels: '{alertname="LedgerlineUnsyncedTransactions"}', value: 1 }
-          - { labels: '{alertname="LedgerlineBrokerSidelined"}', value: 1 }
-          - { labels: '{alertname="LedgerlineCannotSideline"}', value: 1 }
+          - { labels: '{alertname="LedgerlineCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="LedgerlineCertificateExpired"}', value: 1 }
+          - { labels: '{alertname="LedgerlineRenewalRefused"}', value: 1 }
           - { labels: '{alertname="LedgerlineSourceNotTrimmed"}', value: 1 }
 
   - interval: 1m

@@ -24,6 +24,7 @@ impl Config {
         for server in &mut config.log_servers {
             server.dir = folder.join(&server.dir).components().collect();
         }
+        config.order_log.tmpfs.iter_mut().for_each(|tmpfs| *tmpfs = folder.join(&tmpfs));
         config.security.start_at(&folder);
         let lane_count = config.lanes();
         if let Some(KafkaConfig { tls, sasl, lanes, .. }) = &mut config.kafka {
@@ -52,6 +53,10 @@ impl CheckpointsConfig {
         if !self.url.contains("://") {
             self.url = folder.join(&self.url).display().to_string();
         }
+        if let Some(it) = &mut self.credentials {
+            let sources = [&mut it.access_key_id, &mut it.secret_access_key].into_iter();
+            sources.chain(&mut it.session_token).for_each(|source| source.start_at(folder));
+        }
         self.more.iter_mut().for_each(|location| location.start_at(folder));
     }
 }
@@ -65,11 +70,16 @@ fn parse_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<(String, T)> {
     Ok((text, parsed))
 }
 
+const NO_LONGER_DEDICATED: &str = "`dedicated` is gone, as the nodes no longer sideline brokers. \
+    If one may be sidelined now, first run `kafka restore` with the earlier release. Then delete \
+    this line, and run `doctor`, which names any throttle that is left";
+
 /// Where and why parsing failed. The parser's own text quotes the line and the value, and either
 /// could be a secret that was written in the wrong place.
 fn without_values(text: &str, error: &toml::de::Error) -> String {
     let problem = match error.message().rsplit_once(", expected ") {
         Some((found, expected)) if found.starts_with("invalid") => format!("expected {expected}"),
+        Some(("unknown field `dedicated`", _)) => NO_LONGER_DEDICATED.to_owned(),
         _ => error.message().to_owned(),
     };
     let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {

@@ -1,6 +1,6 @@
 //! The `[order_log]` section and the `[[log_servers]]` that hold it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_order_log::{Client, ClientConfig, Member};
@@ -24,6 +24,9 @@ pub struct OrderLogConfig {
     /// How many log servers hold each lane: 3 by default, or 5. A ledger with one log server is
     /// for trials only. After a change, run `order-log apply`.
     pub replication: Option<usize>,
+    /// A folder in tmpfs that outlives a log server's process, `/dev/shm` by default. Each server notes
+    /// there what it has acknowledged, so that it counts at once after a crash.
+    pub tmpfs: Option<PathBuf>,
 }
 
 /// One log server.
@@ -116,6 +119,11 @@ pub(super) fn usual_lanes() -> u16 {
 }
 
 impl OrderLogConfig {
+    /// Where log servers keep their notes.
+    pub fn tmpfs(&self) -> &Path {
+        self.tmpfs.as_deref().unwrap_or(Path::new("/dev/shm"))
+    }
+
     pub(super) fn is_default(&self) -> bool {
         *self == OrderLogConfig::default()
     }
@@ -156,7 +164,7 @@ impl Config {
     /// A client of the order log of the ledger with this id. It must be made inside a tokio runtime.
     pub fn log_client(&self, ledger: u64) -> anyhow::Result<Client> {
         ensure!(!self.log_servers.is_empty(), NO_LOG_SERVERS);
-        let tls = self.security.mesh.as_ref().map(|files| files.connector()).transpose();
+        let tls = self.security.mesh.as_ref().map(|files| files.mutual_connector()).transpose();
         let connector = tls.context("in [security.mesh]")?.unwrap_or_default();
         let client = Client::new(ClientConfig { ledger, servers: self.log_members(), connector });
         Ok(client.in_zones(zones_of(&self.log_servers)))

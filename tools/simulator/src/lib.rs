@@ -22,6 +22,7 @@ mod fault;
 mod history;
 mod model;
 mod poison;
+mod resends;
 mod scenario;
 mod script;
 mod sweep;

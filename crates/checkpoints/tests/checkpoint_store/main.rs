@@ -3,6 +3,8 @@
 
 mod checkpoints;
 mod configurations;
+mod credentials;
+mod crowds;
 mod damage;
 mod documents;
 mod forgery;
@@ -11,3 +13,4 @@ mod ledger;
 mod locations;
 mod s3;
 mod sizes;
+mod tickets;

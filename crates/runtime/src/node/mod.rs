@@ -25,7 +25,6 @@ use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Stop;
-use ledgerline_kafka_connector::{TopicNames, sideline};
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
 use ledgerline_state::{Resources, StateStoreError};
@@ -33,7 +32,6 @@ use ledgerline_support::Inputs;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
@@ -79,6 +77,7 @@ struct Ledger {
 impl Node {
     /// The node that `config` calls `name`. It turns requests away until it runs.
     pub fn new(application: Arc<Application>, mut config: Config, name: &str) -> Result<Node> {
+        application.check_overflow()?;
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
         config.tuning.memory_mib = Some(config.memory_bytes_of(&own) >> 20);
         config.check_memory(application.tables().len())?;
@@ -141,20 +140,10 @@ impl Node {
             self.gateway.close(Phase::Stopping);
             std::future::pending().await
         };
-        let _guard = self.guard_sidelines()?;
         tokio::select! {
             outcome = self.live(&stopping, &drain) => outcome,
             never = stop_when_asked => never,
         }
-    }
-
-    fn guard_sidelines(&self) -> Result<Option<AbortOnDropHandle<()>>> {
-        let Some(kafka) = self.config.kafka.as_ref().filter(|_| !self.only_replays) else {
-            return Ok(None);
-        };
-        let names = TopicNames::new(kafka, &self.application);
-        let guard = sideline::guard(kafka.client()?, names, self.config.nodes.len());
-        Ok(Some(AbortOnDropHandle::new(tokio::spawn(guard))))
     }
 
     async fn live<F: Future<Output = ()>>(
@@ -165,7 +154,11 @@ impl Node {
         let Some(ledger) = stopping.run_until_cancelled(self.open()).await.transpose()? else {
             return Ok(());
         };
-        let outcome = self.run_replicas(&ledger, stopping).await;
+        let (samples, store) = (&self.gateway.samples, &ledger.checkpoint_store);
+        let outcome = tokio::select! {
+            outcome = self.run_replicas(&ledger, stopping) => outcome,
+            never = samples.keep_in(store), if !self.only_replays => match never {},
+        };
         self.gateway.close(Phase::Stopping);
         self.gateway.tickets.abandon_all();
         self.gateway.posts.abandon_all();
@@ -173,6 +166,7 @@ impl Node {
             timeout(SHUTDOWN_STEP, drain()),
             timeout(SHUTDOWN_STEP, ledger.state_stores.clone().close()),
             timeout(SHUTDOWN_STEP, ledger.checkpoint_store.save_marks()),
+            timeout(SHUTDOWN_STEP, samples.save()),
             self.stand_down(&ledger),
         );
         outcome
@@ -325,9 +319,6 @@ impl Node {
             self.gateway.close(Phase::Restoring);
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
-            if !self.only_replays {
-                patiently(|| store.adopt_forms(identity, application)).await?;
-            }
             patiently(|| store.check_forms(identity, application)).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;

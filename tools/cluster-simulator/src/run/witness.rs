@@ -45,7 +45,9 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("was removed from the layout", "nodes retired"),
     ("the leader is silent", "elections"),
     ("changing the membership", "log memberships changed"),
-    ("all members run", "order logs resumed"),
+    ("all members run", super::proofs::RESUMED),
+    ("and keeps its vote", "log copies proven"),
+    ("has been used already", "tickets refused"),
     ("this copy is damaged", "log copies damaged"),
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),
@@ -60,6 +62,8 @@ const USUAL_EPOCH: [(&str, &str); 3] = [
     ("unplanned: false", "epochs without a plan"),
     ("held_back: 0ns", "backpressure for a checkpoint"),
 ];
+/// Alerts about a partition that Kafka denies or cannot serve, as no simulated broker does for long.
+const FALSE_ALARMS: [&str; 2] = ["and the ledger's right to read", "settings and ACLs allow"];
 
 pub struct Witness {
     prints_trace: bool,
@@ -116,6 +120,10 @@ impl Witness {
 
     pub fn has_noted(&self, what: &str) -> bool {
         self.seen().coverage.0.contains_key(what)
+    }
+
+    pub fn count(&self, what: &str) -> u64 {
+        self.seen().coverage.0.get(what).copied().unwrap_or(0)
     }
 
     pub fn newest_epoch(&self) -> Epoch {
@@ -194,6 +202,10 @@ impl Subscriber for Listener {
                 .filter(|(words, _)| witness.studies_epochs && !text.contains(words));
             paths.for_each(|(_, what)| witness.note(what));
             return witness.say(format_args!("{name}: did epoch {epoch}"));
+        }
+        if FALSE_ALARMS.iter().any(|words| text.contains(words)) {
+            let evidence = format!("{name} raises a false alarm: {text}");
+            witness.conclude(Some(Failure { promise: Promise::Progress, evidence }));
         }
         let paths = RARE_PATHS.iter().filter(|(words, _)| text.contains(words));
         paths.for_each(|(_, what)| witness.note(what));

@@ -56,13 +56,6 @@ impl Stage {
             SlowBrokerNetwork | SlowBrokerHost | SlowBrokerDisk => {
                 return self.slow_broker(fault, random);
             }
-            SidelineBroker => return self.sideline_broker(random),
-            SidelineAndWipeAnother => {
-                let sidelined = self.sideline_broker(random)?;
-                // Meanwhile events are acknowledged that only two brokers have.
-                std::thread::sleep(Duration::from_millis(random.random_range(0..4_000)));
-                return Ok(format!("{sidelined}, and {}", self.strike_broker(WipeBroker, random)?));
-            }
             ForeignWriter => {
                 let writing = self.runtime.spawn(write_steadily(self.servers.bootstrap()));
                 self.stranger = Some(AbortOnDropHandle::new(writing));
@@ -77,6 +70,9 @@ impl Stage {
                 let synced = self.note_synced(self.shape.unsynced_sources, 0..1_500, random)?;
                 let kafka = [&self.servers.brokers[..], &self.servers.controllers].concat();
                 self.kill_at_once(&kafka, |_| fault == PowerLoss);
+                if fault == PowerLoss {
+                    self.lose_notes();
+                }
                 synced.into_iter().try_for_each(SyncedLengths::lose_the_rest)?;
                 return Ok("all".into());
             }

@@ -25,5 +25,5 @@ of the tests had shown that. The model now follows the engine's rule, as the oth
 With real limits, no seed reached a slice, a spill, a flush or backpressure in the real shell. Megabytes of traffic would have made seeds too slow.
 `--small-limits` sets the bounds through a field of `[tuning]` that no file can set. It is a mode of its own, with dice of its own, so the other tests' seeds draw what they drew.
 
-The first 24 seeds ran 4,644 epochs in slices and 3,548 without a plan, spilled 3,781 pieces, and held events back 959 times for a checkpoint and 57 times for the publisher.
-They flushed only 3 generations, so a smaller share of memory was added to the draw. They found no bug.
+The first 24 seeds flushed only 3 generations, so a smaller share of memory was added to the draw. Then 100 seeds ran 14,289 epochs in slices and 9,386 without a plan,
+spilled 23,257 pieces, flushed 114 generations, and held events back 7,767 times for a checkpoint and 169 times for the publisher. They found no bug.

@@ -21,3 +21,5 @@ No test shows it, as that takes a disk that goes bad between two slices.
 postcard derives every message but a payload, whose body must follow its head uncopied. serde cannot hand a field the buffer that it is read from, so a derived `Bytes` would copy
 each reply and each bundled payload. Keeping those by hand would have kept half of the code. Instead the frame is in a thread-local while it is decoded, and a `Spillable` slices it.
 Hashes and tickets are now varints, of up to two bytes more for each 64 bits. What the order log and checkpoints hold is still written by hand, and has not changed.
+
+The new bytes gave the forgery test other mutations. One found an old overflow: a plan that names a group of over 2^31 transactions made an executor panic.

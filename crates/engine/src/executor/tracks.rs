@@ -45,11 +45,12 @@ pub(crate) struct Deal {
 impl Deal {
     /// `None` unless this executor is the one that its epoch would wait for.
     pub fn of(work: &Work, largest_group: u32, setup: &Setup) -> Option<Arc<Deal>> {
-        let count: u32 = work.lanes.iter().map(|(_, count)| count).sum();
+        // Both numbers are a peer's word.
+        let count: u64 = work.lanes.iter().map(|&(_, count)| u64::from(count)).sum();
         let tracks = setup.threads.tracks;
         let is_worthwhile = tracks > 1
             && largest_group >= setup.layout.least_group_on_tracks()
-            && (largest_group..2 * largest_group).contains(&count);
+            && (largest_group.into()..2 * u64::from(largest_group)).contains(&count);
         let uses = work.uses.clone().filter(|_| is_worthwhile)?;
         Some(Arc::new(Deal { uses, tracks, schedule: OnceLock::new() }))
     }

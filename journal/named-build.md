@@ -47,5 +47,5 @@ The guard that holds new batches until a replay is checked stays, since it also 
 
 ## Figures
 
-In simulated time, with the usual settings (`simulate 0..300 --rollout`), the longest wait was 703 ms with one replica of every shard first, and 3,628 ms in a shuffled order.
-The first is a client's own retry, 700 ms after its node was replaced.
+In simulated time, with the usual settings (`simulate 0..300 --rollout`), the longest wait was 647 ms with one replica of every shard first, and 2,878 ms in a shuffled order.
+

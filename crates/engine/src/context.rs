@@ -139,6 +139,11 @@ impl Context {
         }
     }
 
+    /// Gives a ticket its empty reply.
+    pub fn acknowledge(&mut self, Ticket { node, number }: Ticket) {
+        self.reply(node, vec![Reply { number, body: Default::default() }]);
+    }
+
     pub fn reply_to_post(&mut self, Ticket { node, number }: Ticket, outcome: PostOutcome) {
         self.post_replies.entry(node).or_default().push(PostReply { number, outcome });
     }

@@ -12,10 +12,8 @@
 //! they compute is in [`crate::jobs`].
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::codec::Malformed;
 use ledgerline_protocol::{Epoch, LaneId, Name, Step};
 
 use crate::context::Urgency;
@@ -27,7 +25,6 @@ use crate::jobs::Product;
 use crate::owner::Owner;
 use crate::planner::plan::Plan;
 use crate::sequencer::declare::{Declared, Split};
-use crate::sequencer::dispatch::Dispatch;
 use crate::shard::Shard;
 use crate::{Stop, planner};
 
@@ -38,14 +35,12 @@ pub(crate) struct Groups {
     holders: BTreeMap<Epoch, Vec<Holder>>,
 }
 
-/// What a shard still has to do for one epoch, other than as an owner.
+/// What a shard still has to do for one epoch, other than as an owner or a sequencer.
 #[derive(Default)]
 struct Duties {
     /// As the planner.
     declarations: Option<Gather>,
     plan: Option<Gather>,
-    /// As a sequencer.
-    lanes: BTreeMap<LaneId, Dispatch>,
     /// Its executors, each until all that it needs is here.
     borrowers: Vec<Borrower>,
 }
@@ -63,7 +58,6 @@ impl Groups {
             |from: LaneId| Name { epoch, slice: 0, step: Step::Declare, from: from.0, to: this.0 };
         let declarations = layout.all_lanes().map(name);
         let duties = Duties {
-            lanes: layout.lanes_of(this).map(|lane| (lane, Dispatch::default())).collect(),
             declarations: plans.then(|| shard.gather(declarations)),
             plan: Some(shard.gather([plan_name(epoch, shard)])),
             ..Duties::default()
@@ -77,11 +71,11 @@ impl Groups {
         &mut self,
         epoch: Epoch,
         lane: LaneId,
-        declared: Arc<Declared>,
+        declared: Declared,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         shard.send(declared.for_planner.clone())?;
-        self.dispatch(epoch, lane).declared = Some(declared);
+        shard.batches.handle_declared(epoch, lane, declared);
         self.handle_payloads(epoch, shard)
     }
 
@@ -93,16 +87,11 @@ impl Groups {
         split: Split,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        self.dispatch(epoch, lane).send(epoch, lane, split, shard)?;
+        shard.batches.handle_split((epoch, lane), split, &mut shard.exchange, &mut shard.context)?;
         if planted!("a-split-batch-waits-for-news") {
             return Ok(());
         }
         self.handle_payloads(epoch, shard)
-    }
-
-    fn dispatch(&mut self, epoch: Epoch, lane: LaneId) -> &mut Dispatch {
-        let dispatch = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
-        dispatch.expect("only this sequencer's batches of open epochs are worked on")
     }
 
     /// Payloads may have arrived for an epoch.
@@ -142,9 +131,7 @@ impl Groups {
                 false => duties.borrowers.push(borrower),
             }
         }
-        for (&lane, dispatch) in &mut duties.lanes {
-            dispatch.advance(epoch, lane, shard)?;
-        }
+        shard.batches.advance(epoch, &mut shard.exchange, &mut shard.context)?;
         if lacked_plan && duties.plan.is_none() {
             let later = self.epochs.range(epoch.next()..);
             let waiting = later.filter(|(_, it)| it.borrowers.iter().any(Borrower::needs_no_loan));
@@ -218,11 +205,7 @@ impl Duties {
         (trace.planned, trace.time) = (Some(now), plan.time);
         (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
-        for route in plan.routes {
-            let dispatch = self.lanes.get_mut(&route.lane);
-            let dispatch = dispatch.ok_or(Malformed("the plan routes another sequencer's lane"))?;
-            dispatch.route = Some(route);
-        }
+        plan.routes.into_iter().try_for_each(|route| shard.batches.handle_route(epoch, route))?;
         shard.context.trace(epoch).executors = plan.works.len() as u8;
         let borrower = |work| Borrower::new(epoch, work, plan.largest_group, shard);
         self.borrowers = plan.works.into_iter().map(borrower).collect();

@@ -6,13 +6,13 @@ use crate::Stop;
 use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
 use crate::owner::rows::Rows;
-use crate::sequencer::in_flight::InFlight;
+use crate::sequencer::batches::Batches;
 
 pub(crate) struct Shard {
     pub context: Context,
     pub exchange: Exchange,
     pub rows: Rows,
-    pub in_flight: InFlight,
+    pub batches: Batches,
 }
 
 impl Shard {

@@ -21,6 +21,7 @@ pub mod layout;
 pub mod limits;
 pub mod mark;
 pub mod message;
+pub mod metadata;
 pub mod posted;
 pub mod receipt;
 pub mod replacement;
@@ -41,6 +42,7 @@ pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
 pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
+pub use metadata::Metadata;
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,

@@ -8,7 +8,7 @@ use ledgerline_api::erased::{EventPayload, MAX_EVENT_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Partition, Trail};
+use crate::{Metadata, Partition, Trail};
 
 /// A point between two records of a source partition.
 ///
@@ -93,6 +93,8 @@ const VALUE: u8 = 0;
 const NULL: u8 = 1;
 const OVERSIZED: u8 = 2;
 const UNREADABLE: u8 = 3;
+/// Added to any of those kinds, it says that [`Metadata`] comes before the value.
+const HAS_METADATA: u8 = 0x80;
 
 impl ChunkBuilder {
     /// A builder with room for about this many bytes of records.
@@ -100,44 +102,42 @@ impl ChunkBuilder {
         ChunkBuilder { count: 0, records: Vec::with_capacity(bytes) }
     }
 
-    /// Adds a record; offsets must rise. Of an oversized value only the length is kept.
+    /// Adds a record that has only a value; offsets must rise. Of an oversized value only the length
+    /// is kept.
     #[inline]
     pub fn push(&mut self, offset: i64, value: Option<&[u8]>) {
-        let payload = match value {
-            None => EventPayload::Null,
-            Some(value) if value.len() > MAX_EVENT_BYTES => {
-                EventPayload::Oversized { bytes: value.len() as u64 }
-            }
-            Some(value) => EventPayload::Value(value),
-        };
-        self.push_payload(offset, payload);
+        self.push_record(offset, value.map_or(EventPayload::Null, EventPayload::Value), None);
     }
 
     /// Adds a record that cannot be decoded, so that it is rejected as malformed.
     pub fn push_unreadable(&mut self, offset: i64) {
-        self.push_payload(offset, EventPayload::Unreadable);
+        self.push_record(offset, EventPayload::Unreadable, None);
     }
 
-    /// Adds a record whose value was too large to be read at all.
-    pub fn push_oversized(&mut self, offset: i64, bytes: u64) {
-        self.push_payload(offset, EventPayload::Oversized { bytes });
-    }
-
+    /// Like [`ChunkBuilder::push`], for any record.
     #[inline]
-    fn push_payload(&mut self, offset: i64, payload: EventPayload<'_>) {
+    pub fn push_record(&mut self, offset: i64, mut payload: EventPayload, metadata: Option<Metadata>) {
+        if let EventPayload::Value(value) = payload
+            && value.len() > MAX_EVENT_BYTES
+        {
+            payload = EventPayload::Oversized { bytes: value.len() as u64 };
+        }
+        let kind = match payload {
+            EventPayload::Value(_) => VALUE,
+            EventPayload::Null => NULL,
+            EventPayload::Oversized { .. } => OVERSIZED,
+            EventPayload::Unreadable => UNREADABLE,
+        };
         self.count += 1;
         self.records.put_number(offset as u64);
+        self.records.push(if metadata.is_some() { kind | HAS_METADATA } else { kind });
+        if let Some(metadata) = metadata {
+            metadata.write(&mut self.records);
+        }
         match payload {
-            EventPayload::Null => self.records.push(NULL),
-            EventPayload::Unreadable => self.records.push(UNREADABLE),
-            EventPayload::Oversized { bytes } => {
-                self.records.push(OVERSIZED);
-                self.records.put_number(bytes);
-            }
-            EventPayload::Value(value) => {
-                self.records.push(VALUE);
-                self.records.put_bytes(value);
-            }
+            EventPayload::Value(value) => self.records.put_bytes(value),
+            EventPayload::Oversized { bytes } => self.records.put_number(bytes),
+            EventPayload::Null | EventPayload::Unreadable => {}
         }
     }
 
@@ -166,11 +166,13 @@ impl Chunk {
 
     /// Each record's offset and value.
     pub fn records(&self) -> impl Iterator<Item = (i64, EventPayload<'_>)> {
+        self.whole_records().map(|record| (record.offset, record.payload))
+    }
+
+    /// The records, with their metadata.
+    pub fn whole_records(&self) -> impl Iterator<Item = Record<'_>> {
         let mut reader = Reader(&self.records);
-        (0..self.count).map(move |_| {
-            let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
-            (record.offset, record.payload)
-        })
+        (0..self.count).map(move |_| Record::read(&mut reader).expect("a chunk holds what was pushed"))
     }
 
     /// The size of the records.
@@ -185,20 +187,23 @@ pub struct Record<'a> {
     pub offset: i64,
     /// Its value, or why that is absent.
     pub payload: EventPayload<'a>,
+    /// Its time, key and headers. Batches before format 4 did not keep them.
+    pub metadata: Metadata<'a>,
 }
 
 impl<'a> Record<'a> {
     /// Decodes one from the front of `reader`.
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Record<'a>, Malformed> {
-        let offset = reader.number()?;
-        let payload = match reader.byte()? {
+        let (offset, kind) = (reader.number()?, reader.byte()?);
+        let metadata = if kind & HAS_METADATA == 0 { Metadata::default() } else { Metadata::read(reader)? };
+        let payload = match kind & !HAS_METADATA {
             VALUE => EventPayload::Value(reader.bytes()?),
             NULL => EventPayload::Null,
             UNREADABLE => EventPayload::Unreadable,
             OVERSIZED => EventPayload::Oversized { bytes: reader.number()? },
             _ => return Err(Malformed("a record is of an unknown kind")),
         };
-        Ok(Record { offset, payload })
+        Ok(Record { offset, payload, metadata })
     }
 }

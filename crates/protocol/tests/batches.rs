@@ -4,6 +4,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{EventPayload, StreamId};
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::metadata::{MAX_METADATA_BYTES, Metadata};
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{ChunkBuilder, Epoch, Partition, Position, Read, Ticket};
 use xxhash_rust::xxh3::xxh3_64;
@@ -69,4 +70,28 @@ fn a_section_that_is_unknown_repeated_or_of_the_wrong_length_is_refused() {
         let refusal = Batch::decode(LEDGER, &record(4, &[&tagged(), extra])).err().unwrap();
         assert!(refusal.0.contains(words), "{refusal}");
     }
+}
+
+#[test]
+fn a_record_keeps_its_time_and_unless_they_are_huge_its_key_and_headers() {
+    // Kafka's form of the headers `a`, which is `xy`, and `b`, which is null.
+    let raw_headers = &[4, 2, b'a', 4, b'x', b'y', 2, b'b', 1];
+    let whole = Metadata { time_ms: Some(0), key: Some(b""), raw_headers, is_cut: false };
+    let huge = Metadata { key: Some(&[0; MAX_METADATA_BYTES]), ..whole };
+    let mut builder = ChunkBuilder::default();
+    for (offset, metadata) in (0..).zip([Some(whole), None, Some(huge)]) {
+        builder.push_record(offset, EventPayload::Value(b"hi"), metadata);
+    }
+    let partition = Partition { stream: StreamId(1), index: 2 };
+    let runs = [vec![builder.finish(partition, Position::START, Position::new(0, 3))]];
+    let sections = Sections { runs: &runs, ..Sections::default() };
+    let (record, ..) = Batch::encode(LEDGER, Header::default(), sections);
+
+    let batch = Batch::decode(LEDGER, &record).unwrap().unwrap();
+    let mut reader = Reader(&batch.runs[0].records);
+    let events = [(); 3].map(|()| Record::read(&mut reader).unwrap());
+    assert!(events.iter().all(|event| event.payload == EventPayload::Value(b"hi")));
+    let cut = Metadata { time_ms: Some(0), is_cut: true, ..Metadata::default() };
+    assert_eq!(events.map(|event| event.metadata), [whole, Metadata::default(), cut]);
+    assert_eq!(Vec::from_iter(whole.headers()), [(&b"a"[..], Some(&b"xy"[..])), (b"b", None)]);
 }

@@ -3,25 +3,24 @@
 //! Tickets never enter the order log. Each replica answers the copies that it has been sent, and a
 //! gateway that hears nothing asks again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_protocol::batch::Batch;
-use ledgerline_protocol::posted::Piece;
+use ledgerline_protocol::posted::{Piece, Retention};
 use ledgerline_protocol::{
-    Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, Request, RequestKey, Seal, Ticket,
+    Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, Request, Seal,
 };
 
 use crate::KeyRecords;
 use crate::context::Context;
 use crate::posted::answers::Answers;
 use crate::posted::lines::Passage;
-use crate::posted::post_queue::{CopyId, PostQueue};
+use crate::posted::pending::{CopyId, Pending, id_of};
 use crate::posted::request_keys::{KeyTable, Placed};
 use crate::posted::seals::Seals;
 use crate::sequencer::head::Head;
-use crate::sequencer::queue::Room;
+use crate::sequencer::intake::{Draft, Intake, Ordered, Room, Turn};
 
 /// A lane is busy once a request has waited this many times a sibling's allowed silence.
 const BUSY_AFTER: u32 = 80;
@@ -37,10 +36,8 @@ const MOST_OVERSHOOT: u64 = 1 << 20;
 
 pub(crate) struct Posts {
     keys: KeyTable,
-    pub(crate) queue: PostQueue,
-    pub(crate) seals: Seals,
-    /// The copies that are owed an answer, whether or not their events are in the queue.
-    waiters: BTreeMap<CopyId, Request>,
+    pending: Pending,
+    seals: Seals,
     /// The pieces that are in the order log and have not run.
     running: VecDeque<(Epoch, Vec<Placed>)>,
     answers: Answers,
@@ -52,9 +49,9 @@ pub(crate) struct Posts {
 
 impl Posts {
     pub(crate) fn new(keys: KeyTable, state: &LaneState) -> Posts {
-        let (queue, seals, waiters, running, unsaved) = Default::default();
+        let (pending, seals, running, unsaved) = Default::default();
         let answers = Answers::new(state);
-        Posts { keys, queue, seals, waiters, running, answers, unsaved, has_refused: false }
+        Posts { keys, pending, seals, running, answers, unsaved, has_refused: false }
     }
 
     /// `leads` says whether this replica's word on the lane's load counts.
@@ -76,8 +73,7 @@ impl Posts {
             context.reply_to_post(request.ticket, PostOutcome::Busy);
         }
         if self.has_room(context) {
-            self.waiters.insert(id_of(&request), request);
-            self.queue.push(post, context.now);
+            self.pending.push(post, context.now);
         }
     }
 
@@ -91,7 +87,7 @@ impl Posts {
         if !self.lacks_events(&request, answered_lines, head, context) {
             return;
         }
-        if was_sent && let Some(post) = self.queue.with_events_of_twin(request) {
+        if was_sent && let Some(post) = self.pending.with_events_of_twin(request) {
             return self.handle_post(post, head, leads, context);
         }
         let may_send = if was_sent { self.has_room(context) } else { !self.is_busy(head, context) };
@@ -140,10 +136,10 @@ impl Posts {
             }
         }
         let is_logged = known.lines() >= request.lines;
-        if is_logged && is_running && self.waiters.len() < MOST_WAITERS {
-            self.waiters.insert(id, *request);
+        if is_logged && is_running && self.pending.len() < MOST_WAITERS {
+            self.pending.add_waiter(*request);
         }
-        !is_logged && !self.queue.holds(id)
+        !is_logged && !self.pending.has_events_of(id)
     }
 
     /// Forgets a copy, and tells its gateway why if it is refused.
@@ -163,13 +159,12 @@ impl Posts {
             *refusal == PostOutcome::KeyReused
                 && !self.keys.first_piece(key, &head.state.keys).is_some_and(has_run)
         });
-        self.waiters.remove(&id);
-        self.queue.remove(id, context.now);
+        self.pending.remove(id, context.now);
         refusal.into_iter().for_each(|outcome| context.reply_to_post(ticket, outcome));
     }
 
     fn has_room(&self, context: &Context) -> bool {
-        self.queue.bytes < context.settings().post_buffer_bytes && self.waiters.len() < MOST_WAITERS
+        self.pending.bytes < context.settings().post_buffer_bytes && self.pending.len() < MOST_WAITERS
     }
 
     /// It says so before it reaches its bounds, to leave room for the requests under way.
@@ -179,19 +174,20 @@ impl Posts {
         head.state.keys.pieces() >= nearly(settings.most_keys)
             || self.unpublished(context) >= nearly(settings.most_unpublished)
             || !self.has_room(context)
-            || self.queue.oldest_arrival().is_some_and(|at| at + patience <= context.now)
+            || self.pending.oldest_arrival().is_some_and(|at| at + patience <= context.now)
     }
 
     /// Whether a batch would take some of the queue.
-    pub(crate) fn are_due(&self, head: &Head, context: &Context) -> bool {
-        self.queue.has_uncut()
+    fn are_due(&self, head: &Head, context: &Context) -> bool {
+        self.pending.has_uncut()
             && head.state.keys.pieces() < context.settings().most_keys
             && self.unpublished(context) < context.settings().most_unpublished + MOST_OVERSHOOT
     }
 
     /// Whether a batch would take the seals. Each takes a key's room.
-    pub(crate) fn are_seals_due(&self, head: &Head, context: &Context) -> bool {
-        self.seals.are_waiting() && head.state.keys.pieces() < context.settings().most_keys
+    /// They pass when reads do, as their clients wait to read.
+    fn are_seals_due(&self, turn: &Turn, context: &Context) -> bool {
+        turn.takes_reads && self.seals.are_waiting() && turn.head.state.keys.pieces() < context.settings().most_keys
     }
 
     /// How many posted events have a result and are not known to be in Kafka, if there is Kafka.
@@ -212,15 +208,9 @@ impl Posts {
         self.keys.lacks_keys(&head.state.keys)
     }
 
-    /// Whether requests wait for keys to be forgotten. Only a batch moves the lane's time.
-    pub(crate) fn need_time(&self, head: &Head, context: &Context) -> bool {
-        (head.state.keys.pieces() >= nearly(context.settings().most_keys) || self.lacks_keys(head))
-            && (self.has_refused || self.queue.has_uncut() || self.seals.are_waiting())
-    }
-
     /// Cuts pieces for the batch after those under way, and takes their size out of `room`.
     /// Returns them, and a run of their events for each stream.
-    pub(crate) fn take(
+    fn take(
         &mut self,
         room: &mut Room,
         head: &Head,
@@ -228,7 +218,7 @@ impl Posts {
     ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
         let mut taken = Vec::new();
         while self.are_due(head, context)
-            && let Some(request) = self.queue.next_uncut()
+            && let Some(request) = self.pending.next_uncut()
         {
             match self.keys.look_up(&request, &head.state.keys, head.epoch) {
                 Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
@@ -236,7 +226,7 @@ impl Posts {
                     self.dismiss(id_of(&request), Some(PostOutcome::Expired), head, context);
                 }
                 Ok(known) => {
-                    if !self.queue.cut(known.lines(), head.state.lane, room, &mut taken) {
+                    if !self.pending.cut(known.lines(), head.state.lane, room, &mut taken) {
                         break;
                     }
                 }
@@ -246,38 +236,6 @@ impl Posts {
         let (pieces, chunks): (_, Vec<Chunk>) = taken.into_iter().unzip();
         let runs = chunks.chunk_by(|a, b| a.partition == b.partition).map(<[_]>::to_vec);
         (pieces, runs.collect())
-    }
-
-    /// Takes in a batch that counts. `head` is at its epoch and time.
-    pub(crate) fn handle_ordered(&mut self, batch: &Batch, head: &mut Head, context: &mut Context) {
-        let (epoch, time) = (head.epoch, head.state.time);
-        self.has_refused = false;
-        self.seals.handle_ordered(epoch, &batch.posted.seals);
-        if !batch.posted.is_empty() {
-            let (placed, records) = self.keys.record(&batch.posted, (epoch, time), &mut head.state);
-            self.running.extend((!placed.is_empty()).then_some((epoch, placed)));
-            self.unsaved.push_back(records);
-        }
-        head.state.keys.advance(epoch, time);
-        self.keys.sweep(&head.state.keys);
-
-        let mut copies = Vec::new();
-        for piece in &batch.posted.pieces {
-            self.queue.handle_ordered(piece, context.now);
-            copies.extend(waiters_of(&self.waiters, piece.key).map(|(_, request)| *request));
-        }
-        for request in copies {
-            match self.keys.look_up(&request, &head.state.keys, epoch) {
-                Ok(known) if known.lines() < request.lines => {}
-                Ok(_) => self.queue.remove(id_of(&request), context.now),
-                Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
-            }
-        }
-        while let Some(oldest) =
-            self.queue.oldest().filter(|it| head.state.keys.is_too_late_for(it))
-        {
-            self.dismiss(id_of(&oldest), Some(PostOutcome::Stale), head, context);
-        }
     }
 
     /// Takes an epoch's answers. Epochs come in order.
@@ -292,7 +250,8 @@ impl Posts {
         let (mut passages, mut finished) = (passages.into_iter(), Vec::new());
         for piece in pieces {
             self.answers.add(epoch, piece, &mut passages);
-            for (&id, request) in waiters_of(&self.waiters, piece.key) {
+            for request in self.pending.with_key(piece.key) {
+ let id = id_of(request);
                 // The log is read ahead, so the key may have been forgotten and even used again.
                 match self.keys.look_up(request, &head.state.keys, head.epoch) {
                     Ok(known) if known.includes(piece) => {
@@ -319,28 +278,89 @@ impl Posts {
     pub fn retire(&mut self, complete: Epoch) {
         self.answers.retire(complete);
     }
+}
 
-    /// Whether the leading replica seems to lack the oldest request, as one does that hears no peer.
-    /// It has left that out for `patience`, or from more batches than can have been under way.
-    pub(crate) fn are_neglected(&self, patience: Duration, head: &Head, context: &Context) -> bool {
-        let (settings, waited) = (context.settings(), context.now - self.queue.served_at);
-        let is_left_out = self.queue.passed_over > settings.epochs_in_flight
+impl Intake for Posts {
+    fn is_due(&self, turn: &Turn, context: &Context) -> bool {
+        turn.takes_events && self.are_due(turn.head, context) || self.are_seals_due(turn, context)
+    }
+
+    fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
+        draft.posted.retention = Retention::of(context.settings());
+        if self.are_seals_due(turn, context) {
+            draft.posted.seals = self.seals.take();
+        }
+        if turn.takes_events {
+            let (pieces, runs) = self.take(&mut draft.room, turn.head, context);
+            draft.posted.pieces = pieces;
+            draft.runs.extend(runs);
+        }
+    }
+
+    fn handle_ordered(&mut self, ordered: Ordered, head: &mut Head, context: &mut Context) {
+        let batch = ordered.batch;
+        self.pending.passed_over += u64::from(ordered.had_room);
+        let (epoch, time) = (head.epoch, head.state.time);
+        self.has_refused = false;
+        self.seals.handle_ordered(epoch, &batch.posted.seals);
+        if !batch.posted.is_empty() {
+            let (placed, records) = self.keys.record(&batch.posted, (epoch, time), &mut head.state);
+            self.running.extend((!placed.is_empty()).then_some((epoch, placed)));
+            self.unsaved.push_back(records);
+        }
+        head.state.keys.advance(epoch, time);
+        self.keys.sweep(&head.state.keys);
+
+        let mut copies = Vec::new();
+        for piece in &batch.posted.pieces {
+            self.pending.handle_ordered(piece, context.now);
+            copies.extend(self.pending.with_key(piece.key).copied());
+        }
+        for request in copies {
+            match self.keys.look_up(&request, &head.state.keys, epoch) {
+                Ok(known) if known.lines() < request.lines => {}
+                Ok(_) => self.pending.drop_events(id_of(&request), context.now),
+                Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
+            }
+        }
+        while let Some(oldest) =
+            self.pending.oldest().filter(|it| head.state.keys.is_too_late_for(it))
+        {
+            self.dismiss(id_of(&oldest), Some(PostOutcome::Stale), head, context);
+        }
+    }
+
+    fn give_up_under_way(&mut self, _: Duration) {
+        self.pending.give_up_under_way();
+        self.seals.give_up_under_way();
+    }
+
+    fn advance(&mut self, _: &Head, context: &mut Context) {
+        self.seals.acknowledge(context);
+    }
+
+    fn backlog(&self) -> Room {
+        Room { events: self.pending.events, bytes: self.pending.bytes }
+    }
+
+    /// A leading replica that hears no peer lacks the oldest request. It has then left that out for
+    /// `patience`, or from more batches than can have been under way.
+    fn is_neglected(&self, patience: Duration, turn: &Turn, context: &Context) -> bool {
+        let (settings, waited) = (context.settings(), context.now - self.pending.served_at);
+        let is_left_out = self.pending.passed_over > settings.epochs_in_flight
             && waited >= settings.takeover_after * LEFT_OUT_AFTER;
-        self.are_due(head, context) && (is_left_out || waited >= patience)
+        turn.takes_events && self.are_due(turn.head, context) && (is_left_out || waited >= patience)
+    }
+
+    /// Requests may wait for keys to be forgotten.
+    fn needs_time(&self, &Turn { head, takes_events, .. }: &Turn, context: &Context) -> bool {
+        let is_full = head.state.keys.pieces() >= nearly(context.settings().most_keys);
+        takes_events
+            && (is_full || self.lacks_keys(head))
+            && (self.has_refused || self.pending.has_uncut() || self.seals.are_waiting())
     }
 }
 
 fn nearly(most: u64) -> u64 {
     most - most / 8
-}
-
-fn id_of(request: &Request) -> CopyId {
-    (request.key, request.ticket)
-}
-
-fn waiters_of(
-    waiters: &BTreeMap<CopyId, Request>,
-    key: RequestKey,
-) -> impl Iterator<Item = (&CopyId, &Request)> {
-    waiters.range((key, Ticket::FIRST)..).take_while(move |((other, _), _)| *other == key)
 }

@@ -3,8 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
-use ledgerline_protocol::{Epoch, Reply, RequestKey, Seal, Ticket};
+use ledgerline_protocol::{Epoch, RequestKey, Seal, Ticket};
 
 use crate::context::Context;
 
@@ -59,7 +58,7 @@ impl Seals {
     /// before their requests' last lines, and a batch may be dropped with its configuration.
     pub fn acknowledge(&mut self, context: &mut Context) {
         while let Some((_, ticket)) = self.ordered.pop_front_if(|it| it.0 <= context.done) {
-            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
+            context.acknowledge(ticket);
         }
     }
 }

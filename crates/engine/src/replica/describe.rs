@@ -10,15 +10,15 @@ use crate::{Report, Wait};
 impl Replica {
     /// Describes the replica's state.
     pub fn report(&self) -> Report {
-        let Shard { context, in_flight, .. } = &self.shard;
+        let Shard { context, batches, .. } = &self.shard;
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
-        let answered_earlier = (self.lanes.iter().zip(in_flight.released()))
+        let answered_earlier = (self.lanes.iter().zip(batches.released()))
             .filter_map(|(lane, (id, released))| Some((id, lane.receipts.beyond(released)?)));
         let Candidacy { claim, standing, .. } = context.builds.candidacy;
         Report {
             done: context.done,
-            released: in_flight.released().collect(),
+            released: batches.released().collect(),
             answered_earlier: answered_earlier.collect(),
             begun: context.begun,
             complete: context.complete,
@@ -31,13 +31,13 @@ impl Replica {
             backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
-            queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
+            queued_events: self.lanes.iter().map(|l| l.sequencer.intakes.queued_events() as u64).sum(),
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
             lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
             unpublished_posted: self
                 .lanes
                 .iter()
-                .map(|l| l.sequencer.posts.unpublished(context))
+                .map(|l| l.sequencer.intakes.posts.unpublished(context))
                 .sum(),
             forwarding_is_off: forwarding::obstacle(&context.setup).map(String::from),
             waiting_for: self.waiting_for(),
@@ -47,8 +47,8 @@ impl Replica {
 
     /// The last epoch that it has done or answered any of. Every lane has a batch for that.
     pub fn last_run(&self) -> Epoch {
-        let Shard { context, in_flight, .. } = &self.shard;
-        in_flight.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
+        let Shard { context, batches, .. } = &self.shard;
+        batches.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
     }
 
     /// [`Report::caught_up`], without the cost of a report.

@@ -24,7 +24,7 @@ use crate::posted::gateway::Courier;
 use crate::saving::Saving;
 use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
-use crate::sequencer::in_flight::InFlight;
+use crate::sequencer::batches::Batches;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
@@ -113,7 +113,7 @@ impl Replica {
             shard: Shard {
                 exchange: Exchange::new(&context),
                 rows: Rows::new(&context.setup),
-                in_flight: InFlight::new(&context),
+                batches: Batches::new(&context),
                 context,
             },
         };
@@ -191,7 +191,8 @@ impl Replica {
             return Ok(true);
         }
         self.open_epochs();
-        self.take_batches();
+        let Shard { batches, context, .. } = &mut self.shard;
+        self.lanes.iter().for_each(|lane| batches.declare(lane.id(), context));
         if let Some(epoch) = self.shard.exchange.next_news() {
             self.groups.handle_payloads(epoch, &mut self.shard)?;
             return Ok(true);
@@ -201,7 +202,7 @@ impl Replica {
         }
         let (pace, begun) = (self.pace(), self.shard.context.begun);
         self.time_backpressure(pace.is_full);
-        self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
+        self.advance_lanes(&pace);
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
         }
@@ -234,24 +235,17 @@ impl Replica {
         }
     }
 
-    /// Puts in flight the batches that the lanes have read from the log.
-    fn take_batches(&mut self) {
-        let Shard { in_flight, context, .. } = &mut self.shard;
-        for lane in &mut self.lanes {
-            let id = lane.id();
-            while let Some(ordered) = lane.next_ordered(|at| in_flight.has_room((at, id), context))
-            {
-                in_flight.handle_ordered(ordered, context);
-            }
-        }
+    fn advance_lanes(&mut self, pace: &Pace) {
+        let Shard { batches, context, .. } = &mut self.shard;
+        self.lanes.iter_mut().for_each(|lane| lane.advance(pace, batches, context));
     }
 
     fn close_epoch(&mut self) -> bool {
-        let Shard { context, in_flight, exchange, .. } = &mut self.shard;
+        let Shard { context, batches, exchange, .. } = &mut self.shard;
         let Some(oldest) = context.open.first_entry() else { return false };
         let epoch = *oldest.key();
         if oldest.get().running_jobs > 0
-            || !in_flight.is_done_with(epoch)
+            || !batches.is_done_with(epoch)
             || !self.groups.close(epoch)
         {
             return false;
@@ -259,7 +253,7 @@ impl Replica {
         let mut trace = oldest.remove().trace;
         let time = trace.time;
         trace.held_back = std::mem::take(&mut self.held_back);
-        let (lanes, results) = in_flight.close(epoch);
+        let (lanes, results) = batches.close(epoch);
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);
@@ -268,7 +262,7 @@ impl Replica {
         context.output(Output::Done(trace));
         exchange.settle(context);
         let (complete, posts) = (context.complete, self.lanes.iter_mut());
-        let keys = posts.filter_map(|lane| lane.sequencer.posts.close(epoch, complete)).collect();
+        let keys = posts.filter_map(|lane| lane.sequencer.intakes.posts.close(epoch, complete)).collect();
         if self.saving.handle_done(time, lanes, (results, keys), &mut self.shard) {
             // Every shard's part waits to hear of this.
             self.tell_everyone_of_progress();
@@ -297,7 +291,7 @@ impl Replica {
             self.shard.exchange.tell_progress(progress, &mut self.shard.context);
             // With stale peers forgotten, a lane that was held may go on.
             let pace = self.pace();
-            self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
+            self.advance_lanes(&pace);
         }
         if self.stands_still_at <= now {
             self.stands_still_at = Duration::MAX;

@@ -57,7 +57,7 @@ impl Replica {
     pub(super) fn queue_seal(&mut self, seal: Seal) {
         let id = self.shard.context.layout().lane_of_key(seal.key);
         if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.id() == id) {
-            lane.sequencer.posts.handle_seal(seal);
+            lane.sequencer.intakes.posts.handle_seal(seal);
         }
     }
 
@@ -71,7 +71,7 @@ impl Replica {
 
     /// Hands the lanes the answers that have been released.
     pub(super) fn answer_posts(&mut self) {
-        for (epoch, id, passages) in std::mem::take(&mut self.shard.in_flight.posted_answers) {
+        for (epoch, id, passages) in std::mem::take(&mut self.shard.batches.posted_answers) {
             let lane = self.lanes.iter_mut().find(|lane| lane.id() == id);
             let lane = lane.expect("only this shard's lanes are answered");
             lane.handle_answered(epoch, passages, &mut self.shard.context);
@@ -83,7 +83,7 @@ impl Replica {
         for Published { partition, count, .. } in all.iter().filter(|it| it.partition.is_posted()) {
             let id = LaneId(partition.number() as u16);
             if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.id() == id) {
-                lane.sequencer.posts.handle_published(partition.stream, *count);
+                lane.sequencer.intakes.posts.handle_published(partition.stream, *count);
             }
         }
     }

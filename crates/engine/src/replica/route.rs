@@ -1,7 +1,5 @@
 //! Handing each input, message and finished job to the part of the replica that it concerns.
 
-use std::sync::Arc;
-
 use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::is_stored_key;
 use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Proposal, Read};
@@ -19,20 +17,19 @@ impl Replica {
         match input {
             Input::Partition(partition) => {
                 if let Some(lane) = find(&mut self.lanes, context.layout().lane_of(partition)) {
-                    lane.sequencer.add_partition(partition);
+                    lane.sequencer.intakes.sources.queue(partition);
                 }
             }
             Input::Source(chunk) => {
                 let lane = find(&mut self.lanes, context.layout().lane_of(chunk.partition));
-                lane.expect("only followed partitions are read")
-                    .sequencer
-                    .handle_chunk(chunk, context)?;
+                let intakes = &mut lane.expect("only followed partitions are read").sequencer.intakes;
+                intakes.sources.queue(chunk.partition).push(chunk, context.now)?;
             }
             Input::Log { lane, records, at_end } => {
                 let lane =
                     find(&mut self.lanes, lane).expect("only this sequencer's lanes are read");
-                lane.handle_records(records, at_end, context)?;
-                self.shard.in_flight.release(lane.id(), &mut lane.receipts, context)?;
+                lane.handle_records(records, at_end, &mut self.shard.batches, context)?;
+                self.shard.batches.release(lane.id(), &mut lane.receipts, context)?;
                 self.answer_posts();
                 self.review_build();
             }
@@ -95,7 +92,7 @@ impl Replica {
             Input::PostedTopicsLost(streams) => {
                 self.lanes
                     .iter_mut()
-                    .for_each(|it| it.sequencer.posts.handle_lost_topics(&streams));
+                    .for_each(|it| it.sequencer.intakes.posts.handle_lost_topics(&streams));
             }
             Input::Backlog(backlog) => self.backlog = backlog,
             Input::LogIsFull(is_full) => self.log_is_full = is_full,
@@ -179,8 +176,8 @@ impl Replica {
             Product::Answers(lane, answers) => {
                 let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
                 lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
-                shard.in_flight.handle_answers(epoch, lane.id(), answers, &mut shard.context);
-                shard.in_flight.release(lane.id(), &mut lane.receipts, &mut shard.context)?;
+                shard.batches.handle_answers(epoch, lane.id(), answers, &mut shard.context);
+                shard.batches.release(lane.id(), &mut lane.receipts, &mut shard.context)?;
                 self.answer_posts();
                 self.review_build();
                 Ok(())
@@ -200,8 +197,6 @@ impl Replica {
             let size = (declared.event_keys, declared.event_bytes);
             lane.sequencer.handle_declared(declared.events(), size, &shard.context);
         }
-        let declared = Arc::new(declared);
-        shard.in_flight.handle_declared(epoch, lane, declared.clone());
         self.groups.handle_declared(epoch, lane, declared, shard)
     }
 
@@ -211,7 +206,7 @@ impl Replica {
                 self.shard.rows.forget_stored(epoch.min(self.shard.context.done));
             }
             self.saving.hand_over(self.vouched(), &mut self.shard.context);
-            self.lanes.iter_mut().for_each(|lane| lane.sequencer.posts.retire(epoch));
+            self.lanes.iter_mut().for_each(|lane| lane.sequencer.intakes.posts.retire(epoch));
             let progress = self.refresh_progress();
             self.shard.exchange.spread_progress(progress, &mut self.shard.context);
         }
@@ -223,7 +218,7 @@ impl Replica {
             && proposal.decision.is_sound()
             && let Some(lane) = find(&mut self.lanes, layout.lane_of(partition))
         {
-            lane.sequencer.handle_proposal(proposal);
+            lane.sequencer.intakes.decisions.push(proposal);
         }
     }
 
@@ -235,7 +230,7 @@ impl Replica {
             && read.keys.iter().all(is_sound)
             && let Some(lane) = find(&mut self.lanes, lane_for(&read, self.shard.context.layout()))
         {
-            lane.sequencer.handle_read(read, &self.shard.context);
+            lane.sequencer.intakes.reads.push(read, self.shard.context.now);
         }
     }
 }

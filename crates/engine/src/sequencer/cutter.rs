@@ -1,4 +1,4 @@
-//! Cutting a lane's next batch out of what its sources hold.
+//! Cutting a lane's next batch out of what its intakes hold.
 //!
 //! An idle ledger has no epochs. A sequencer with something to order begins one, and tells the
 //! other sequencers, which then owe a batch at once, even an empty one. So all lanes cut at about
@@ -6,26 +6,21 @@
 //! are unfinished; under load that makes epochs longer, and the rest of the load waits in the
 //! sources.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE, Sections};
+use ledgerline_protocol::batch::{Batch, Header, POSITIONS_PER_LANE};
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::posted::{Piece, Pieces, Retention};
-use ledgerline_protocol::{
-    Chunk, Epoch, LaneId, LaneState, Message, Partition, Position, Proposal, Read,
-};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, Message};
 
 use crate::context::Context;
-use crate::posted::posts::Posts;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::clock::{Clock, IDLE_STEP};
 use crate::sequencer::head::Head;
+use crate::sequencer::intake::{Intakes, MOST_READS, Ordered, Room, Turn};
 use crate::sequencer::leadership::Leadership;
-use crate::sequencer::queue::{Queue, Room};
-use crate::sequencer::reads::{MOST_READS, Reads};
-use crate::{Awaited, LogCommand, Stop};
+use crate::{Awaited, LogCommand};
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
 const FIRST_BATCH_EVENTS: usize = 256;
@@ -42,9 +37,6 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// The time between checkpoints while the order log is full. It takes several to let go of it.
 const CHECKPOINTS_WHILE_FULL: Duration = Duration::from_secs(1);
-
-/// The most decisions that wait for a batch. Whoever proposed one that is dropped asks again.
-const MOST_PROPOSALS: usize = 256;
 
 /// What the rest of the replica asks of its lanes.
 pub(crate) struct Pace {
@@ -67,11 +59,8 @@ pub(crate) struct Pace {
 }
 
 pub(crate) struct Sequencer {
-    pub posts: Posts,
+    pub intakes: Intakes,
     lane: LaneId,
-    queues: BTreeMap<Partition, Queue>,
-    reads: Reads,
-    proposals: Vec<Proposal>,
     leadership: Leadership,
     clock: Clock,
     /// This replica's batches after the head, each following the one before.
@@ -98,21 +87,14 @@ struct UnderWay {
     header: Header,
     digest: u64,
     record: Bytes,
-    runs: Vec<Vec<Chunk>>,
-    reads: Vec<Read>,
     is_repeated: bool,
 }
 
 impl Sequencer {
     pub(crate) fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Sequencer {
-        let queues =
-            state.sources.iter().map(|s| (s.partition, Queue::new(s.partition, s.position)));
         Sequencer {
-            posts: Posts::new(keys, state),
+            intakes: Intakes::new(state, keys, context),
             lane: state.lane,
-            queues: queues.collect(),
-            reads: Reads::new(context.settings().read_buffer_bytes),
-            proposals: Vec::new(),
             leadership: Leadership::new(state.lane, context),
             clock: Clock::resuming(state.time, context.now),
             under_way: VecDeque::new(),
@@ -125,24 +107,6 @@ impl Sequencer {
             checkpoint: (context.done, context.now),
             last_turn: context.complete,
             deadline: Duration::MAX,
-        }
-    }
-
-    pub fn add_partition(&mut self, partition: Partition) {
-        self.queue(partition);
-    }
-
-    pub fn handle_chunk(&mut self, chunk: Chunk, context: &Context) -> Result<(), Stop> {
-        self.queue(chunk.partition).push(chunk, context.now)
-    }
-
-    pub fn handle_read(&mut self, read: Read, context: &Context) {
-        self.reads.push(read, context.now);
-    }
-
-    pub fn handle_proposal(&mut self, proposal: Proposal) {
-        if self.proposals.len() < MOST_PROPOSALS {
-            self.proposals.push(proposal);
         }
     }
 
@@ -178,13 +142,14 @@ impl Sequencer {
         }
     }
 
-    pub(crate) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
+    pub(crate) fn handle_ordered(&mut self, batch: &Batch, head: &mut Head, context: &mut Context) {
         let ours = self.under_way.pop_front_if(|ours| ours.digest == batch.digest);
         if ours.as_ref().is_some_and(|ours| !ours.is_repeated) {
             self.doublings = 0;
         }
         if ours.is_none() {
-            self.give_up_under_way(context.now);
+            self.under_way.clear();
+            self.intakes.all_mut().into_iter().for_each(|it| it.give_up_under_way(context.now));
             self.last_turn = context.complete;
             self.clock.set(batch.header.time, context.now);
         }
@@ -194,35 +159,16 @@ impl Sequencer {
         if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
         }
-        for run in batch.runs.iter().filter(|run| !run.partition.is_posted()) {
-            self.queue(run.partition).handle_ordered(run.to, ours.is_some(), context.now);
-        }
         let bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
-        if batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2 {
-            self.posts.queue.passed_over += 1;
-        }
-        self.reads.handle_ordered(&batch.reads);
-        self.proposals.retain(|waiting| !batch.proposals.contains(waiting));
-    }
-
-    /// Another replica's batch counted, so none of those under way ever will.
-    fn give_up_under_way(&mut self, now: Duration) {
-        self.posts.queue.give_up_under_way();
-        self.posts.seals.give_up_under_way();
-        while let Some(lost) = self.under_way.pop_back() {
-            for chunks in lost.runs {
-                if !planted!("a-losing-batch-drops-its-events") {
-                    self.queue(chunks[0].partition).put_back(chunks);
-                }
-            }
-            self.reads.put_back(lost.reads, now);
-        }
+        let had_room =
+            batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2;
+        let ordered = Ordered { batch, is_ours: ours.is_some(), had_room };
+        self.intakes.all_mut().into_iter().for_each(|it| it.handle_ordered(ordered, head, context));
     }
 
     pub(crate) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = Duration::MAX;
         self.clock.handle_finished(pace.finished, context.now);
-        self.reads.drop_abandoned(context.now);
         if head.at_end && context.builds.is_named() {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It
             // has all the batches that it needs in order to catch up.
@@ -235,9 +181,7 @@ impl Sequencer {
                 self.repeat_under_way(context);
             }
         }
-        let queued_bytes: usize = self.queues.values().map(|queue| queue.bytes).sum();
-        let is_crowded = queued_bytes >= context.settings().lane_buffer_bytes;
-        self.queues.values_mut().for_each(|queue| queue.steer_reader(head, is_crowded, context));
+        self.intakes.all_mut().into_iter().for_each(|it| it.advance(head, context));
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {
@@ -250,27 +194,16 @@ impl Sequencer {
         self.is_leading(context) && !self.leadership.has_announced()
     }
 
-    pub fn queued_events(&self) -> usize {
-        self.queues.values().map(|queue| queue.events).sum::<usize>() + self.posts.queue.events
-    }
-
     pub fn deadline(&self) -> Duration {
         self.deadline
     }
 
     /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
     /// up the room that it made.
-    fn holds_events(&self, pace: &Pace, context: &Context) -> bool {
-        pace.log_is_full || (pace.is_full && self.last_turn == context.complete)
-    }
-
-    fn holds_sources(&self, pace: &Pace, context: &Context) -> bool {
-        pace.has_backlog || self.holds_events(pace, context)
-    }
-
-    /// Seals pass when reads do, as their clients wait to read.
-    fn has_seals(&self, head: &Head, pace: &Pace, context: &Context) -> bool {
-        !pace.backpressure_on_reads && self.posts.are_seals_due(head, context)
+    fn turn<'a>(&self, head: &'a Head, pace: &Pace, context: &Context) -> Turn<'a> {
+        let takes_events = !pace.log_is_full && (!pace.is_full || self.last_turn != context.complete);
+        let takes_sources = takes_events && !pace.has_backlog;
+        Turn { head, takes_reads: !pace.backpressure_on_reads, takes_events, takes_sources }
     }
 
     fn watch_leading_replica(&mut self, head: &Head, pace: &Pace, context: &Context) {
@@ -281,13 +214,8 @@ impl Sequencer {
         self.deadline = self.leadership.watch(due_at, context);
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE
             + self.leadership.hidden_for(context.now);
-        let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
-        if !self.holds_sources(pace, context)
-            && unserved_since.is_some_and(|since| since + patience <= context.now)
-        {
-            self.leadership.step_in();
-        }
-        if !self.holds_events(pace, context) && self.posts.are_neglected(patience, head, context) {
+        let turn = self.turn(head, pace, context);
+        if self.intakes.all().iter().any(|it| it.is_neglected(patience, &turn, context)) {
             self.leadership.step_in();
         }
     }
@@ -351,26 +279,21 @@ impl Sequencer {
         if epoch > context.done.plus(context.settings().epochs_in_flight) {
             return None;
         }
-        let has_events = !self.holds_sources(pace, context)
-            && self.queues.values().any(|queue| !queue.is_empty());
-        let has_reads = !pace.backpressure_on_reads && !self.reads.is_empty();
-        let has_posts = !self.holds_events(pace, context) && self.posts.are_due(head, context);
-        let has_orders = self.has_seals(head, pace, context) || !self.proposals.is_empty();
-        let wanted_at = match has_events || has_posts || has_reads || has_orders {
+        let (turn, intakes) = (self.turn(head, pace, context), self.intakes.all());
+        let wanted_at = match intakes.iter().any(|it| it.is_due(&turn, context)) {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
             false if !self.under_way.is_empty() => return None,
             false => {
-                let needs_time =
-                    !self.holds_events(pace, context) && self.posts.need_time(head, context);
+                let needs_time = intakes.iter().any(|it| it.needs_time(&turn, context));
                 let tick_at = needs_time.then_some(context.begun_at + TICK);
                 self.checkpoint_due_at(epoch, pace, context).into_iter().chain(tick_at).min()?
             }
         };
         // Waiting makes batches larger, unless they are full.
         let least = context.settings().epoch_interval;
-        let is_full = self.queued_events() >= self.batch_events;
+        let is_full = self.intakes.queued_events() >= self.batch_events;
         let interval = if is_full { least } else { pace.interval };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.
         let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
@@ -418,89 +341,16 @@ impl Sequencer {
             context.note_arrival(epoch, Awaited::Takeover(self.lane, last_author));
         }
 
-        let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
-        let reads = if pace.backpressure_on_reads {
-            Vec::new()
-        } else {
-            self.take_reads(&mut room, context)
-        };
-        let seals =
-            if self.has_seals(head, pace, context) { self.posts.seals.take() } else { Vec::new() };
-        let (pieces, posted_runs) = self.take_posts(&mut room, head, pace, context);
-        let pieces = Pieces { retention: Retention::of(context.settings()), pieces, seals };
-        let mut runs =
-            if self.holds_sources(pace, context) { Vec::new() } else { self.take_runs(room) };
+        let room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
+        let turn = self.turn(head, pace, context);
+        let draft = self.intakes.cut(room, &turn, context);
         self.last_turn = context.complete;
-        let source_runs = runs.len();
-        runs.extend(posted_runs);
-        let proposals = std::mem::take(&mut self.proposals);
-        let sections =
-            Sections { runs: &runs, reads: &reads, proposals: &proposals, posted: Some(&pieces) };
-        let (record, digest) = Batch::encode(context.setup.ledger, header, sections);
-        runs.truncate(source_runs);
+        let (record, digest) = Batch::encode(context.setup.ledger, header, draft.sections());
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }
-        self.under_way.push_back(UnderWay {
-            header,
-            digest,
-            record,
-            runs,
-            reads,
-            is_repeated: false,
-        });
-    }
-
-    /// Reads get up to half of a batch.
-    fn take_reads(&mut self, room: &mut Room, context: &Context) -> Vec<Read> {
-        let (reads, bytes) = self.reads.take(room.bytes / 2, context.settings().batch_keys / 2);
-        room.bytes = room.bytes.saturating_sub(bytes);
-        reads
-    }
-
-    /// Posted events leave the sources up to half of the room, as far as those need it.
-    fn take_posts(
-        &mut self,
-        room: &mut Room,
-        head: &Head,
-        pace: &Pace,
-        context: &mut Context,
-    ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
-        if self.holds_events(pace, context) {
-            return Default::default();
-        }
-        let queues = self.queues.values().filter(|_| !self.holds_sources(pace, context));
-        let events = queues.clone().map(|queue| queue.events).sum::<usize>().min(room.events / 2);
-        let bytes = queues.map(|queue| queue.bytes).sum::<usize>().min(room.bytes / 2);
-        *room = Room { events: room.events - events, bytes: room.bytes - bytes };
-        let taken = self.posts.take(room, head, context);
-        *room = Room { events: room.events + events, bytes: (room.bytes + bytes).max(1) };
-        taken
-    }
-
-    /// Shares the room fairly: short queues go first, and leave what they don't need to the rest.
-    /// One large event can use it all up, so queues that were left out go before even those.
-    fn take_runs(&mut self, mut room: Room) -> Vec<Vec<Chunk>> {
-        let mut queues: Vec<_> = self.queues.values_mut().filter(|q| !q.is_empty()).collect();
-        queues.sort_by_key(|queue| (queue.times_left_out, std::cmp::Reverse(queue.bytes)));
-        let mut runs = Vec::new();
-        while let Some(queue) = queues.pop() {
-            let sharing = queues.len() + 1;
-            let events = (room.events / sharing).max(1);
-            let chunks = queue.take(Room { events, bytes: room.bytes.div_ceil(sharing) });
-            queue.times_left_out = if chunks.is_empty() { queue.times_left_out + 1 } else { 0 };
-            for chunk in &chunks {
-                room.events = room.events.saturating_sub(chunk.count);
-                room.bytes = room.bytes.saturating_sub(chunk.bytes());
-            }
-            runs.extend((!chunks.is_empty()).then_some(chunks));
-        }
-        runs
-    }
-
-    fn queue(&mut self, partition: Partition) -> &mut Queue {
-        self.queues.entry(partition).or_insert_with(|| Queue::new(partition, Position::START))
+        self.under_way.push_back(UnderWay { header, digest, record, is_repeated: false });
     }
 }
 

@@ -4,20 +4,17 @@
 //! that names the batch before it; all others are skipped, the same on every replica. So any
 //! replica may append at any time, and a wrong guess about who should costs only a wasted record.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::{
-    Claim, Epoch, Inquiry, LaneId, LaneState, Layout, Post, Proposal, Receipts, Reply, StreamTopic,
-    Ticket,
-};
+use ledgerline_protocol::{Claim, Epoch, Inquiry, LaneId, LaneState, Layout, Post, Receipts};
 
 use crate::context::Context;
 use crate::posted::lines::Passage;
 use crate::posted::request_keys::KeyTable;
+use crate::sequencer::batches::Batches;
 use crate::sequencer::cutter::{Pace, Sequencer};
 use crate::sequencer::head::Head;
 use crate::sequencer::receipts::ReceiptBook;
@@ -27,11 +24,6 @@ pub(crate) struct Lane {
     pub sequencer: Sequencer,
     pub receipts: ReceiptBook,
     head: Head,
-    /// Batches that count, and are beyond the window.
-    waiting: VecDeque<Ordered>,
-    /// The decisions that are logged in epochs that are not done. They are acknowledged only then,
-    /// as a batch may still be dropped with its configuration.
-    proposed: VecDeque<(Epoch, Ticket)>,
     next_offset: i64,
     /// The highest claim before that offset.
     claim: Claim,
@@ -46,14 +38,6 @@ pub(crate) struct Lane {
     pub ends_at: Option<Epoch>,
 }
 
-/// A batch that counts.
-pub(crate) struct Ordered {
-    pub batch: Batch,
-    /// For each run, how many results its partition had before it.
-    pub first_results: Vec<u64>,
-    pub state_after: LaneState,
-}
-
 impl Lane {
     pub fn new(state: LaneState, keys: KeyTable, context: &Context) -> Lane {
         Lane {
@@ -62,8 +46,6 @@ impl Lane {
             next_offset: state.log_offset,
             claim: state.claim,
             head: Head { epoch: context.done, state, at_end: false, replayed: context.done },
-            waiting: VecDeque::new(),
-            proposed: VecDeque::new(),
             reading: false,
             only_receipts: false,
             read_to_end: false,
@@ -88,17 +70,17 @@ impl Lane {
 
     /// Whether this replica lacks some of those keys.
     pub fn lacks_keys(&self) -> bool {
-        self.sequencer.posts.lacks_keys(&self.head)
+        self.sequencer.intakes.posts.lacks_keys(&self.head)
     }
 
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
-        self.sequencer.posts.handle_post(post, &self.head, leads, context);
+        self.sequencer.intakes.posts.handle_post(post, &self.head, leads, context);
     }
 
     pub fn handle_inquiry(&mut self, inquiry: Inquiry, context: &mut Context) {
         let leads = self.speaks_for_lane(inquiry.request.after, context);
-        self.sequencer.posts.handle_inquiry(inquiry, &self.head, leads, context);
+        self.sequencer.intakes.posts.handle_inquiry(inquiry, &self.head, leads, context);
     }
 
     /// Whether this replica leads the lane. One that has been cut off may only think so, which shows
@@ -109,13 +91,14 @@ impl Lane {
 
     /// Takes an epoch's answers to posted events.
     pub fn handle_answered(&mut self, epoch: Epoch, passages: Vec<Passage>, context: &mut Context) {
-        self.sequencer.posts.handle_answered(epoch, passages, &self.head, context);
+        self.sequencer.intakes.posts.handle_answered(epoch, passages, &self.head, context);
     }
 
     pub fn handle_records(
         &mut self,
         records: Vec<(i64, Bytes)>,
         at_end: bool,
+        batches: &mut Batches,
         context: &mut Context,
     ) -> Result<(), Stop> {
         self.reading = false;
@@ -149,7 +132,7 @@ impl Lane {
             }
             if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
                 self.check_runs(&batch, context.layout())?;
-                self.accept(batch, context);
+                self.accept(batch, batches, context);
             }
         }
         self.read_to_end = at_end && self.next_offset == self.receipts.next_offset;
@@ -174,7 +157,7 @@ impl Lane {
         Err(Stop::Corrupt(format!("batch {epoch} of lane {lane} has events of another lane")))
     }
 
-    fn accept(&mut self, mut batch: Batch, context: &mut Context) {
+    fn accept(&mut self, mut batch: Batch, batches: &mut Batches, context: &mut Context) {
         let Head { epoch, state, replayed, .. } = &mut self.head;
         *epoch = batch.header.epoch;
         if !self.reached_end {
@@ -190,49 +173,20 @@ impl Lane {
             state.claim = self.claim;
         }
         state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
-        // A batch may be cut just before a topic is replaced, and run after that. Its events count,
-        // but its offsets mean nothing in the new topic.
-        let cut_in = batch.header.configuration;
-        for run in batch.runs.iter_mut().filter(|run| !run.partition.is_posted()) {
-            let mut before = state.source_mut(run.partition).position;
-            if cut_in < state.topic_since(StreamTopic::Source(run.partition.stream)) {
-                run.to = before;
-            }
-            before.trail.extend(run.to.trail.iter().copied());
-            run.to.trail = before.trail;
-        }
         let first_results = batch.runs.iter().map(|run| {
             if run.partition.is_posted() {
                 return state.posted.get(&run.partition.stream).copied().unwrap_or(0);
             }
-            let source = state.source_mut(run.partition);
-            let first = source.results;
-            source.position = run.to;
-            source.results += u64::from(run.count);
-            first
+            let results = &mut state.source_mut(run.partition).results;
+            std::mem::replace(results, *results + u64::from(run.count))
         });
         let first_results = first_results.collect();
-        for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
-            if cut_in >= state.topic_since(decision.topic()) && !state.decisions.contains(&decision)
-            {
-                state.decisions.push(decision.clone());
-                context.log(LogCommand::Decided(decision));
-            }
-            self.proposed.push_back((*epoch, ticket));
-        }
         context.learn_begun(*epoch);
         if batch.header.boundary == Boundary::Configuration {
             context.last = Some(*epoch);
         }
-        self.sequencer.handle_ordered(&batch, context);
-        self.sequencer.posts.handle_ordered(&batch, &mut self.head, context);
-        let state_after = self.head.state.clone();
-        self.waiting.push_back(Ordered { batch, first_results, state_after });
-    }
-
-    /// The next batch, if there is room for its epoch.
-    pub fn next_ordered(&mut self, has_room: impl Fn(Epoch) -> bool) -> Option<Ordered> {
-        self.waiting.pop_front_if(|ordered| has_room(ordered.batch.header.epoch))
+        self.sequencer.handle_ordered(&batch, &mut self.head, context);
+        batches.handle_ordered(batch, first_results, self.head.state.clone());
     }
 
     /// When to [`advance`](Lane::advance) again at the latest.
@@ -241,15 +195,10 @@ impl Lane {
     }
 
     /// Reads on if there is room, and appends if it is time.
-    pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
-        while let Some((_, ticket)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
-            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
-        }
-        self.sequencer.posts.seals.acknowledge(context);
+    pub fn advance(&mut self, pace: &Pace, batches: &mut Batches, context: &mut Context) {
         // Without room the log goes on unread, and this replica is in no position to append.
-        let waiting_bytes: usize = self.waiting.iter().map(|it| it.batch.bytes).sum();
         let has_room = self.head.epoch < context.window_end()
-            && waiting_bytes < context.settings().lane_buffer_bytes;
+            && batches.waiting_bytes(self.id()) < context.settings().lane_buffer_bytes;
         self.read_to_end &= has_room || !planted!("a-full-window-forgets-the-end");
         self.head.at_end = self.read_to_end && has_room;
         // Only receipts make room, and they may lie any distance ahead, as in a replay that appends
@@ -267,7 +216,7 @@ impl Lane {
             && let Some(batch) =
                 context.outputs.range(before..).find_map(|it| self.appended(it, context))
         {
-            self.accept(batch, context);
+            self.accept(batch, batches, context);
         }
     }
 

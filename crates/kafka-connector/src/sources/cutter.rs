@@ -7,7 +7,8 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use ledgerline_kafka::{self as kafka, Batch, Batches, Ending, Fetched, Landmark, Scratch};
-use ledgerline_protocol::{Chunk, ChunkBuilder, Partition, Position, Trail};
+use ledgerline_api::erased::EventPayload;
+use ledgerline_protocol::{Metadata, Chunk, ChunkBuilder, Partition, Position, Trail};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
@@ -163,10 +164,13 @@ impl<'a> Cutter<'a> {
             self.pass(next_offset..record.offset).map_break(|obstacle| rest = obstacle)?;
             next_offset = record.offset + 1;
             self.advance(at(next_offset));
-            match record.skipped_value_bytes {
-                None => self.open.push(record.offset, record.value),
-                Some(bytes) => self.open.push_oversized(record.offset, bytes),
-            }
+            let payload = match record.skipped_value_bytes {
+                None => record.value.map_or(EventPayload::Null, EventPayload::Value),
+                Some(bytes) => EventPayload::Oversized { bytes },
+            };
+            let (time_ms, key, raw_headers) = (batch.time_of(&record), record.key, record.raw_headers());
+            let metadata = Metadata { time_ms, key, raw_headers, is_cut: record.is_giant };
+            self.open.push_record(record.offset, payload, Some(metadata));
             self.count(record.size_bytes)
         });
         match ending {

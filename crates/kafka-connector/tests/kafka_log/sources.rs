@@ -56,6 +56,25 @@ async fn a_batch_that_expands_to_hundreds_of_megabytes_arrives_without_its_giant
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_record_arrives_with_its_key_time_and_headers() {
+    use rdkafka::message::{Header, OwnedHeaders};
+
+    let ledger = Ledger::new().await;
+    let (producer, time_ms) = (ledger.producer(&[]), 4_000_000_000_000);
+    let headers = OwnedHeaders::new().insert(Header { key: "trace", value: Some("7") });
+    let record = rdkafka::producer::BaseRecord::to(ledger.source()).partition(0).payload("event");
+    producer.inner.send(record.key("account").timestamp(time_ms).headers(headers)).unwrap();
+    producer.inner.flush(PATIENCE).unwrap();
+
+    let node = ledger.start().await;
+    node.follow(0, START);
+    let chunk = node.wait_for(|it| if let Input::Source(it) = it { Some(it) } else { None });
+    let metadata = chunk.whole_records().next().unwrap().metadata;
+    assert_eq!((metadata.key, metadata.time_ms), (Some(&b"account"[..]), Some(time_ms as u64)));
+    assert_eq!(Vec::from_iter(metadata.headers()), [(&b"trace"[..], Some(&b"7"[..]))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn null_empty_and_oversized_values_are_records_too() {
     let ledger = Ledger::new().await;
     let oversized = "x".repeat(1_500_000);

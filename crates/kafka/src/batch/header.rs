@@ -95,6 +95,16 @@ impl<'a> Batch<'a> {
         field.map_or(-1, i64::from_be_bytes)
     }
 
+    /// The timestamp that a consumer sees on one of its records, if there is one.
+    #[inline]
+    pub fn time_of(&self, record: &super::Record) -> Option<u64> {
+        let time_ms = match self.attributes() & attribute::LOG_APPEND_TIME {
+            0 => self.first_timestamp_ms().saturating_add(record.timestamp_delta_ms),
+            _ => self.timestamp_ms(),
+        };
+        time_ms.try_into().ok()
+    }
+
     /// The timestamp that the producer gave its first record, or -1.
     pub fn first_timestamp_ms(&self) -> i64 {
         self.modern(at::BASE_TIMESTAMP).map_or_else(|| self.timestamp_ms(), i64::from_be_bytes)

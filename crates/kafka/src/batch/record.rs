@@ -37,10 +37,18 @@ pub struct Record<'a> {
     pub skipped_value_bytes: Option<u64>,
     /// The size of the whole record, decompressed.
     pub size_bytes: u64,
+    /// Whether it was too large to hold, and so came without its headers.
+    pub is_giant: bool,
     pub(super) headers: &'a [u8],
 }
 
 impl<'a> Record<'a> {
+    /// Its headers as the record has them: a count, and each name and value. Empty if it has none.
+    #[inline]
+    pub fn raw_headers(&self) -> &'a [u8] {
+        if self.headers == [0] { &[] } else { self.headers }
+    }
+
     /// The value of the first header with this name.
     #[inline]
     pub fn header(&self, name: &str) -> Option<&'a [u8]> {
@@ -102,6 +110,7 @@ pub(super) fn parse_giant<'a>(
         value,
         skipped_value_bytes,
         size_bytes,
+        is_giant: true,
         ..Record::default()
     };
     Ok((record, fields.is_unusual))

@@ -7,6 +7,7 @@ use ledgerline_protocol::codec::Reader;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{Chunk, Partition, Position};
 
+use super::Room;
 use crate::context::Context;
 use crate::sequencer::head::Head;
 use crate::{LogCommand, Stop};
@@ -35,13 +36,6 @@ enum ReaderState {
     Following,
     /// Following, but a sibling has ordered records that it has yet to read.
     Overtaken,
-}
-
-/// How much more a batch may take.
-#[derive(Clone, Copy)]
-pub(crate) struct Room {
-    pub events: usize,
-    pub bytes: usize,
 }
 
 impl Queue {

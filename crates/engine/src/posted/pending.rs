@@ -1,18 +1,19 @@
-//! The events of posted requests that are not yet in the order log, oldest first.
+//! The copies of posted requests that one replica of a lane owes an answer.
 //!
-//! A request stays until the log holds its last line. Cutting only moves a cursor, so giving up the
-//! batches under way moves it back.
+//! A copy keeps its events until the order log holds its last line, and those wait oldest first.
+//! Cutting only moves a cursor, so giving up the batches under way moves it back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledgerline_protocol::codec::Reader;
 use ledgerline_protocol::posted::Piece;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{Chunk, LaneId, Partition, Position, Post, Request, RequestKey, Ticket};
 
-use crate::sequencer::queue::Room;
+use crate::sequencer::intake::Room;
 
 /// About what a request takes in memory beside its events.
 const OVERHEAD_BYTES: usize = 400;
@@ -21,10 +22,10 @@ const OVERHEAD_BYTES: usize = 400;
 pub(crate) type CopyId = (RequestKey, Ticket);
 
 #[derive(Default)]
-pub(crate) struct PostQueue {
-    /// By their numbers, which count arrivals.
-    posts: BTreeMap<u64, Queued>,
-    numbers: BTreeMap<CopyId, u64>,
+pub(crate) struct Pending {
+    copies: BTreeMap<CopyId, Copy>,
+    /// Those that still have their events, by their numbers, which count arrivals.
+    queue: BTreeMap<u64, CopyId>,
     arrivals: u64,
     /// The batches under way leave nothing to cut of the requests with lower numbers.
     cursor: u64,
@@ -38,63 +39,104 @@ pub(crate) struct PostQueue {
     pub passed_over: u64,
 }
 
-struct Queued {
-    post: Post,
+struct Copy {
+    request: Request,
+    events: Option<Events>,
+}
+
+struct Events {
+    number: u64,
+    records: Bytes,
     arrived_at: Duration,
     /// The line after its last piece, and where that line begins.
     resume: (u16, usize),
 }
 
-impl PostQueue {
-    pub fn holds(&self, id: CopyId) -> bool {
-        self.numbers.contains_key(&id)
+pub(crate) fn id_of(request: &Request) -> CopyId {
+    (request.key, request.ticket)
+}
+
+impl Pending {
+    /// How many copies there are.
+    pub fn len(&self) -> usize {
+        self.copies.len()
+    }
+
+    pub fn has_events_of(&self, id: CopyId) -> bool {
+        self.copies.get(&id).is_some_and(|copy| copy.events.is_some())
+    }
+
+    /// The requests of the copies with this key.
+    pub fn with_key(&self, key: RequestKey) -> impl Iterator<Item = &Request> {
+        self.copies_of(key).map(|copy| &copy.request)
+    }
+
+    fn copies_of(&self, key: RequestKey) -> impl Iterator<Item = &Copy> {
+        let from_key = self.copies.range((key, Ticket::FIRST)..).map(|(_, copy)| copy);
+        from_key.take_while(move |copy| copy.request.key == key)
     }
 
     /// Gives a copy the events of another with the same key and body, if one is here.
     pub fn with_events_of_twin(&self, request: Request) -> Option<Post> {
-        let copies = self.numbers.range((request.key, Ticket::FIRST)..);
-        let mut posts = copies.map(|(_, number)| &self.posts[number].post);
-        let post = posts.next().filter(|it| it.request.key == request.key)?;
-        let is_twin = post.request.fingerprint == request.fingerprint
-            || planted!("a-rival-passes-for-a-copy");
-        (is_twin && post.request.lines == request.lines).then(|| Post { request, ..post.clone() })
+        let mut copies = self.copies_of(request.key);
+        let (twin, events) = copies.find_map(|it| Some((&it.request, it.events.as_ref()?)))?;
+        let is_twin = twin.fingerprint == request.fingerprint || planted!("a-rival-passes-for-a-copy");
+        (is_twin && twin.lines == request.lines).then(|| Post { request, records: events.records.clone() })
     }
 
-    pub fn push(&mut self, post: Post, now: Duration) {
-        if self.posts.is_empty() {
+    /// Adds a copy whose events are not here yet.
+    pub fn push(&mut self, Post { request, records }: Post, now: Duration) {
+        if self.queue.is_empty() {
             (self.served_at, self.passed_over) = (now, 0);
         }
-        self.events += usize::from(post.request.lines);
-        self.bytes += post.records.len() + OVERHEAD_BYTES;
-        self.numbers.insert((post.request.key, post.request.ticket), self.arrivals);
-        self.posts.insert(self.arrivals, Queued { post, arrived_at: now, resume: (0, 0) });
+        self.events += usize::from(request.lines);
+        self.bytes += records.len() + OVERHEAD_BYTES;
+        let events = Some(Events { number: self.arrivals, records, arrived_at: now, resume: (0, 0) });
+        self.copies.insert(id_of(&request), Copy { request, events });
+        self.queue.insert(self.arrivals, id_of(&request));
         self.arrivals += 1;
     }
 
+    /// Adds a copy that only waits for its answer, unless it is here.
+    pub fn add_waiter(&mut self, request: Request) {
+        self.copies.entry(id_of(&request)).or_insert(Copy { request, events: None });
+    }
+
+    /// Lets go of a copy's events. It still waits for its answer.
+    pub fn drop_events(&mut self, id: CopyId, now: Duration) {
+        let Some(Copy { request, events }) = self.copies.get_mut(&id) else { return };
+        let left = Copy { request: *request, events: events.take() };
+        self.dequeue(left, now);
+    }
+
     pub fn remove(&mut self, id: CopyId, now: Duration) {
-        let Some(number) = self.numbers.remove(&id) else { return };
-        let Queued { post, .. } = self.posts.remove(&number).expect("both maps hold the same");
-        self.events -= usize::from(post.request.lines);
-        self.bytes -= post.records.len() + OVERHEAD_BYTES;
-        if self.posts.first_key_value().is_none_or(|(&oldest, _)| oldest > number) {
+        self.copies.remove(&id).into_iter().for_each(|copy| self.dequeue(copy, now));
+    }
+
+    fn dequeue(&mut self, Copy { request, events }: Copy, now: Duration) {
+        let Some(Events { number, records, .. }) = events else { return };
+        self.queue.remove(&number);
+        self.events -= usize::from(request.lines);
+        self.bytes -= records.len() + OVERHEAD_BYTES;
+        if self.queue.first_key_value().is_none_or(|(&oldest, _)| oldest > number) {
             (self.served_at, self.passed_over) = (now, 0);
         }
     }
 
     pub fn oldest(&self) -> Option<Request> {
-        self.posts.values().next().map(|queued| queued.post.request)
+        self.queue.values().next().map(|id| self.copies[id].request)
     }
 
     pub fn oldest_arrival(&self) -> Option<Duration> {
-        self.posts.values().next().map(|queued| queued.arrived_at)
+        Some(self.copies[self.queue.values().next()?].events.as_ref()?.arrived_at)
     }
 
     pub fn has_uncut(&self) -> bool {
-        self.posts.last_key_value().is_some_and(|(&newest, _)| newest >= self.cursor)
+        self.queue.last_key_value().is_some_and(|(&newest, _)| newest >= self.cursor)
     }
 
     pub fn next_uncut(&self) -> Option<Request> {
-        self.posts.range(self.cursor..).next().map(|(_, queued)| queued.post.request)
+        self.queue.range(self.cursor..).next().map(|(_, id)| self.copies[id].request)
     }
 
     /// Cuts a piece of the next uncut request, of which the log holds `logged_lines`. Returns
@@ -107,10 +149,10 @@ impl PostQueue {
         room: &mut Room,
         taken: &mut Vec<(Piece, Chunk)>,
     ) -> bool {
-        let Some((&number, queued)) = self.posts.range_mut(self.cursor..).next() else {
-            return false;
+        let Some((&number, id)) = self.queue.range(self.cursor..).next() else { return false };
+        let Some(&mut Copy { request, events: Some(ref mut queued) }) = self.copies.get_mut(id) else {
+            panic!("a copy is queued for as long as it has its events");
         };
-        let request = queued.post.request;
         let none = (request.fingerprint, logged_lines..logged_lines);
         let mut twin = self.under_way.get(&request.key);
         twin.take_if(|it| planted!("a-hedge-is-cut-beside-its-twin") && it.1.end >= request.lines);
@@ -126,8 +168,8 @@ impl PostQueue {
             return true;
         }
         let (line, start) = Some(queued.resume).filter(|it| it.0 <= first_line).unwrap_or_default();
-        let start = start + measure(&queued.post.records[start..], first_line - line, usize::MAX).1;
-        let rest = queued.post.records.slice(start..);
+        let start = start + measure(&queued.records[start..], first_line - line, usize::MAX).1;
+        let rest = queued.records.slice(start..);
         let mut size = (request.lines - first_line, rest.len());
         let fits = usize::from(size.0) <= room.events && size.1 + Piece::BYTES <= room.bytes;
         if !fits && !taken.is_empty() {
@@ -156,7 +198,7 @@ impl PostQueue {
             let rest = piece.first_line + piece.count..lines.end;
             self.under_way.extend((!rest.is_empty()).then_some((piece.key, (fingerprint, rest))));
         }
-        if self.oldest().is_some_and(|oldest| oldest.key == piece.key) {
+        if self.queue.values().next().is_some_and(|(key, _)| *key == piece.key) {
             (self.served_at, self.passed_over) = (now, 0);
         }
     }

@@ -1,13 +1,18 @@
-//! The reads that wait for a place in one lane's next batch.
+//! The intake for reads.
 //!
 //! A client that waits asks again with a new ticket, and nobody says when it has given up. So the
 //! newest reads go first, and the oldest are dropped when there are too many, when they are too
 //! large, or when no client can still be waiting for them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{Read, Ticket};
+
+use super::{Draft, Intake, Ordered, Turn};
+use crate::context::Context;
+use crate::sequencer::head::Head;
 
 /// The most reads that wait, and the most in one batch.
 pub(crate) const MOST_READS: usize = 4096;
@@ -28,16 +33,14 @@ pub(crate) struct Reads {
     most_memory_bytes: usize,
     /// A read can reach the log through a sibling before it reaches this replica.
     ordered: VecDeque<Ticket>,
+    /// The reads of each batch under way, oldest first.
+    under_way: VecDeque<Arc<[Read]>>,
 }
 
 impl Reads {
     pub fn new(most_memory_bytes: usize) -> Reads {
-        let (waiting, ordered) = Default::default();
-        Reads { waiting, memory_bytes: 0, most_memory_bytes, ordered }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        let (waiting, ordered, under_way) = Default::default();
+        Reads { waiting, memory_bytes: 0, most_memory_bytes, ordered, under_way }
     }
 
     pub fn push(&mut self, read: Read, now: Duration) {
@@ -48,7 +51,7 @@ impl Reads {
 
     /// Removes the newest reads until they have this many bytes or keys; the last may go over.
     /// Returns them, and their bytes.
-    pub fn take(&mut self, most_bytes: usize, most_keys: usize) -> (Vec<Read>, usize) {
+    fn take(&mut self, most_bytes: usize, most_keys: usize) -> (Vec<Read>, usize) {
         let (mut taken, mut bytes, mut keys) = (Vec::new(), 0, 0);
         while bytes <= most_bytes && keys <= most_keys {
             let Some(read) = self.remove(0) else { break };
@@ -57,28 +60,6 @@ impl Reads {
             taken.push(read);
         }
         (taken, bytes)
-    }
-
-    /// Undoes the latest [`Reads::take`], whose batch will not count.
-    pub fn put_back(&mut self, reads: Vec<Read>, now: Duration) {
-        reads.into_iter().rev().for_each(|read| self.add(read, now));
-    }
-
-    /// Drops what the order log now holds.
-    pub fn handle_ordered(&mut self, ordered: &[Read]) {
-        for Read { ticket, .. } in ordered {
-            match self.waiting.iter().position(|(read, _)| read.ticket == *ticket) {
-                Some(index) => drop(self.remove(index)),
-                None => self.ordered.push_front(*ticket),
-            }
-        }
-        self.ordered.truncate(REMEMBERED_READS);
-    }
-
-    pub fn drop_abandoned(&mut self, now: Duration) {
-        while self.waiting.back().is_some_and(|(_, at)| *at + ABANDONED_AFTER <= now) {
-            self.remove(self.waiting.len() - 1);
-        }
     }
 
     /// The newest read stays whatever its size, or it could never be answered.
@@ -96,6 +77,45 @@ impl Reads {
         let (read, _) = self.waiting.remove(index)?;
         self.memory_bytes -= memory_bytes(&read);
         Some(read)
+    }
+}
+
+impl Intake for Reads {
+    fn is_due(&self, turn: &Turn, _: &Context) -> bool {
+        turn.takes_reads && !self.waiting.is_empty()
+    }
+
+    /// Reads get up to half of a batch.
+    fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
+        if turn.takes_reads {
+            let (reads, bytes) = self.take(draft.room.bytes / 2, context.settings().batch_keys / 2);
+            draft.reads = reads.into();
+            draft.room.bytes = draft.room.bytes.saturating_sub(bytes);
+        }
+        self.under_way.push_back(draft.reads.clone());
+    }
+
+    fn handle_ordered(&mut self, ordered: Ordered, _: &mut Head, _: &mut Context) {
+        self.under_way.pop_front_if(|_| ordered.is_ours);
+        for Read { ticket, .. } in &ordered.batch.reads {
+            match self.waiting.iter().position(|(read, _)| read.ticket == *ticket) {
+                Some(index) => drop(self.remove(index)),
+                None => self.ordered.push_front(*ticket),
+            }
+        }
+        self.ordered.truncate(REMEMBERED_READS);
+    }
+
+    fn give_up_under_way(&mut self, now: Duration) {
+        while let Some(lost) = self.under_way.pop_back() {
+            lost.iter().rev().for_each(|read| self.add(read.clone(), now));
+        }
+    }
+
+    fn advance(&mut self, _: &Head, context: &mut Context) {
+        while self.waiting.back().is_some_and(|(_, at)| *at + ABANDONED_AFTER <= context.now) {
+            self.remove(self.waiting.len() - 1);
+        }
     }
 }
 

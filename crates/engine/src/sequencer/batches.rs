@@ -1,0 +1,259 @@
+//! A shard's batches, from when its lanes read them until their epochs are done.
+//!
+//! ```text
+//! Unread -> Waiting -> Declaring -> Running -> Answering -> Answered -> Released
+//! ```
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::{Epoch, LaneId, LaneState, Malformed, NodeId, Results};
+
+use crate::context::{Context, Urgency};
+use crate::exchange::Exchange;
+use crate::jobs::Product;
+use crate::planner::plan::Route;
+use crate::posted::lines::Passage;
+use crate::sequencer::answer::Answers;
+use crate::sequencer::declare::{Declared, Split};
+use crate::sequencer::dispatch::Dispatch;
+use crate::sequencer::receipts::ReceiptBook;
+use crate::sequencer::{answer, declare};
+use crate::{Awaited, LogCommand, Stop};
+
+pub(crate) struct Batches {
+    /// Released answers to posted events, for their lanes to take.
+    pub posted_answers: Vec<(Epoch, LaneId, Vec<Passage>)>,
+    lanes: BTreeMap<LaneId, Cursors>,
+    batches: BTreeMap<(Epoch, LaneId), Stay>,
+}
+
+/// How far one lane's batches have got.
+struct Cursors {
+    /// The last epoch whose batch has begun to be declared.
+    begun: Epoch,
+    /// The size of the batches after that.
+    waiting_bytes: usize,
+    /// The last epoch whose answers have left.
+    released: Epoch,
+}
+
+#[derive(Default)]
+struct Stay {
+    /// Whether this replica appended the batch.
+    ours: bool,
+    /// For each run, how many results its partition had before it.
+    first_results: Vec<u64>,
+    state_after: LaneState,
+    /// Where its transactions go, from the plan's arrival until they are sent.
+    route: Option<Route>,
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    /// Only its route is here, since a sibling declared it first.
+    #[default]
+    Unread,
+    /// Waits for room in the window and the memory.
+    Waiting(Batch),
+    Declaring,
+    Running(Arc<Declared>, Dispatch),
+    Answering,
+    /// Waits for its receipt, and for the lane's earlier epochs.
+    Answered(Answers),
+    Released(Vec<Results>),
+}
+
+impl Batches {
+    pub fn new(context: &Context) -> Batches {
+        let cursors = || Cursors { begun: context.done, waiting_bytes: 0, released: context.done };
+        let lanes = context.layout().lanes_of(context.shard()).map(|lane| (lane, cursors()));
+        Batches { posted_answers: Vec::new(), lanes: lanes.collect(), batches: BTreeMap::new() }
+    }
+
+    /// Takes a lane's next batch that counts, with its state after that.
+    pub fn handle_ordered(&mut self, batch: Batch, first_results: Vec<u64>, state_after: LaneState) {
+        self.cursors(batch.header.lane).waiting_bytes += batch.bytes;
+        let stay = self.batches.entry((batch.header.epoch, batch.header.lane)).or_default();
+        (stay.first_results, stay.state_after) = (first_results, state_after);
+        stay.stage = Stage::Waiting(batch);
+    }
+
+    /// The size of a lane's batches that wait to be declared.
+    pub fn waiting_bytes(&self, lane: LaneId) -> usize {
+        self.lanes[&lane].waiting_bytes
+    }
+
+    /// Whether to declare a lane's batch of this epoch now.
+    ///
+    /// Only the batches before it count, and each as the most that it may yet take. So the answer
+    /// can only change to yes, and does not depend on the order in which lanes are read. A verdict
+    /// on a poison event needs that, as the replay must get as far as the first run did.
+    fn has_room(&self, (epoch, lane): (Epoch, LaneId), context: &Context) -> bool {
+        if !context.open.contains_key(&epoch) {
+            return false;
+        }
+        let most_keys = context.layout().declared_bytes();
+        let most = most_keys.saturating_add(context.settings().batch_bytes);
+        let bytes = |batch| match self.batches.get(&batch).map(|stay| &stay.stage) {
+            None | Some(Stage::Unread | Stage::Waiting(_) | Stage::Declaring) => most,
+            Some(Stage::Running(it, _)) => most.min(it.event_bytes.min(most_keys) + it.batch_bytes),
+            Some(_) => 0,
+        };
+        let of_epoch = |&epoch: &Epoch| self.lanes.keys().map(move |&lane| (epoch, lane));
+        let earlier = context.open.keys().flat_map(of_epoch).take_while(|&it| it < (epoch, lane));
+        epoch == context.done.next()
+            || earlier.map(bytes).fold(0, usize::saturating_add) < context.settings().ahead_bytes
+    }
+
+    /// Has those of a lane's batches declared that there is room for.
+    pub fn declare(&mut self, lane: LaneId, context: &mut Context) {
+        loop {
+            let epoch = self.lanes[&lane].begun.next();
+            let stage = self.batches.get(&(epoch, lane)).map(|stay| &stay.stage);
+            if !matches!(stage, Some(Stage::Waiting(_))) || !self.has_room((epoch, lane), context) {
+                return;
+            }
+            let stay = self.stay(epoch, lane);
+            let Stage::Waiting(batch) = std::mem::replace(&mut stay.stage, Stage::Declaring) else {
+                unreachable!("it was waiting just now");
+            };
+            let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
+            stay.ours = author == context.setup.node;
+            let cursors = self.cursors(lane);
+            (cursors.begun, cursors.waiting_bytes) = (epoch, cursors.waiting_bytes - batch.bytes);
+            context.note_arrival(epoch, Awaited::Batch(lane, author));
+            context.trace(epoch).logged = Some(context.now);
+            context.trace(epoch).events += batch.events() as u32;
+            context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
+                Ok(Product::Declared(lane, declare::declare(setup, &batch, guard)?))
+            });
+        }
+    }
+
+    pub fn handle_declared(&mut self, epoch: Epoch, lane: LaneId, declared: Declared) {
+        self.stay(epoch, lane).stage = Stage::Running(Arc::new(declared), Dispatch::default());
+    }
+
+    pub fn handle_route(&mut self, epoch: Epoch, route: Route) -> Result<(), Malformed> {
+        if !self.lanes.contains_key(&route.lane) {
+            return Err(Malformed("the plan routes another sequencer's lane"));
+        }
+        let stay = self.batches.entry((epoch, route.lane)).or_default();
+        stay.route = Some(route);
+        Ok(())
+    }
+
+    /// A job has dealt a batch out.
+    pub fn handle_split(
+        &mut self,
+        (epoch, lane): (Epoch, LaneId),
+        split: Split,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        let Stage::Running(_, dispatch) = &mut self.stay(epoch, lane).stage else {
+            panic!("a batch runs until the transactions that it sends are answered");
+        };
+        dispatch.send((epoch, lane), split, exchange, context)
+    }
+
+    /// Sends out those of an epoch's batches that have routes, and answers those that have run.
+    pub fn advance(&mut self, epoch: Epoch, exchange: &mut Exchange, context: &mut Context) -> Result<(), Stop> {
+        for (&at, stay) in self.batches.range_mut((epoch, LaneId(0))..=(epoch, LaneId(u16::MAX))) {
+            let Stage::Running(declared, dispatch) = &mut stay.stage else { continue };
+            if let Some(route) = stay.route.take() {
+                dispatch.split(at, (declared, route), exchange, context)?;
+            }
+            let Some(outcomes) = dispatch.collect(at, exchange, context)? else { continue };
+            let (declared, first_results) = (declared.clone(), std::mem::take(&mut stay.first_results));
+            stay.stage = Stage::Answering;
+            context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                let answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
+                Ok(Product::Answers(at.1, answers))
+            });
+        }
+        Ok(())
+    }
+
+    pub fn handle_answers(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        mut answers: Answers,
+        context: &mut Context,
+    ) {
+        for (reason, count) in std::mem::take(&mut answers.rejections) {
+            *context.trace(epoch).rejections.entry(reason).or_default() += count;
+        }
+        self.stay(epoch, lane).stage = Stage::Answered(answers);
+    }
+
+    /// Lets out, in order, those of a lane's answers that have their receipts.
+    pub fn release(
+        &mut self,
+        lane: LaneId,
+        receipts: &mut ReceiptBook,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        let released = &mut self.lanes.get_mut(&lane).expect("the lane is this sequencer's").released;
+        let mut epoch = released.next();
+        while let Some(stay) = self.batches.get_mut(&(epoch, lane))
+            && let Stage::Answered(answers) = &mut stay.stage
+            && !context.is_beyond_configuration(epoch)
+        {
+            let covered = answers.digest.map(|digest| receipts.cover(epoch, digest, context));
+            if covered.unwrap_or(Ok(true))? && epoch == released.next() {
+                *released = epoch;
+                context.trace(epoch).answered = Some(context.now);
+                let posted = std::mem::take(&mut answers.posted);
+                self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
+                stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
+            }
+            epoch = epoch.next();
+        }
+        Ok(())
+    }
+
+    pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {
+        self.lanes.iter().map(|(&lane, cursors)| (lane, cursors.released))
+    }
+
+    pub fn is_done_with(&self, epoch: Epoch) -> bool {
+        self.lanes.values().all(|cursors| cursors.released >= epoch)
+    }
+
+    /// Forgets a done epoch. Returns each lane's state after it, and the results to save.
+    pub fn close(&mut self, epoch: Epoch) -> (Vec<LaneState>, Vec<Results>) {
+        let (mut states, mut all_results) = (Vec::new(), Vec::new());
+        while let Some(entry) = self.batches.first_entry().filter(|entry| entry.key().0 == epoch) {
+            let Stay { state_after, stage: Stage::Released(results), .. } = entry.remove() else {
+                panic!("an epoch is closed only when its answers have left");
+            };
+            states.push(state_after);
+            all_results.extend(results);
+        }
+        (states, all_results)
+    }
+
+    fn cursors(&mut self, lane: LaneId) -> &mut Cursors {
+        self.lanes.get_mut(&lane).expect("the lane is this sequencer's")
+    }
+
+    fn stay(&mut self, epoch: Epoch, lane: LaneId) -> &mut Stay {
+        self.batches.get_mut(&(epoch, lane)).expect("a batch stays until its epoch is done")
+    }
+}
+
+/// Sends answers on their way, and returns the results for the next checkpoint.
+fn send(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
+    for (node, replies) in answers.replies {
+        context.reply(node, replies);
+    }
+    if context.settings().publishes && !answers.results.is_empty() {
+        context.log(LogCommand::Publish { results: answers.results.clone(), leading });
+    }
+    answers.results
+}

@@ -1,0 +1,160 @@
+//! Where a lane's input waits for a batch: one [`Intake`] for each kind.
+//!
+//! A new kind of input is an intake, a field of [`Intakes`] and of the [`Draft`], and a tag among the
+//! [sections](ledgerline_protocol::batch::Sections) of a batch. The cutter knows none of the kinds.
+
+mod decisions;
+mod queue;
+mod reads;
+mod sources;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::batch::{Batch, Sections};
+use ledgerline_protocol::posted::Pieces;
+use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
+
+use self::decisions::Decisions;
+pub(crate) use self::reads::MOST_READS;
+use self::reads::Reads;
+use self::sources::Sources;
+use crate::context::Context;
+use crate::posted::posts::Posts;
+use crate::posted::request_keys::KeyTable;
+use crate::sequencer::head::Head;
+
+/// One kind of input, at one replica of one lane.
+///
+/// Every replica holds the input, and the leading one cuts it into batches. A batch that is under way
+/// may lose to a sibling's, so only [`Intake::handle_ordered`] may change the lane's state.
+pub(crate) trait Intake {
+    /// Whether it has something that calls for a batch.
+    fn is_due(&self, turn: &Turn, context: &Context) -> bool;
+
+    /// Adds to the batch after those under way, and takes what it adds out of the draft's room. It is
+    /// called for every batch that this replica cuts.
+    fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context);
+
+    /// Takes in a batch that counts. `head` is at its epoch and time.
+    fn handle_ordered(&mut self, ordered: Ordered, head: &mut Head, context: &mut Context);
+
+    /// Another replica's batch counted, so none of those under way ever will.
+    fn give_up_under_way(&mut self, now: Duration);
+
+    /// Does what waits for time to pass, or for epochs to be done.
+    fn advance(&mut self, head: &Head, context: &mut Context);
+
+    /// The events that wait in it.
+    fn backlog(&self) -> Room {
+        Room::default()
+    }
+
+    /// Whether the leading replica seems to lack what this one has held for `patience`.
+    fn is_neglected(&self, _patience: Duration, _turn: &Turn, _context: &Context) -> bool {
+        false
+    }
+
+    /// Whether it waits for the lane's time to pass, which takes batches.
+    fn needs_time(&self, _turn: &Turn, _context: &Context) -> bool {
+        false
+    }
+}
+
+/// Where the lane stands, and what backpressure lets into its next batch.
+pub(crate) struct Turn<'a> {
+    pub head: &'a Head,
+    /// Reads, and whatever a client must wait for before it can read.
+    pub takes_reads: bool,
+    pub takes_events: bool,
+    /// Events of sources wait for the publisher too.
+    pub takes_sources: bool,
+}
+
+/// A batch that counts.
+#[derive(Clone, Copy)]
+pub(crate) struct Ordered<'a> {
+    pub batch: &'a Batch,
+    /// Whether it is the oldest of this replica's batches under way.
+    pub is_ours: bool,
+    /// Whether it was less than half full.
+    pub had_room: bool,
+}
+
+/// A number of events, and their bytes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Room {
+    pub events: usize,
+    pub bytes: usize,
+}
+
+/// A batch while it is being cut.
+#[derive(Default)]
+pub(crate) struct Draft {
+    /// How much more it may take.
+    pub room: Room,
+    pub runs: Vec<Vec<Chunk>>,
+    pub reads: Arc<[Read]>,
+    pub proposals: Vec<Proposal>,
+    pub posted: Pieces,
+}
+
+impl Draft {
+    pub fn sections(&self) -> Sections<'_> {
+        let Draft { runs, reads, proposals, posted, .. } = self;
+        Sections { runs, reads, proposals, posted: Some(posted) }
+    }
+}
+
+pub(crate) struct Intakes {
+    pub reads: Reads,
+    pub decisions: Decisions,
+    pub posts: Posts,
+    pub sources: Sources,
+}
+
+impl Intakes {
+    pub fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Intakes {
+        Intakes {
+            reads: Reads::new(context.settings().read_buffer_bytes),
+            decisions: Decisions::default(),
+            posts: Posts::new(keys, state),
+            sources: Sources::new(state),
+        }
+    }
+
+    /// In the order in which they get room.
+    pub fn all(&self) -> [&dyn Intake; 4] {
+        [&self.reads, &self.decisions, &self.posts, &self.sources]
+    }
+
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 4] {
+        [&mut self.reads, &mut self.decisions, &mut self.posts, &mut self.sources]
+    }
+
+    pub fn queued_events(&self) -> usize {
+        self.all().iter().map(|intake| intake.backlog().events).sum()
+    }
+
+    /// Cuts a batch. An intake of events leaves later ones up to half the room, if they need it.
+    pub fn cut(&mut self, room: Room, turn: &Turn, context: &mut Context) -> Draft {
+        let (mut draft, mut all) = (Draft { room, ..Draft::default() }, self.all_mut());
+        let mut rest = &mut all[..];
+        while let Some((intake, later)) = rest.split_first_mut() {
+            let shares = intake.backlog().events > 0;
+            let needs = later.iter().filter(|it| shares && it.is_due(turn, context));
+            let needs = needs.map(|it| it.backlog());
+            let Room { events, bytes } = draft.room;
+            let left = Room {
+                events: needs.clone().map(|it| it.events).sum::<usize>().min(events / 2),
+                bytes: needs.map(|it| it.bytes).sum::<usize>().min(bytes / 2),
+            };
+            draft.room = Room { events: events - left.events, bytes: bytes - left.bytes };
+            intake.cut(&mut draft, turn, context);
+            let Room { events, bytes } = draft.room;
+            draft.room = Room { events: events + left.events, bytes: (bytes + left.bytes).max(1) };
+            rest = later;
+        }
+        draft
+    }
+}

@@ -87,7 +87,12 @@ impl Groups {
         split: Split,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        shard.batches.handle_split((epoch, lane), split, &mut shard.exchange, &mut shard.context)?;
+        shard.batches.handle_split(
+            (epoch, lane),
+            split,
+            &mut shard.exchange,
+            &mut shard.context,
+        )?;
         if planted!("a-split-batch-waits-for-news") {
             return Ok(());
         }

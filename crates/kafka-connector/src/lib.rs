@@ -164,7 +164,7 @@ impl KafkaLog {
         }
     }
 
-    /// As the runtime's `Log::completed`.
+    /// As the runtime's `Sink::completed`.
     pub fn completed(&self, checkpoint: Epoch) {
         self.publishing.checkpointed(checkpoint);
     }
@@ -174,23 +174,23 @@ impl KafkaLog {
         self.wishes.note_cut();
     }
 
-    /// As the runtime's `Log::answered`.
+    /// As the runtime's `Sources::answered`.
     pub fn answered(&self, sources: Vec<SourceState>) {
         self.timings.answered(&sources);
         self.lag.advance(sources);
     }
 
-    /// As the runtime's `Log::lag`.
+    /// As the runtime's `Sources::lag`.
     pub fn lag(&self) -> Vec<SourceLag> {
         self.lag.report()
     }
 
-    /// As the runtime's `Log::kafka_times`.
+    /// As the runtime's `Sources::kafka_times`.
     pub fn times(&self) -> KafkaTimes {
         self.brokers.report(&self.timings)
     }
 
-    /// As the runtime's `Log::alerts`.
+    /// As the runtime's `Sources::alerts`.
     pub fn alerts(&self) -> Vec<Alert> {
         [
             Vec::from_iter(self.outage()),
@@ -206,7 +206,7 @@ impl KafkaLog {
         .concat()
     }
 
-    /// As the runtime's `Log::held_results`.
+    /// As the runtime's `Sink::held_results`.
     pub fn held_results(&self) -> Vec<HeldResults> {
         self.publishing.held()
     }

@@ -45,6 +45,11 @@ impl<'a> Metadata<'a> {
     pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Metadata<'a>, Malformed> {
         let (time_ms, key) = (reader.number::<u64>()?.checked_sub(1), reader.optional()?);
         let headers = reader.optional()?;
-        Ok(Metadata { time_ms, key, raw_headers: headers.unwrap_or_default(), is_cut: headers.is_none() })
+        Ok(Metadata {
+            time_ms,
+            key,
+            raw_headers: headers.unwrap_or_default(),
+            is_cut: headers.is_none(),
+        })
     }
 }

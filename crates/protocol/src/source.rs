@@ -116,7 +116,12 @@ impl ChunkBuilder {
 
     /// Like [`ChunkBuilder::push`], for any record.
     #[inline]
-    pub fn push_record(&mut self, offset: i64, mut payload: EventPayload, metadata: Option<Metadata>) {
+    pub fn push_record(
+        &mut self,
+        offset: i64,
+        mut payload: EventPayload,
+        metadata: Option<Metadata>,
+    ) {
         if let EventPayload::Value(value) = payload
             && value.len() > MAX_EVENT_BYTES
         {
@@ -172,7 +177,8 @@ impl Chunk {
     /// The records, with their metadata.
     pub fn whole_records(&self) -> impl Iterator<Item = Record<'_>> {
         let mut reader = Reader(&self.records);
-        (0..self.count).map(move |_| Record::read(&mut reader).expect("a chunk holds what was pushed"))
+        (0..self.count)
+            .map(move |_| Record::read(&mut reader).expect("a chunk holds what was pushed"))
     }
 
     /// The size of the records.
@@ -196,7 +202,8 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Record<'a>, Malformed> {
         let (offset, kind) = (reader.number()?, reader.byte()?);
-        let metadata = if kind & HAS_METADATA == 0 { Metadata::default() } else { Metadata::read(reader)? };
+        let metadata =
+            if kind & HAS_METADATA == 0 { Metadata::default() } else { Metadata::read(reader)? };
         let payload = match kind & !HAS_METADATA {
             VALUE => EventPayload::Value(reader.bytes()?),
             NULL => EventPayload::Null,

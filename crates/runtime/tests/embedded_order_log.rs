@@ -103,7 +103,7 @@ fn a_log_that_has_lost_its_end_or_its_newest_segment_is_refused() {
     let parent = TempDir::new().unwrap();
     let (folder, (inputs, received)) = (parent.path().join("order-log"), Inputs::new());
     Segments::create(&folder, LEDGER).unwrap();
-    let (log, lane) = (EmbeddedLog::start(&folder, LEDGER, &inputs).unwrap(), LaneId(0));
+    let (log, lane) = (Log::of(EmbeddedLog::start(&folder, LEDGER, &inputs).unwrap()), LaneId(0));
     for (number, bytes) in [(0, 33 << 20), (1, 300)] {
         log.handle(LogCommand::Append { lane, batch: batch(number, bytes) });
         loop {

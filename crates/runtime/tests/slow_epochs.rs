@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use ledgerline_config::identity::Member;
-use ledgerline_engine::{Awaited, LogCommand, Trace};
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, NodeId, ShardId};
+use ledgerline_engine::{Awaited, Trace};
+use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId};
 use ledgerline_runtime::SlowEpochs;
-use ledgerline_runtime::log::Log;
+use ledgerline_runtime::log::Order;
 
 const PEER: NodeId = NodeId { shard: ShardId(1), replica: 0 };
 
 struct LedByLog2;
 
-impl Log for LedByLog2 {
-    fn handle(&self, _: LogCommand) {}
+impl Order for LedByLog2 {
+    fn read(&self, _: LaneId, _: i64, _: bool) {}
 
-    fn retire(&self, _: &Checkpoint) {}
+    fn append(&self, _: LaneId, _: bytes::Bytes) {}
 
     fn leader_of(&self, _: LaneId) -> Option<String> {
         Some("log-2".into())

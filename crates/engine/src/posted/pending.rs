@@ -80,8 +80,10 @@ impl Pending {
     pub fn with_events_of_twin(&self, request: Request) -> Option<Post> {
         let mut copies = self.copies_of(request.key);
         let (twin, events) = copies.find_map(|it| Some((&it.request, it.events.as_ref()?)))?;
-        let is_twin = twin.fingerprint == request.fingerprint || planted!("a-rival-passes-for-a-copy");
-        (is_twin && twin.lines == request.lines).then(|| Post { request, records: events.records.clone() })
+        let is_twin =
+            twin.fingerprint == request.fingerprint || planted!("a-rival-passes-for-a-copy");
+        (is_twin && twin.lines == request.lines)
+            .then(|| Post { request, records: events.records.clone() })
     }
 
     /// Adds a copy whose events are not here yet.
@@ -91,7 +93,8 @@ impl Pending {
         }
         self.events += usize::from(request.lines);
         self.bytes += records.len() + OVERHEAD_BYTES;
-        let events = Some(Events { number: self.arrivals, records, arrived_at: now, resume: (0, 0) });
+        let events =
+            Some(Events { number: self.arrivals, records, arrived_at: now, resume: (0, 0) });
         self.copies.insert(id_of(&request), Copy { request, events });
         self.queue.insert(self.arrivals, id_of(&request));
         self.arrivals += 1;
@@ -150,7 +153,8 @@ impl Pending {
         taken: &mut Vec<(Piece, Chunk)>,
     ) -> bool {
         let Some((&number, id)) = self.queue.range(self.cursor..).next() else { return false };
-        let Some(&mut Copy { request, events: Some(ref mut queued) }) = self.copies.get_mut(id) else {
+        let Some(&mut Copy { request, events: Some(ref mut queued) }) = self.copies.get_mut(id)
+        else {
             panic!("a copy is queued for as long as it has its events");
         };
         let none = (request.fingerprint, logged_lines..logged_lines);

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_protocol::posted::{Piece, Retention};
-use ledgerline_protocol::{
-    Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, Request, Seal,
-};
+use ledgerline_protocol::{Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, Request, Seal};
 
 use crate::KeyRecords;
 use crate::context::Context;
@@ -164,7 +162,8 @@ impl Posts {
     }
 
     fn has_room(&self, context: &Context) -> bool {
-        self.pending.bytes < context.settings().post_buffer_bytes && self.pending.len() < MOST_WAITERS
+        self.pending.bytes < context.settings().post_buffer_bytes
+            && self.pending.len() < MOST_WAITERS
     }
 
     /// It says so before it reaches its bounds, to leave room for the requests under way.
@@ -187,7 +186,9 @@ impl Posts {
     /// Whether a batch would take the seals. Each takes a key's room.
     /// They pass when reads do, as their clients wait to read.
     fn are_seals_due(&self, turn: &Turn, context: &Context) -> bool {
-        turn.takes_reads && self.seals.are_waiting() && turn.head.state.keys.pieces() < context.settings().most_keys
+        turn.takes_reads
+            && self.seals.are_waiting()
+            && turn.head.state.keys.pieces() < context.settings().most_keys
     }
 
     /// How many posted events have a result and are not known to be in Kafka, if there is Kafka.
@@ -251,7 +252,7 @@ impl Posts {
         for piece in pieces {
             self.answers.add(epoch, piece, &mut passages);
             for request in self.pending.with_key(piece.key) {
- let id = id_of(request);
+                let id = id_of(request);
                 // The log is read ahead, so the key may have been forgotten and even used again.
                 match self.keys.look_up(request, &head.state.keys, head.epoch) {
                     Ok(known) if known.includes(piece) => {

@@ -31,7 +31,11 @@ impl Replica {
             backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
-            queued_events: self.lanes.iter().map(|l| l.sequencer.intakes.queued_events() as u64).sum(),
+            queued_events: self
+                .lanes
+                .iter()
+                .map(|l| l.sequencer.intakes.queued_events() as u64)
+                .sum(),
             remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
             lacks_keys: self.lanes.iter().any(|lane| lane.lacks_keys()),
             unpublished_posted: self

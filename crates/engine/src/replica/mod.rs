@@ -22,9 +22,9 @@ use crate::owner::rows::Rows;
 use crate::owner::rows::packed::PackedRows;
 use crate::posted::gateway::Courier;
 use crate::saving::Saving;
+use crate::sequencer::batches::Batches;
 use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
-use crate::sequencer::batches::Batches;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
@@ -262,7 +262,8 @@ impl Replica {
         context.output(Output::Done(trace));
         exchange.settle(context);
         let (complete, posts) = (context.complete, self.lanes.iter_mut());
-        let keys = posts.filter_map(|lane| lane.sequencer.intakes.posts.close(epoch, complete)).collect();
+        let keys =
+            posts.filter_map(|lane| lane.sequencer.intakes.posts.close(epoch, complete)).collect();
         if self.saving.handle_done(time, lanes, (results, keys), &mut self.shard) {
             // Every shard's part waits to hear of this.
             self.tell_everyone_of_progress();

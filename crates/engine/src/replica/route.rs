@@ -22,7 +22,8 @@ impl Replica {
             }
             Input::Source(chunk) => {
                 let lane = find(&mut self.lanes, context.layout().lane_of(chunk.partition));
-                let intakes = &mut lane.expect("only followed partitions are read").sequencer.intakes;
+                let intakes =
+                    &mut lane.expect("only followed partitions are read").sequencer.intakes;
                 intakes.sources.queue(chunk.partition).push(chunk, context.now)?;
             }
             Input::Log { lane, records, at_end } => {

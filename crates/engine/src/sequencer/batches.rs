@@ -74,7 +74,12 @@ impl Batches {
     }
 
     /// Takes a lane's next batch that counts, with its state after that.
-    pub fn handle_ordered(&mut self, batch: Batch, first_results: Vec<u64>, state_after: LaneState) {
+    pub fn handle_ordered(
+        &mut self,
+        batch: Batch,
+        first_results: Vec<u64>,
+        state_after: LaneState,
+    ) {
         self.cursors(batch.header.lane).waiting_bytes += batch.bytes;
         let stay = self.batches.entry((batch.header.epoch, batch.header.lane)).or_default();
         (stay.first_results, stay.state_after) = (first_results, state_after);
@@ -161,14 +166,20 @@ impl Batches {
     }
 
     /// Sends out those of an epoch's batches that have routes, and answers those that have run.
-    pub fn advance(&mut self, epoch: Epoch, exchange: &mut Exchange, context: &mut Context) -> Result<(), Stop> {
+    pub fn advance(
+        &mut self,
+        epoch: Epoch,
+        exchange: &mut Exchange,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
         for (&at, stay) in self.batches.range_mut((epoch, LaneId(0))..=(epoch, LaneId(u16::MAX))) {
             let Stage::Running(declared, dispatch) = &mut stay.stage else { continue };
             if let Some(route) = stay.route.take() {
                 dispatch.split(at, (declared, route), exchange, context)?;
             }
             let Some(outcomes) = dispatch.collect(at, exchange, context)? else { continue };
-            let (declared, first_results) = (declared.clone(), std::mem::take(&mut stay.first_results));
+            let (declared, first_results) =
+                (declared.clone(), std::mem::take(&mut stay.first_results));
             stay.stage = Stage::Answering;
             context.spawn(epoch, Urgency::RunsBeside, move |setup| {
                 let answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
@@ -198,7 +209,8 @@ impl Batches {
         receipts: &mut ReceiptBook,
         context: &mut Context,
     ) -> Result<(), Stop> {
-        let released = &mut self.lanes.get_mut(&lane).expect("the lane is this sequencer's").released;
+        let released =
+            &mut self.lanes.get_mut(&lane).expect("the lane is this sequencer's").released;
         let mut epoch = released.next();
         while let Some(stay) = self.batches.get_mut(&(epoch, lane))
             && let Stage::Answered(answers) = &mut stay.stage

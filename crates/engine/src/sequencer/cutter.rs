@@ -201,7 +201,8 @@ impl Sequencer {
     /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
     /// up the room that it made.
     fn turn<'a>(&self, head: &'a Head, pace: &Pace, context: &Context) -> Turn<'a> {
-        let takes_events = !pace.log_is_full && (!pace.is_full || self.last_turn != context.complete);
+        let takes_events =
+            !pace.log_is_full && (!pace.is_full || self.last_turn != context.complete);
         let takes_sources = takes_events && !pace.has_backlog;
         Turn { head, takes_reads: !pace.backpressure_on_reads, takes_events, takes_sources }
     }

@@ -48,7 +48,9 @@ impl Dispatch {
             return self.send(at, declared.split(at, &route)?, exchange, context);
         }
         let declared = declared.clone();
-        context.spawn(epoch, Urgency::RunsBeside, move |_| Ok(Product::Split(lane, declared.split(at, &route)?)));
+        context.spawn(epoch, Urgency::RunsBeside, move |_| {
+            Ok(Product::Split(lane, declared.split(at, &route)?))
+        });
         Ok(())
     }
 
@@ -104,7 +106,12 @@ impl Dispatch {
 }
 
 impl Awaited {
-    fn await_next(&mut self, (epoch, lane): (Epoch, LaneId), exchange: &mut Exchange, context: &Context) {
+    fn await_next(
+        &mut self,
+        (epoch, lane): (Epoch, LaneId),
+        exchange: &mut Exchange,
+        context: &Context,
+    ) {
         let (slice, from) = (self.bodies.len() as u32, self.executor.0);
         let name = Name { epoch, slice, step: Step::Outcomes, from, to: lane.0 };
         self.next = Some(exchange.gather([name], context));

@@ -6,9 +6,9 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use ledgerline_kafka::{self as kafka, Batch, Batches, Ending, Fetched, Landmark, Scratch};
 use ledgerline_api::erased::EventPayload;
-use ledgerline_protocol::{Metadata, Chunk, ChunkBuilder, Partition, Position, Trail};
+use ledgerline_kafka::{self as kafka, Batch, Batches, Ending, Fetched, Landmark, Scratch};
+use ledgerline_protocol::{Chunk, ChunkBuilder, Metadata, Partition, Position, Trail};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
@@ -168,7 +168,8 @@ impl<'a> Cutter<'a> {
                 None => record.value.map_or(EventPayload::Null, EventPayload::Value),
                 Some(bytes) => EventPayload::Oversized { bytes },
             };
-            let (time_ms, key, raw_headers) = (batch.time_of(&record), record.key, record.raw_headers());
+            let (time_ms, key, raw_headers) =
+                (batch.time_of(&record), record.key, record.raw_headers());
             let metadata = Metadata { time_ms, key, raw_headers, is_cut: record.is_giant };
             self.open.push_record(record.offset, payload, Some(metadata));
             self.count(record.size_bytes)

@@ -51,7 +51,7 @@ const FULL_DISK_PATIENCE: Duration = Duration::from_secs(30);
 /// Where a replica's outputs go.
 pub(crate) struct Shell {
     pub gateway: Arc<Gateway>,
-    pub log: Arc<dyn Log>,
+    pub log: Arc<Log>,
     /// `None` for an embedded ledger.
     pub mesh: Option<Arc<Mesh>>,
     pub checkpointer: Checkpointer,
@@ -235,7 +235,7 @@ impl Driver {
                 {
                     let (now, slow_epochs) = (self.started.elapsed(), &mut self.shell.slow_epochs);
                     slow_epochs.note_standstill(woke_at, now, true);
-                    if let Some(line) = slow_epochs.judge(trace, now, &*self.shell.log) {
+                    if let Some(line) = slow_epochs.judge(trace, now, &*self.shell.log.order) {
                         tracing::warn!("{line}");
                     }
                 }
@@ -250,7 +250,7 @@ impl Driver {
             }
             if ran < self.replica.last_run() {
                 ran = self.replica.last_run();
-                self.shell.log.ran(ran);
+                self.shell.log.order.ran(ran);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;
@@ -320,13 +320,16 @@ impl Shell {
             Output::Flush(rows) => self.checkpointer.flush(rows),
             Output::Complete(epoch) => {
                 self.checkpointer.completed(epoch);
-                self.log.completed(epoch);
+                self.log.sink.iter().for_each(|sink| sink.completed(epoch));
                 self.gateway.note_complete(epoch);
                 self.workers.sentry.note_complete(epoch);
             }
             Output::Done(mut trace) => {
                 self.gateway.note_logged(trace.epoch);
-                self.log.answered(std::mem::take(&mut trace.sources));
+                let answered = std::mem::take(&mut trace.sources);
+                if let Some(sources) = &self.log.sources {
+                    sources.answered(answered);
+                }
                 // The sample holds row keys, which are clients' data. Take it out before the trace
                 // is logged.
                 self.gateway.metrics.record_sample(std::mem::take(&mut trace.sample));

@@ -9,7 +9,7 @@ use ledgerline_config::identity::Member;
 use ledgerline_engine::{Awaited, Trace};
 use ledgerline_protocol::NodeId;
 
-use crate::log::Log;
+use crate::log::Order;
 use crate::metrics::Passage;
 
 /// An epoch is slow if it takes this many times the usual, and at least [`LEAST_SLOW`].
@@ -54,7 +54,7 @@ impl SlowEpochs {
     }
 
     /// Takes an epoch that is done, and returns the line to log for it, if any.
-    pub fn judge(&mut self, trace: &Trace, now: Duration, log: &dyn Log) -> Option<String> {
+    pub fn judge(&mut self, trace: &Trace, now: Duration, log: &dyn Order) -> Option<String> {
         let (passage, usual) = (Passage::of(trace), self.usual);
         let (took, limit) = (passage.took() + trace.held_back, LEAST_SLOW.max(usual * TIMES_USUAL));
         let usual_or_first = if usual.is_zero() { took.min(limit) } else { usual };
@@ -98,7 +98,7 @@ impl SlowEpochs {
         Some(line)
     }
 
-    fn describe(&self, awaited: Awaited, log: &dyn Log) -> String {
+    fn describe(&self, awaited: Awaited, log: &dyn Order) -> String {
         match awaited {
             Awaited::Takeover(lane, node) => {
                 format!("{} to fill lane {lane}, which this node then took over", self.name(node))

@@ -7,7 +7,7 @@ use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
 use super::Failure;
-use crate::log::Log;
+use crate::log::Order;
 
 /// How far ahead an `Idempotency-Time` may be. Once a lane forgets a key, it refuses every request
 /// with that key's time. Keys outlast the window by more than this margin, so a client with a fast
@@ -34,7 +34,7 @@ impl Clocks {
     }
 
     /// Refuses a time that is ahead, or was before the window when the request came `waited` ago.
-    pub fn admit(&self, sent_ms: u64, waited: Duration, log: &dyn Log) -> Result<(), Failure> {
+    pub fn admit(&self, sent_ms: u64, waited: Duration, log: &dyn Order) -> Result<(), Failure> {
         let servers = match log.clocks() {
             Some(servers) if servers.is_empty() => {
                 return Err(Failure::Unavailable(NO_TIME.into()));
@@ -65,7 +65,7 @@ impl Clocks {
     }
 
     /// The alerts of the node with this name: about its own clock, the log servers' and its clients'.
-    pub fn alerts(&self, node: &str, log: &dyn Log) -> Vec<Alert> {
+    pub fn alerts(&self, node: &str, log: &dyn Order) -> Vec<Alert> {
         let (own_ms, mut clocks) = (own_ms(), log.clocks().unwrap_or_default());
         let now_ms = agreed_time_ms(own_ms, clocks.iter().map(|it| it.1));
         clocks.push((node.into(), own_ms));

@@ -86,7 +86,7 @@ pub(crate) struct Running {
     pub application: Arc<Application>,
     pub inputs: Inputs,
     pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
-    pub log: Arc<dyn Log>,
+    pub log: Arc<Log>,
     pub mesh: Option<Arc<Mesh>>,
     pub state_store: Arc<StateStore>,
     pub checkpoint_store: CheckpointStore,
@@ -370,13 +370,9 @@ impl Gateway {
                 (status.configuration, status.version) =
                     (Some(*configuration), Some(application.version()));
                 let _ = questions.try_send(asker);
-                status.problems.extend(log.problem());
-                status.alerts.extend(log.alerts());
+                log.report(&mut status);
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
-                status.alerts.extend(self.clocks.alerts(&self.name, &**log));
-                status.held_results = log.held_results();
-                status.sources = log.lag();
-                status.kafka = log.kafka_times();
+                status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

@@ -94,7 +94,7 @@ impl Gateway {
         let mut post = self.copy_events(submission);
         self.until_caught_up().await?;
         let send = |running: &Running| {
-            if let Some(reason) = running.log.refusal() {
+            if let Some(reason) = running.log.order.refusal() {
                 return Err(Failure::Unavailable(reason));
             }
             // Read the epoch before checking the clocks. If the process pauses in a way that the
@@ -106,7 +106,7 @@ impl Gateway {
                 return Err(Failure::Unavailable(HELD_UP.into()));
             }
             if let Some(sent_ms) = post.request.sent_ms {
-                self.clocks.admit(sent_ms, waited, &*running.log)?;
+                self.clocks.admit(sent_ms, waited, &*running.log.order)?;
             }
             Ok((self.posts.send(post, allowance.clone()), running.checkpoint_store.clone()))
         };

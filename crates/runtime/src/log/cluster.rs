@@ -9,21 +9,25 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
+use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
 use ledgerline_engine::{Input, LogCommand};
 use ledgerline_kafka_connector::KafkaLog;
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipts, Results, ShardId, SourceState};
+use ledgerline_protocol::{
+    Checkpoint, Decision, Epoch, LaneId, Partition, Position, Published, Results, ShardId,
+    SourceState,
+};
 use ledgerline_support::{
     Alert, Bulletins, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
 };
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Log;
 use super::order::OrderLog;
+use super::{Log, Order, Sink, Sources};
 
 const WAITING_FOR_KAFKA: &str = "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]. If Kafka \
      denies it a topic, the node's log says so";
@@ -58,10 +62,8 @@ pub struct Replay {
     pub halted_after: Option<Epoch>,
 }
 
-/// One replica's use of the log servers, and of Kafka if the cluster has it.
-pub struct ClusterLog {
+struct ClusterOrder {
     order: OrderLog,
-    kafka: Option<Arc<Kafka>>,
     /// A replica of a ledger that has ended only publishes the results that Kafka lacks. Batches
     /// that were logged beyond the end never run.
     has_ended: bool,
@@ -84,48 +86,45 @@ struct Early {
     completed: Option<Epoch>,
 }
 
-impl ClusterLog {
-    pub(crate) async fn start(setup: Setup) -> Result<ClusterLog> {
-        let (setup, mut tasks) = (Arc::new(setup), Tasks::new());
-        let order = OrderLog::start(&setup, &mut tasks).await?;
-        let kafka = setup.config.kafka.clone().map(|config| {
-            let kafka = Arc::new(Kafka {
-                started: OnceLock::new(),
-                early: Mutex::default(),
-                backlog_bytes: setup.budget.publisher().backlog_bytes,
-                inputs: setup.inputs.clone(),
-            });
-            let shard = (setup.bulletins.clone(), order.caught_up(), order.provenance());
-            let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
-            tasks.spawn(async move {
-                let log = KafkaLog::start(
-                    (&config, setup.budget),
-                    &setup.application,
-                    &setup.identity,
-                    shard,
-                    &setup.checkpoint,
-                    &setup.checkpoint_store,
-                    &setup.inputs,
-                )
-                .await;
-                match (log, waiting.upgrade()) {
-                    (Err(error), _) if setup.only_replays => {
-                        tracing::warn!("the replay goes on without Kafka: {error:#}");
-                    }
-                    (log, Some(kafka)) => kafka.hand_over_to(log?),
-                    (_, None) => {}
-                }
-                Ok(())
-            });
-            kafka
+/// Starts one replica's use of the log servers, and of Kafka if the cluster has it.
+pub(crate) async fn start(setup: Setup) -> Result<Log> {
+    let (setup, mut tasks) = (Arc::new(setup), Tasks::new());
+    let order = OrderLog::start(&setup, &mut tasks).await?;
+    let kafka = setup.config.kafka.clone().map(|config| {
+        let kafka = Arc::new(Kafka {
+            started: OnceLock::new(),
+            early: Mutex::default(),
+            backlog_bytes: setup.budget.publisher().backlog_bytes,
+            inputs: setup.inputs.clone(),
         });
-        let has_ended = setup.identity.configuration.has_ended;
-        Ok(ClusterLog { order, kafka, has_ended, _tasks: supervise(tasks, &setup.inputs) })
-    }
-
-    fn started_kafka(&self) -> Option<&KafkaLog> {
-        self.kafka.as_ref()?.started.get()
-    }
+        let shard = (setup.bulletins.clone(), order.caught_up(), order.provenance());
+        let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
+        tasks.spawn(async move {
+            let log = KafkaLog::start(
+                (&config, setup.budget),
+                &setup.application,
+                &setup.identity,
+                shard,
+                &setup.checkpoint,
+                &setup.checkpoint_store,
+                &setup.inputs,
+            )
+            .await;
+            match (log, waiting.upgrade()) {
+                (Err(error), _) if setup.only_replays => {
+                    tracing::warn!("the replay goes on without Kafka: {error:#}");
+                }
+                (log, Some(kafka)) => kafka.hand_over_to(log?),
+                (_, None) => {}
+            }
+            Ok(())
+        });
+        kafka
+    });
+    let has_ended = setup.identity.configuration.has_ended;
+    let order = ClusterOrder { order, has_ended, _tasks: supervise(tasks, &setup.inputs) };
+    let sources = kafka.clone().map(|kafka| kafka as Arc<dyn Sources>);
+    Ok(Log { order: Box::new(order), sources, sink: kafka.map(|kafka| kafka as Arc<dyn Sink>) })
 }
 
 impl Kafka {
@@ -168,14 +167,6 @@ impl Kafka {
         }
         early.commands.push(command);
     }
-
-    fn completed(&self, checkpoint: Epoch) {
-        let mut early = self.early.lock();
-        match self.started.get() {
-            Some(log) => log.completed(checkpoint),
-            None => early.note_completed(checkpoint),
-        }
-    }
 }
 
 impl Early {
@@ -197,20 +188,25 @@ impl Early {
     }
 }
 
-impl Log for ClusterLog {
-    fn handle(&self, command: LogCommand) {
-        match command {
-            LogCommand::ReadLog { .. } | LogCommand::Append { .. } if self.has_ended => {}
-            LogCommand::ReadLog { lane, offset, only_receipts } => {
-                self.order.read(lane, offset, only_receipts)
-            }
-            LogCommand::Append { lane, batch } => {
-                let kafka = self.started_kafka().filter(|_| !Receipts::are_in(&batch));
-                self.order.append(lane, batch);
-                kafka.into_iter().for_each(KafkaLog::note_cut);
-            }
-            other => self.kafka.iter().for_each(|kafka| kafka.handle(other.clone())),
+impl Order for ClusterOrder {
+    fn read(&self, lane: LaneId, offset: i64, only_receipts: bool) {
+        if !self.has_ended {
+            self.order.read(lane, offset, only_receipts);
         }
+    }
+
+    fn append(&self, lane: LaneId, record: Bytes) {
+        if !self.has_ended {
+            self.order.append(lane, record);
+        }
+    }
+
+    fn ran(&self, epoch: Epoch) {
+        self.order.ran(epoch);
+    }
+
+    fn retire(&self, oldest_kept: &Checkpoint) {
+        self.order.retire(oldest_kept);
     }
 
     fn clocks(&self) -> Option<Vec<(String, u64)>> {
@@ -221,46 +217,82 @@ impl Log for ClusterLog {
         self.order.leader_of(lane)
     }
 
-    fn ran(&self, epoch: Epoch) {
-        self.order.ran(epoch);
+    fn alerts(&self) -> Vec<Alert> {
+        self.order.alerts().collect()
     }
 
-    fn completed(&self, checkpoint: Epoch) {
-        self.kafka.iter().for_each(|kafka| kafka.completed(checkpoint));
+    fn problem(&self) -> Option<String> {
+        self.order.problem()
+    }
+}
+
+impl Sources for Kafka {
+    fn follow(&self, partition: Partition, from: Position) {
+        self.handle(LogCommand::Follow { partition, from });
     }
 
-    fn retire(&self, oldest_kept: &Checkpoint) {
-        self.order.retire(oldest_kept);
+    fn rewind(&self, partition: Partition, from: Position) {
+        self.handle(LogCommand::Rewind { partition, from });
+    }
+
+    fn pause(&self, partition: Partition) {
+        self.handle(LogCommand::Pause(partition));
+    }
+
+    fn decided(&self, decision: Decision) {
+        self.handle(LogCommand::Decided(decision));
+    }
+
+    fn note_cut(&self) {
+        self.started.get().into_iter().for_each(KafkaLog::note_cut);
     }
 
     fn answered(&self, sources: Vec<SourceState>) {
-        if let Some(kafka) = self.started_kafka() {
-            kafka.answered(sources);
+        if let Some(log) = self.started.get() {
+            log.answered(sources);
         }
     }
 
     fn lag(&self) -> Vec<SourceLag> {
-        self.started_kafka().map(KafkaLog::lag).unwrap_or_default()
+        self.started.get().map(KafkaLog::lag).unwrap_or_default()
     }
 
     fn kafka_times(&self) -> KafkaTimes {
-        self.started_kafka().map(KafkaLog::times).unwrap_or_default()
+        self.started.get().map(KafkaLog::times).unwrap_or_default()
     }
 
     fn alerts(&self) -> Vec<Alert> {
-        self.order
-            .alerts()
-            .chain(self.started_kafka().into_iter().flat_map(KafkaLog::alerts))
-            .collect()
-    }
-
-    fn held_results(&self) -> Vec<HeldResults> {
-        self.started_kafka().map(KafkaLog::held_results).unwrap_or_default()
+        self.started.get().map(KafkaLog::alerts).unwrap_or_default()
     }
 
     /// A node that has never reached Kafka may be set up wrongly, so a rolling restart must wait.
     fn problem(&self) -> Option<String> {
-        let is_waiting = self.kafka.as_ref().is_some_and(|kafka| kafka.started.get().is_none());
-        is_waiting.then(|| WAITING_FOR_KAFKA.into()).or_else(|| self.order.problem())
+        self.started.get().is_none().then(|| WAITING_FOR_KAFKA.into())
+    }
+}
+
+impl Sink for Kafka {
+    fn publish(&self, results: Vec<Results>, leading: bool) {
+        self.handle(LogCommand::Publish { results, leading });
+    }
+
+    fn published_elsewhere(&self, counts: Vec<Published>) {
+        self.handle(LogCommand::PublishedElsewhere(counts));
+    }
+
+    fn decided(&self, decision: Decision) {
+        self.handle(LogCommand::Decided(decision));
+    }
+
+    fn completed(&self, checkpoint: Epoch) {
+        let mut early = self.early.lock();
+        match self.started.get() {
+            Some(log) => log.completed(checkpoint),
+            None => early.note_completed(checkpoint),
+        }
+    }
+
+    fn held_results(&self) -> Vec<HeldResults> {
+        self.started.get().map(KafkaLog::held_results).unwrap_or_default()
     }
 }

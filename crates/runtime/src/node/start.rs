@@ -23,7 +23,6 @@ use crate::checkpoint;
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
-use crate::log::cluster::ClusterLog;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::order::HaltedLog;
 use crate::log::{Log, cluster};
@@ -171,7 +170,7 @@ impl Node {
         checkpoint: &Checkpoint,
         bulletins: &Bulletins,
         inputs: &Inputs,
-    ) -> Result<Arc<dyn Log>> {
+    ) -> Result<Arc<Log>> {
         if self.config.is_cluster() {
             let setup = cluster::Setup {
                 config: self.config.clone(),
@@ -188,14 +187,14 @@ impl Node {
                 inputs: inputs.clone(),
             };
             return Ok(match self.replay.halted_after {
-                Some(last) => Arc::new(HaltedLog::start(setup, last).await?),
-                None => Arc::new(ClusterLog::start(setup).await?),
+                Some(last) => Arc::new(Log::of(HaltedLog::start(setup, last).await?)),
+                None => Arc::new(cluster::start(setup).await?),
             });
         }
         let (folder, ledger, inputs) =
             (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
         let start = move || EmbeddedLog::start(&folder, ledger, &inputs);
-        Ok(Arc::new(spawn_blocking(start).await??))
+        Ok(Arc::new(Log::of(spawn_blocking(start).await??)))
     }
 
     fn start_mesh(
@@ -245,7 +244,7 @@ fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
 fn start_checkpointer(
     role: &Role,
     checkpoint_store: &CheckpointStore,
-    log: &Arc<dyn Log>,
+    log: &Arc<Log>,
     inputs: &Inputs,
 ) -> Checkpointer {
     // The checkpointer's tasks end a moment after the replica, and the log must not linger.
@@ -259,7 +258,7 @@ fn start_checkpointer(
         inputs: inputs.clone(),
         retire: Box::new(move |oldest_kept| {
             if let Some(log) = log.upgrade() {
-                log.retire(oldest_kept);
+                log.order.retire(oldest_kept);
             }
         }),
     })

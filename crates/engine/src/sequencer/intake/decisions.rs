@@ -38,10 +38,16 @@ impl Intake for Decisions {
         draft.proposals = std::mem::take(&mut self.waiting);
     }
 
-    fn handle_ordered(&mut self, Ordered { batch, .. }: Ordered, head: &mut Head, context: &mut Context) {
+    fn handle_ordered(
+        &mut self,
+        Ordered { batch, .. }: Ordered,
+        head: &mut Head,
+        context: &mut Context,
+    ) {
         self.waiting.retain(|waiting| !batch.proposals.contains(waiting));
         for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
-            let is_of_this_topic = batch.header.configuration >= head.state.topic_since(decision.topic());
+            let is_of_this_topic =
+                batch.header.configuration >= head.state.topic_since(decision.topic());
             if is_of_this_topic && !head.state.decisions.contains(&decision) {
                 head.state.decisions.push(decision.clone());
                 context.log(LogCommand::Decided(decision));

@@ -19,7 +19,8 @@ pub(crate) struct Sources {
 
 impl Sources {
     pub fn new(state: &LaneState) -> Sources {
-        let queues = state.sources.iter().map(|it| (it.partition, Queue::new(it.partition, it.position)));
+        let queues =
+            state.sources.iter().map(|it| (it.partition, Queue::new(it.partition, it.position)));
         Sources { queues: queues.collect(), under_way: VecDeque::new() }
     }
 
@@ -89,7 +90,10 @@ impl Intake for Sources {
     }
 
     fn backlog(&self) -> Room {
-        let add = |sum: Room, it: &Queue| Room { events: sum.events + it.events, bytes: sum.bytes + it.bytes };
+        let add = |sum: Room, it: &Queue| Room {
+            events: sum.events + it.events,
+            bytes: sum.bytes + it.bytes,
+        };
         self.queues.values().fold(Room::default(), add)
     }
 

@@ -11,14 +11,14 @@ mod synced_end;
 
 use std::path::Path;
 
-use ledgerline_engine::LogCommand;
-use ledgerline_protocol::Checkpoint;
+use bytes::Bytes;
+use ledgerline_protocol::{Checkpoint, LaneId};
 use ledgerline_support::Inputs;
 
 use self::order_log::OrderLog;
 pub use self::segments::{AppendError, Segments};
 use self::synced_end::SyncedEnd;
-use super::Log;
+use super::Order;
 
 /// One lane, and no sources.
 pub struct EmbeddedLog {
@@ -36,18 +36,13 @@ impl EmbeddedLog {
     }
 }
 
-impl Log for EmbeddedLog {
-    fn handle(&self, command: LogCommand) {
-        match command {
-            LogCommand::ReadLog { offset, .. } => self.order_log.read(offset as u64),
-            LogCommand::Append { batch, .. } => self.order_log.append(batch),
-            LogCommand::Follow { .. }
-            | LogCommand::Rewind { .. }
-            | LogCommand::Pause(_)
-            | LogCommand::Publish { .. }
-            | LogCommand::PublishedElsewhere(_)
-            | LogCommand::Decided(_) => {}
-        }
+impl Order for EmbeddedLog {
+    fn read(&self, _lane: LaneId, offset: i64, _only_receipts: bool) {
+        self.order_log.read(offset as u64);
+    }
+
+    fn append(&self, _lane: LaneId, record: Bytes) {
+        self.order_log.append(record);
     }
 
     fn refusal(&self) -> Option<String> {

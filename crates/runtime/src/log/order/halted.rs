@@ -14,9 +14,9 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_engine::{Input, LogCommand};
+use ledgerline_engine::Input;
 use ledgerline_order_log::{ReadError, Reader, Records};
-use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Receipts};
+use ledgerline_protocol::{Epoch, LaneId, Receipts};
 use ledgerline_support::{Inputs, Tasks, supervise};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::judge::{Judge, Loss};
 use super::{Unpacker, connect};
-use crate::log::Log;
+use crate::log::Order;
 use crate::log::cluster::Setup;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -80,18 +80,16 @@ impl HaltedLog {
     }
 }
 
-impl Log for HaltedLog {
-    fn handle(&self, command: LogCommand) {
-        match command {
-            LogCommand::ReadLog { lane, offset, .. } => _ = self.reads[&lane].send(offset),
-            LogCommand::Append { lane, batch } if Receipts::are_in(&batch) => {
-                self.receipts[&lane].send_modify(|added| added.push(batch));
-            }
-            _ => {}
-        }
+impl Order for HaltedLog {
+    fn read(&self, lane: LaneId, offset: i64, _only_receipts: bool) {
+        _ = self.reads[&lane].send(offset);
     }
 
-    fn retire(&self, _oldest_kept: &Checkpoint) {}
+    fn append(&self, lane: LaneId, record: Bytes) {
+        if Receipts::are_in(&record) {
+            self.receipts[&lane].send_modify(|added| added.push(record));
+        }
+    }
 }
 
 /// Gives one answer to each offset that is asked for: the lane's records, and then the `added` ones.

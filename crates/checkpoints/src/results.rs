@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{Epoch, LaneState, Partition, Results, ShardId};
+use ledgerline_protocol::{Epoch, LaneState, OutputKind, Partition, Results, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -114,8 +114,11 @@ impl CheckpointStore {
             let reads = stream::iter(found).map(|segment| self.read_segment(segment));
             return reads.buffered(REQUESTS_AT_ONCE).try_concat().await;
         }
-        let (url, stream, index) = (self.url(), partition.stream.0, partition.number());
-        let kind = if partition.is_posted() { "posted result" } else { "result" };
+        let (url, stream, index) = (self.url(), partition.stream.0, partition.index);
+        let kind = match partition.output {
+            OutputKind::Results => "result",
+            OutputKind::Posted => "posted result",
+        };
         let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
         Err(corrupt.unwrap_or(CheckpointStoreError::Missing { what }))
     }

@@ -97,7 +97,7 @@ impl Bench {
         let mut chunk = ChunkBuilder::default();
         chunk.push(offset, Some(value));
         let [from, to] = [offset, offset + 1].map(|offset| Position { offset, ..Position::START });
-        Input::Source(chunk.finish(Partition { stream: StreamId(0), index }, from, to))
+        Input::Source(chunk.finish(Partition::of_source(StreamId(0), index), from, to))
     }
 
     /// Has a peer say how much it must keep until the next checkpoint, and has room for.
@@ -297,7 +297,7 @@ fn a_copy_of_a_waiting_request_needs_no_events_and_another_body_does_not_pass_fo
 #[test]
 fn a_lane_that_holds_too_many_records_pauses_even_its_empty_partitions() {
     let mut bench = Bench::new(Settings { lane_buffer_bytes: 1000, ..Settings::default() });
-    let empty = Partition { stream: StreamId(0), index: 1 };
+    let empty = Partition::of_source(StreamId(0), 1);
     bench.give(Input::Partition(empty));
     bench.replica.handle(Input::Backlog(true), bench.now);
     bench.replica.handle(Bench::event(0, 0, 2000), bench.now);

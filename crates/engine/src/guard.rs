@@ -134,7 +134,7 @@ impl Origin {
     #[inline]
     pub fn write(self, out: &mut Vec<u8>) {
         out.put_number(self.place.into());
-        out.put_number(self.partition.index.into());
+        out.put_number(self.partition.code().into());
         out.put_number(self.offset.cast_unsigned());
     }
 
@@ -142,7 +142,7 @@ impl Origin {
     pub fn read(stream: StreamId, reader: &mut Reader) -> Result<Origin, Malformed> {
         let (place, index) = (reader.number()?, reader.number()?);
         let offset = reader.number::<u64>()?.cast_signed();
-        Ok(Origin { place, partition: Partition { stream, index }, offset })
+        Ok(Origin { place, partition: Partition::from_code(stream, index), offset })
     }
 
     #[inline]

@@ -141,7 +141,7 @@ impl Bench {
             chunk.push(offset, Some(event.to_string().as_bytes()));
         }
         let [from, to] = [offset, end].map(|offset| Position { offset, ..Position::START });
-        let partition = Partition { stream: StreamId(0), index: lane.into() };
+        let partition = Partition::of_source(StreamId(0), lane.into());
         let runs = Vec::from_iter((end > offset).then(|| vec![chunk.finish(partition, from, to)]));
         let (batch, digest) =
             Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });

@@ -14,7 +14,7 @@ use ledgerline_protocol::{
     Proposal, Replacement, Settings, ShardId, StreamTopic, Ticket,
 };
 
-const PARTITION: Partition = Partition { stream: StreamId(0), index: 0 };
+const PARTITION: Partition = Partition::of_source(StreamId(0), 0);
 const AFTER_THE_BATCH: Position = Position::new(3, 501);
 
 #[derive(serde::Deserialize)]

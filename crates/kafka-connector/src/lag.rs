@@ -123,7 +123,7 @@ impl Monitor {
         let metadata = self.client.metadata();
         let source = self.topics.find(&metadata, self.topics.names.source(stream));
         let count = source.map_or(0, |it| it.partitions.len());
-        let all = (0..count as u32).map(|index| Partition { stream, index });
+        let all = (0..count as u32).map(|index| Partition::of_source(stream, index));
         all.filter(|it| self.layout.sequencer_of(self.layout.lane_of(*it)) == self.shard).collect()
     }
 

@@ -69,7 +69,7 @@ impl Put for Vec<u8> {
 
     fn put_partition(&mut self, partition: Partition) {
         self.put_number(partition.stream.0.into());
-        self.put_number(partition.index.into());
+        self.put_number(partition.code().into());
     }
 }
 
@@ -200,7 +200,7 @@ impl<'a> Reader<'a> {
 
     /// What [`Put::put_partition`] wrote.
     pub fn partition(&mut self) -> Result<Partition, Malformed> {
-        Ok(Partition { stream: StreamId(self.number()?), index: self.number()? })
+        Ok(Partition::from_code(StreamId(self.number()?), self.number()?))
     }
 
     /// What [`Ticket::to_bytes`] made.

@@ -77,34 +77,82 @@ impl fmt::Display for NodeId {
     }
 }
 
-/// One partition of one stream's source, and the matching partition of its results. The events
-/// that are posted to a stream through one lane also count as a partition: [`Partition::posted`].
+/// Which of a stream's sequences of records a partition belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum OutputKind {
+    /// The results of the events from its source. Each partition is routed with the source's
+    /// partition of the same index.
+    Results,
+    /// The answers to the events that were posted to it. Each partition belongs to one lane.
+    Posted,
+}
+
+/// One partition of an output. One of [`OutputKind::Results`] also names the source partition that
+/// it answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredPartition", into = "StoredPartition")]
 pub struct Partition {
     /// The stream.
     pub stream: StreamId,
-    /// The partition's number in its topic, unless it is of posted events.
+    /// Which of the stream's outputs.
+    pub output: OutputKind,
+    /// The partition's number in its topic.
     pub index: u32,
 }
 
 impl Partition {
-    /// Kafka's partition numbers are below this.
-    const POSTED: u32 = 1 << 31;
+    /// A partition of a stream's source, and of its results.
+    pub const fn of_source(stream: StreamId, index: u32) -> Partition {
+        Partition { stream, output: OutputKind::Results, index }
+    }
 
     /// The events posted to a stream through a lane. They have no source, and their results go to
     /// the lane's partition of `<stream>.posted`.
     pub fn posted(stream: StreamId, lane: LaneId) -> Partition {
-        Partition { stream, index: Self::POSTED | u32::from(lane.0) }
+        Partition { stream, output: OutputKind::Posted, index: lane.0.into() }
     }
 
     /// Whether its events were posted, and not read from a source.
     pub fn is_posted(self) -> bool {
-        self.index >= Self::POSTED
+        self.output == OutputKind::Posted
     }
 
-    /// Its number in the topic that its results go to.
-    pub fn number(self) -> u32 {
-        self.index % Self::POSTED
+    /// Its output and its index as one number, which is how they are stored and signed.
+    pub fn code(self) -> u32 {
+        match self.output {
+            OutputKind::Results => self.index,
+            OutputKind::Posted => FIRST_POSTED_CODE + self.index,
+        }
+    }
+
+    /// The inverse of [`Partition::code`].
+    pub fn from_code(stream: StreamId, code: u32) -> Partition {
+        match code.checked_sub(FIRST_POSTED_CODE) {
+            None => Partition::of_source(stream, code),
+            Some(index) => Partition { stream, output: OutputKind::Posted, index },
+        }
+    }
+}
+
+/// Kafka's partition numbers are below this.
+const FIRST_POSTED_CODE: u32 = 1 << 31;
+
+#[derive(Serialize, Deserialize)]
+struct StoredPartition {
+    stream: StreamId,
+    #[serde(rename = "index")]
+    code: u32,
+}
+
+impl From<StoredPartition> for Partition {
+    fn from(stored: StoredPartition) -> Partition {
+        Partition::from_code(stored.stream, stored.code)
+    }
+}
+
+impl From<Partition> for StoredPartition {
+    fn from(partition: Partition) -> StoredPartition {
+        StoredPartition { stream: partition.stream, code: partition.code() }
     }
 }
 

@@ -6,7 +6,9 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, ExecutorId, LaneId, Limits, NodeId, Partition, RangeId, RequestKey, ShardId};
+use crate::{
+    Epoch, ExecutorId, LaneId, Limits, NodeId, OutputKind, Partition, RangeId, RequestKey, ShardId,
+};
 
 /// A ledger with fewer shards than this has several executors on each. With so many, running an
 /// epoch takes no longer than lending its rows and taking them back.
@@ -163,11 +165,11 @@ impl Layout {
         if let Ok(index) = self.moved.binary_search_by_key(&partition, |(moved, _)| *moved) {
             return self.moved[index].1;
         }
-        let first = match partition.is_posted() {
-            true => 0,
-            false => self.first_lanes[usize::from(partition.stream.0)],
+        let first = match partition.output {
+            OutputKind::Posted => 0,
+            OutputKind::Results => self.first_lanes[usize::from(partition.stream.0)],
         };
-        LaneId(((u64::from(first) + u64::from(partition.number())) % u64::from(self.lanes)) as u16)
+        LaneId(((u64::from(first) + u64::from(partition.index)) % u64::from(self.lanes)) as u16)
     }
 
     /// The lane that orders the requests with this key. Each lane has a range of slots.

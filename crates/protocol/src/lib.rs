@@ -37,7 +37,7 @@ pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};
-pub use ids::{Epoch, ExecutorId, LaneId, NodeId, Partition, RangeId, ShardId, Ticket};
+pub use ids::{Epoch, ExecutorId, LaneId, NodeId, OutputKind, Partition, RangeId, ShardId, Ticket};
 pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};

@@ -7,7 +7,7 @@
 use ledgerline_api::erased::StreamId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Partition};
+use crate::{Mark, OutputKind, Partition};
 
 /// One of a stream's three topics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,9 +30,9 @@ impl StreamTopic {
 
     /// The topic that takes a partition's results.
     pub fn for_results_of(partition: Partition) -> StreamTopic {
-        match partition.is_posted() {
-            true => StreamTopic::Posted(partition.stream),
-            false => StreamTopic::Results(partition.stream),
+        match partition.output {
+            OutputKind::Posted => StreamTopic::Posted(partition.stream),
+            OutputKind::Results => StreamTopic::Results(partition.stream),
         }
     }
 }

@@ -6,7 +6,7 @@ use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::codec::Reader;
 use ledgerline_protocol::metadata::{MAX_METADATA_BYTES, Metadata};
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::{ChunkBuilder, Epoch, Partition, Position, Read, Ticket};
+use ledgerline_protocol::{ChunkBuilder, Epoch, LaneId, Partition, Position, Read, Ticket};
 use xxhash_rust::xxh3::xxh3_64;
 
 const LEDGER: u64 = 7;
@@ -52,7 +52,7 @@ fn batches_of_every_format_read_alike() {
 fn a_batch_is_written_with_only_the_sections_that_it_needs() {
     let mut builder = ChunkBuilder::default();
     builder.push(9, Some(b"hi"));
-    let partition = Partition { stream: StreamId(1), index: 2 };
+    let partition = Partition::of_source(StreamId(1), 2);
     let runs = [vec![builder.finish(partition, Position::START, Position::new(3, 10))]];
     let sections = Sections { runs: &runs, reads: &[read()], ..Sections::default() };
     let header = Header { epoch: Epoch(1), ..Header::default() };
@@ -82,7 +82,7 @@ fn a_record_keeps_its_time_and_unless_they_are_huge_its_key_and_headers() {
     for (offset, metadata) in (0..).zip([Some(whole), None, Some(huge)]) {
         builder.push_record(offset, EventPayload::Value(b"hi"), metadata);
     }
-    let partition = Partition { stream: StreamId(1), index: 2 };
+    let partition = Partition::of_source(StreamId(1), 2);
     let runs = [vec![builder.finish(partition, Position::START, Position::new(0, 3))]];
     let sections = Sections { runs: &runs, ..Sections::default() };
     let (record, ..) = Batch::encode(LEDGER, Header::default(), sections);
@@ -94,4 +94,17 @@ fn a_record_keeps_its_time_and_unless_they_are_huge_its_key_and_headers() {
     let cut = Metadata { time_ms: Some(0), is_cut: true, ..Metadata::default() };
     assert_eq!(events.map(|event| event.metadata), [whole, Metadata::default(), cut]);
     assert_eq!(Vec::from_iter(whole.headers()), [(&b"a"[..], Some(&b"xy"[..])), (b"b", None)]);
+}
+
+#[test]
+fn the_partitions_of_each_output_are_stored_as_they_always_were() {
+    let (results, posted) =
+        (Partition::of_source(StreamId(1), 2), Partition::posted(StreamId(1), LaneId(2)));
+    assert!(results.index == posted.index && results < posted);
+    for (partition, json) in
+        [(results, r#"{"stream":1,"index":2}"#), (posted, r#"{"stream":1,"index":2147483650}"#)]
+    {
+        assert_eq!(serde_json::to_string(&partition).unwrap(), json);
+        assert_eq!(serde_json::from_str::<Partition>(json).unwrap(), partition);
+    }
 }

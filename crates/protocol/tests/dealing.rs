@@ -17,7 +17,7 @@ fn layout(lanes: u16) -> Layout {
 }
 
 fn partition(index: u32) -> Partition {
-    Partition { stream: STREAM, index }
+    Partition::of_source(STREAM, index)
 }
 
 #[test]

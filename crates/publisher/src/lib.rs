@@ -35,7 +35,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Checkpoint, Decision, Epoch, LaneState, Layout, Partition, Results, ShardId, StreamTopic,
+    Checkpoint, Decision, Epoch, LaneState, Layout, OutputKind, Partition, Results, ShardId,
+    StreamTopic,
 };
 
 pub use io::{
@@ -122,9 +123,11 @@ impl Publisher {
         match input {
             Input::Publish { results, leading } => {
                 for results in results {
-                    match results.partition.is_posted() {
-                        true => self.lingering.push((results, leading)),
-                        false => self.outlet(results.partition).keep(results, leading, now),
+                    match results.partition.output {
+                        OutputKind::Posted => self.lingering.push((results, leading)),
+                        OutputKind::Results => {
+                            self.outlet(results.partition).keep(results, leading, now)
+                        }
                     }
                 }
             }

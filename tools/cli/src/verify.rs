@@ -152,7 +152,7 @@ async fn result_counts(config: &Config) -> Result<ResultCounts> {
     let counts = all.filter_map(|(it, count)| {
         let stream = *Stream::ALL.get(usize::from(it.stream.0))?;
         let topic = if it.is_posted() { stream.posted_topic() } else { stream.results_topic() };
-        Some(((topic, it.number() as i32), count))
+        Some(((topic, it.index as i32), count))
     });
     Ok(counts.collect())
 }

@@ -24,7 +24,7 @@ use tempfile::TempDir;
 pub type Tables = BTreeMap<Vec<u8>, Vec<u8>>;
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
-pub const PARTITION: Partition = Partition { stream: StreamId(0), index: 0 };
+pub const PARTITION: Partition = Partition::of_source(StreamId(0), 0);
 pub const RESULTS_PER_CHECKPOINT: u64 = 5;
 pub const PATIENT: Retention = Retention { checkpoints: 3, grace: Duration::from_secs(3600) };
 pub const IMPATIENT: Retention = Retention { checkpoints: 2, grace: Duration::ZERO };

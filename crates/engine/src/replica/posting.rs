@@ -81,7 +81,7 @@ impl Replica {
     /// Notes how far this replica, or a sibling, has seen posted events reach Kafka.
     pub(super) fn note_published(&mut self, all: &[Published]) {
         for Published { partition, count, .. } in all.iter().filter(|it| it.partition.is_posted()) {
-            let id = LaneId(partition.number() as u16);
+            let id = LaneId(partition.index as u16);
             if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.id() == id) {
                 lane.sequencer.intakes.posts.handle_published(partition.stream, *count);
             }

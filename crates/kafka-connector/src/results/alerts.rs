@@ -148,7 +148,7 @@ mod tests {
     #[test]
     fn only_a_high_watermark_that_stands_below_the_end_for_a_minute_raises_an_alert() {
         let (mut troubles, began) = (Troubles::default(), Instant::now());
-        let partition = Partition { stream: StreamId(0), index: 0 };
+        let partition = Partition::of_source(StreamId(0), 0);
         let mut is_raised = |unreplicated, seconds| {
             let now = began + Duration::from_secs(seconds);
             troubles.note_ends(partition, String::new, unreplicated, now);

@@ -27,7 +27,7 @@ pub struct Signer {
 impl Signer {
     /// The header's value for `count` results from number `first` on.
     pub fn sign(&self, partition: Partition, sequence: Sequence, first: u64, count: u64) -> String {
-        let (stream, index) = (partition.stream.0, partition.index);
+        let (stream, index) = (partition.stream.0, partition.code());
         let Sequence { epoch, number } = sequence;
         let facts = [stream.into(), index.into(), epoch as u64, number as u64, first, count];
         let check = xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.ledger);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
-use ledgerline_protocol::{LaneId, Layout, Partition, ShardId, StreamTopic};
+use ledgerline_protocol::{LaneId, Layout, OutputKind, Partition, ShardId, StreamTopic};
 use ledgerline_publisher::{Broker, Leader};
 use parking_lot::Mutex;
 
@@ -72,12 +72,15 @@ impl ResultsTopics {
     }
 
     fn topic(&self, partition: Partition) -> &(Arc<str>, TopicId) {
-        let topics = if partition.is_posted() { &self.posted } else { &self.topics };
+        let topics = match partition.output {
+            OutputKind::Results => &self.topics,
+            OutputKind::Posted => &self.posted,
+        };
         &topics[usize::from(partition.stream.0)]
     }
 
     pub fn partition(&self, partition: Partition) -> TopicPartition {
-        TopicPartition::new(self.topic(partition).0.clone(), partition.number() as i32)
+        TopicPartition::new(self.topic(partition).0.clone(), partition.index as i32)
     }
 
     pub fn topic_id(&self, partition: Partition) -> TopicId {
@@ -102,7 +105,7 @@ impl ResultsTopics {
             let Some(topic) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
             for (described, index) in topic.partitions.iter().zip(0..) {
                 let partition = match is_posted {
-                    false => Partition { stream: StreamId(stream), index },
+                    false => Partition::of_source(StreamId(stream), index),
                     true if index >= self.layout.lanes_ever().into() => break,
                     true if planted!("a-retired-lane-is-not-published")
                         && index >= self.layout.lanes.into() =>

@@ -43,7 +43,7 @@ async fn try_prepare(
             StreamTopic::Source(stream) => {
                 let offsets = client.offsets(name, OffsetOf::Start).await?.into_iter().zip(0..);
                 starts.extend(offsets.map(|(offset, index)| {
-                    (Partition { stream, index }, Position { offset, ..Position::START })
+                    (Partition::of_source(stream, index), Position { offset, ..Position::START })
                 }));
             }
             StreamTopic::Results(_) => {

@@ -268,14 +268,18 @@ async fn create_streams(
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
     for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
         let (source, results) = (names.source(stream), names.results(stream));
-        let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(Partition { stream, index }));
+        let (lanes, lane_of) =
+            (layout.lanes, &|index| layout.lane_of(Partition::of_source(stream, index)));
         create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
             .await?;
         check_unused(client, results).await?;
         claim(client, results, mark).await?;
         create_posted(client, config, names.posted(stream), layout.lanes_ever()).await?;
         for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
-            starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
+            starts.push((
+                Partition::of_source(stream, index),
+                Position { offset, ..Position::START },
+            ));
         }
     }
     Ok(starts)
@@ -331,7 +335,7 @@ pub async fn create_for_trial(
 ) -> anyhow::Result<()> {
     let (client, names) = (config.client()?, TopicNames::new(config, application));
     for (stream, schema) in names.streams().zip(application.streams()) {
-        let lane_of = |index| layout.lane_of(Partition { stream, index });
+        let lane_of = |index| layout.lane_of(Partition::of_source(stream, index));
         let topics = (names.source(stream), names.results(stream));
         create_stream(&client, config, topics, schema.partitions, (layout.lanes, &lane_of), 0)
             .await?;

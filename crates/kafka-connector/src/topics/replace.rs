@@ -50,7 +50,7 @@ impl NewTopics {
             let recorded = recorded_id(&kafka, name)?;
             let partition = |index| match role {
                 Role::Posted => Partition::posted(stream, LaneId(index as u16)),
-                _ => Partition { stream, index },
+                _ => Partition::of_source(stream, index),
             };
             let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(partition(index)));
             let partitions = match role {

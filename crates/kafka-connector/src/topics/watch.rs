@@ -30,7 +30,7 @@ pub async fn watch(client: Client, topics: Arc<Topics>, inputs: Inputs) -> anyho
             };
             let announced = announced.entry(stream).or_default();
             while *announced < sources.min(ready) {
-                inputs.send(Input::Partition(Partition { stream, index: *announced }));
+                inputs.send(Input::Partition(Partition::of_source(stream, *announced)));
                 *announced += 1;
             }
             lacking.extend((ready < sources).then_some((stream, results, sources)));

@@ -39,7 +39,7 @@ const LANE: LaneId = LaneId(0);
 const READ: LogPosition = LogPosition { lane: LANE, timeline: 7, leader: 8, offset: 70 };
 
 fn partition(index: u32) -> Partition {
-    Partition { stream: STREAM, index }
+    Partition::of_source(STREAM, index)
 }
 
 /// The decision to give up these offsets of partition 0, under its first leader.

@@ -36,7 +36,7 @@ pub fn first_partition() -> TopicPartition {
 }
 
 fn partitions() -> impl Iterator<Item = Partition> {
-    (0..PARTITIONS).map(|index| Partition { stream: StreamId(0), index })
+    (0..PARTITIONS).map(|index| Partition::of_source(StreamId(0), index))
 }
 
 pub fn record(index: u32, count: u64) -> (String, String) {

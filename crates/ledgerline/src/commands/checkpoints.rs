@@ -33,7 +33,7 @@ impl Checkpoints {
         let name =
             |of: Partition| application.streams().get(usize::from(of.stream.0)).map(|it| &it.name);
         let describe = |&SourceState { partition, position, .. }: &SourceState| json!({"stream": name(partition), "partition": partition.index, "offset": position.offset});
-        let describe_posted = |(partition, events): (Partition, u64)| json!({"stream": name(partition), "partition": partition.number(), "events": events});
+        let describe_posted = |(partition, events): (Partition, u64)| json!({"stream": name(partition), "partition": partition.index, "events": events});
         for epoch in checkpoint_store.checkpoints().await? {
             let manifest = match checkpoint_store.manifest(epoch).await {
                 Err(collected) if collected.is_missing() => continue,

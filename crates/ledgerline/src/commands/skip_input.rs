@@ -59,7 +59,7 @@ impl SkipInput {
         );
         self.ensure_held(&config).await?;
 
-        let partition = Partition { stream, index: name.index.cast_unsigned() };
+        let partition = Partition::of_source(stream, name.index.cast_unsigned());
         let (mut offsets, leader_epoch) = (obstacle.offsets, obstacle.leader_epoch);
         if let Some(end) = self.and_all_before {
             let allowed = offsets.end..=client.offset(name, OffsetOf::End).await?;

@@ -63,7 +63,7 @@ fn report(name: &str, topic: StreamTopic, checkpoint: &Checkpoint) {
             .for_each(|(of, offset)| println!("  {name}-{}: offsets {offset}..", of.index));
     }
     let origins = replacements.iter().flat_map(|it| &it.origins);
-    let mut lost: Vec<_> = origins.map(|(of, origin)| (of.number(), origin.count)).collect();
+    let mut lost: Vec<_> = origins.map(|(of, origin)| (of.index, origin.count)).collect();
     lost.retain(|(_, count)| *count > 0);
     lost.sort();
     println!(

@@ -173,7 +173,7 @@ fn results_that_pile_up_in_an_outage_of_the_store_push_out_no_earlier_ones() {
 fn after_a_stall(partition: Partition, backlog_bytes: u64) -> String {
     let mut story = Story::at(0, Settings { backlog_bytes, ..Settings::default() });
     for index in 2..8 {
-        story.leader(Partition { index, ..FIRST }, OTHER_BROKER, 0);
+        story.leader(Partition::of_source(FIRST.stream, index), OTHER_BROKER, 0);
     }
     story.handle(Input::Publish { results: vec![results(partition, 1, 0..500)], leading: true });
     story.handle(Input::Checkpointed(Epoch(1)));

@@ -20,8 +20,8 @@ use ledgerline_publisher::{
     Published, Publisher, Request, Sequence, Settings, Stored, TopicOffset,
 };
 
-const FIRST: Partition = Partition { stream: StreamId(0), index: 0 };
-const SECOND: Partition = Partition { stream: StreamId(0), index: 1 };
+const FIRST: Partition = Partition::of_source(StreamId(0), 0);
+const SECOND: Partition = Partition::of_source(StreamId(0), 1);
 const BROKER: Broker = Broker(0);
 const OTHER_BROKER: Broker = Broker(1);
 

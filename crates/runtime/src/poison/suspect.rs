@@ -7,7 +7,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId};
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind};
-use ledgerline_protocol::{Epoch, Partition};
+use ledgerline_protocol::{Epoch, OutputKind, Partition};
 use serde::{Deserialize, Serialize};
 
 /// The ledger, configuration and build under which a call was made. A suspicion holds for no
@@ -34,7 +34,7 @@ impl Glimpse {
         let mut start = [0; SHOWN_BYTES];
         let shown = event.len().min(SHOWN_BYTES);
         start[..shown].copy_from_slice(&event[..shown]);
-        let source = u64::from(partition.stream.0) << 32 | u64::from(partition.index);
+        let source = u64::from(partition.stream.0) << 32 | u64::from(partition.code());
         let shape = (event.len() as u64) << 1 | declares;
         let fields = [id.epoch.0, id.position, batch, shape, source, offset.cast_unsigned()];
         let start = start.as_chunks().0;
@@ -53,7 +53,7 @@ impl Glimpse {
 
     pub fn origin(self) -> (Partition, i64) {
         let [_, _, _, _, source, offset, ..] = self.0;
-        let partition = Partition { stream: StreamId((source >> 32) as u16), index: source as u32 };
+        let partition = Partition::from_code(StreamId((source >> 32) as u16), source as u32);
         (partition, offset.cast_signed())
     }
 
@@ -139,9 +139,9 @@ impl fmt::Display for Suspect<'_> {
             CallKind::Declare { .. } => " parsing or declaring",
             CallKind::Apply => " applying",
         })?;
-        match partition.is_posted() {
-            true => write!(f, " event {call} ({stream}, posted). ")?,
-            false => write!(
+        match partition.output {
+            OutputKind::Posted => write!(f, " event {call} ({stream}, posted). ")?,
+            OutputKind::Results => write!(
                 f,
                 " event {call} ({stream}, partition {}, offset {offset}). ",
                 partition.index

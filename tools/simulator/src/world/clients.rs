@@ -72,8 +72,8 @@ impl World<'_> {
         self.coverage.note("late partitions");
         let stream = self.any_partition().stream;
         let index = self.sources.keys().filter(|known| known.stream == stream).count() as u32;
-        self.create_partition(Partition { stream, index }, Position::START);
-        self.send_event(Partition { stream, index });
+        self.create_partition(Partition::of_source(stream, index), Position::START);
+        self.send_event(Partition::of_source(stream, index));
     }
 
     /// Some bursts come with a posted batch. An embedded ledger has no sources, and only those.

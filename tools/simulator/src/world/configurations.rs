@@ -47,7 +47,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
         if let Some(mut dice) = balances.map(Dice::new) {
             let all = (0..).map(StreamId).zip(&partitions);
             let all = all.flat_map(|(stream, &count)| (0..count).map(move |index| (stream, index)));
-            let load = |(stream, index)| (Partition { stream, index }, dice.within(0..=9));
+            let load = |(stream, index)| (Partition::of_source(stream, index), dice.within(0..=9));
             layout = layout.balanced(&all.map(load).collect());
         }
         before = layout.clone();
@@ -79,7 +79,7 @@ impl World<'_> {
     pub(super) fn knows(&self, id: ProcessId, partition: Partition) -> bool {
         let layout = self.layout_of(id);
         usize::from(partition.stream.0) < layout.first_lanes.len()
-            && !(partition.is_posted() && partition.number() >= layout.lanes_ever().into())
+            && !(partition.is_posted() && partition.index >= layout.lanes_ever().into())
     }
 
     /// One reconfiguration outweighs all other work, so that finishing it always counts as a step.
@@ -115,7 +115,7 @@ impl World<'_> {
             for index in 0..ADDED_PARTITIONS {
                 let trimmed = Position::new(1, 77);
                 let start = self.dice.pick(&[Position::START, trimmed]);
-                self.create_partition(Partition { stream: StreamId(stream as u16), index }, start);
+                self.create_partition(Partition::of_source(StreamId(stream as u16), index), start);
             }
         }
         self.trouble_a_reconfiguration();

@@ -198,8 +198,7 @@ impl World<'_> {
         let may_send =
             !request.is_keyed || request.sent_ms.is_some() || self.now < *sent_at + window;
         *is_open &= may_send;
-        let knows =
-            |id: &ProcessId| self.knows(*id, Partition { stream: request.stream, index: 0 });
+        let knows = |id: &ProcessId| self.knows(*id, Partition::of_source(request.stream, 0));
         if let Some(id) = process.filter(knows).filter(|_| may_send) {
             self.posting.requests[index].is_open &= request.is_keyed;
             self.send_copy(index, id);

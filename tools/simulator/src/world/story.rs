@@ -71,7 +71,7 @@ impl World<'_> {
             for index in 0..count {
                 let trimmed = Position::new(3, 1 << 40);
                 let start = self.dice.pick(&[Position::START, Position::START, trimmed]);
-                self.create_partition(Partition { stream, index }, start);
+                self.create_partition(Partition::of_source(stream, index), start);
             }
         }
         let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));

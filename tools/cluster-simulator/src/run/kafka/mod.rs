@@ -71,7 +71,7 @@ impl Topic {
         let stream = StreamId(stream.parse().ok()?);
         Some(match kind {
             "posted" => Partition::posted(stream, LaneId(index as u16)),
-            _ => Partition { stream, index: index as u32 },
+            _ => Partition::of_source(stream, index as u32),
         })
     }
 }
@@ -120,7 +120,7 @@ impl Kafka {
 impl World {
     fn any_partition(&mut self) -> Partition {
         let stream = StreamId(self.dice.index(self.scenario.streams(self.configuration)) as u16);
-        Partition { stream, index: self.dice.index(self.kafka.source(stream, "").len()) as u32 }
+        Partition::of_source(stream, self.dice.index(self.kafka.source(stream, "").len()) as u32)
     }
 
     /// Writes events to the sources, in batches of any size.
@@ -156,7 +156,7 @@ impl World {
             self.kafka.source(stream, suffix).push(Log::led_by(leader));
         }
         let index = self.kafka.source(stream, "").len() as u32 - 1;
-        self.produce_to(Partition { stream, index }, 1);
+        self.produce_to(Partition::of_source(stream, index), 1);
     }
 
     /// A batch of the ledger's has landed after `first` results. It must hold the next ones.

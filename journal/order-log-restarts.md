@@ -1,5 +1,7 @@
 # A log server's Raft id never outlives its process
 
+This still holds for a server that cannot [prove its disk whole](order-log-proofs.md).
+
 **Problem.** Raft assumes that a member's disk keeps its promises. A server cannot tell a restart from a disk that was restored
 from a backup. If it votes with such a disk, it and one lagging member elect a leader that lacks committed records. So after
 every start a server must count toward no majority until it has caught up with a majority that excludes itself.

@@ -58,7 +58,7 @@ pub enum Command {
     /// Acts on topics that were deleted or recreated.
     #[command(subcommand)]
     Topics(topics::Topics),
-    /// Sidelines a slow broker, brings it back, or readies Kafka for a broker with an empty disk.
+    /// Readies Kafka for a broker with an empty disk, or mends Kafka's jars.
     #[command(subcommand)]
     Kafka(kafka::Kafka),
     /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can
@@ -87,7 +87,10 @@ impl Command {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,
             Self::Doctor(command) => command.run(application).await,
-            Self::Init(command) => command.run(application).await,
+            Self::Init(command) => {
+                application.check_overflow()?;
+                command.run(application).await
+            }
             Self::Kafka(command) => command.run(&application).await,
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,

@@ -26,6 +26,7 @@ use ledgerline_support::{
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::kafka_reach::{self, KafkaReach};
 use super::order::OrderLog;
 use super::{Log, Order, Sink, Sources};
 
@@ -73,6 +74,7 @@ struct ClusterOrder {
 struct Kafka {
     started: OnceLock<KafkaLog>,
     early: Mutex<Early>,
+    reach: KafkaReach,
     /// The sources wait once this much of their results does.
     backlog_bytes: u64,
     inputs: Inputs,
@@ -94,8 +96,19 @@ pub(crate) async fn start(setup: Setup) -> Result<Log> {
         let kafka = Arc::new(Kafka {
             started: OnceLock::new(),
             early: Mutex::default(),
+            reach: KafkaReach::default(),
             backlog_bytes: setup.budget.publisher().backlog_bytes,
             inputs: setup.inputs.clone(),
+        });
+        let (compared, bulletins) = (Arc::downgrade(&kafka), setup.bulletins.clone());
+        tasks.spawn(async move {
+            while let Some(kafka) = compared.upgrade() {
+                let reaches = kafka.started.get().is_some_and(|log| log.outage().is_none());
+                kafka.reach.compare(reaches, &bulletins);
+                drop(kafka);
+                tokio::time::sleep(kafka_reach::INTERVAL).await;
+            }
+            Ok(())
         });
         let shard = (setup.bulletins.clone(), order.caught_up(), order.provenance());
         let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
@@ -267,7 +280,11 @@ impl Sources for Kafka {
 
     /// A node that has never reached Kafka may be set up wrongly, so a rolling restart must wait.
     fn problem(&self) -> Option<String> {
-        self.started.get().is_none().then(|| WAITING_FOR_KAFKA.into())
+        self.started
+            .get()
+            .is_none()
+            .then(|| WAITING_FOR_KAFKA.into())
+            .or_else(|| self.reach.problem())
     }
 }
 

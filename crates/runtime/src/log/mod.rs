@@ -8,6 +8,7 @@
 
 pub mod cluster;
 pub mod embedded;
+mod kafka_reach;
 pub mod order;
 
 use std::sync::Arc;

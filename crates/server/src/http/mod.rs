@@ -14,6 +14,7 @@ mod events;
 mod floods;
 mod idempotency;
 mod operations;
+mod outcomes;
 mod pauses;
 pub(crate) mod probe;
 mod rows;
@@ -120,7 +121,7 @@ fn guard<S: Clone + Send + Sync + 'static>(
     routes: Router<S>,
     config: &Config,
 ) -> anyhow::Result<Router<S>> {
-    let keys = config.security.tokens.as_ref().map(Tokens::read_all).transpose()?;
+    let keys = config.security.tokens.as_ref().map(Tokens::renewed).transpose()?;
     Ok(match keys.map(access::Keys::from) {
         Some(keys) => routes.route_layer(middleware::from_fn_with_state(keys, access::check)),
         None => {
@@ -143,12 +144,14 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
         .routes(routes!(events::send_frames))
+        .routes(routes!(outcomes::read_outcome))
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_reconfiguration))
+        .routes(routes!(operations::save_samples))
         .routes(routes!(operations::testify))
         .routes(routes!(probe::probe))
         .routes(routes!(operations::status))

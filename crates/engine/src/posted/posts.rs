@@ -336,7 +336,7 @@ impl Intake for Posts {
         self.seals.give_up_under_way();
     }
 
-    fn advance(&mut self, _: &Head, context: &mut Context) {
+    fn advance(&mut self, context: &mut Context) {
         self.seals.acknowledge(context);
     }
 

@@ -169,6 +169,7 @@ impl Sequencer {
     pub(crate) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = Duration::MAX;
         self.clock.handle_finished(pace.finished, context.now);
+        self.intakes.all_mut().into_iter().for_each(|it| it.advance(context));
         if head.at_end && context.builds.is_named() {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It
             // has all the batches that it needs in order to catch up.
@@ -181,7 +182,7 @@ impl Sequencer {
                 self.repeat_under_way(context);
             }
         }
-        self.intakes.all_mut().into_iter().for_each(|it| it.advance(head, context));
+        self.intakes.all_mut().into_iter().for_each(|it| it.steer(head, context));
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {

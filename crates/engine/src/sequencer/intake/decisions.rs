@@ -59,7 +59,7 @@ impl Intake for Decisions {
     /// Whoever proposed them asks again.
     fn give_up_under_way(&mut self, _: Duration) {}
 
-    fn advance(&mut self, _: &Head, context: &mut Context) {
+    fn advance(&mut self, context: &mut Context) {
         while let Some((_, ticket)) = self.ordered.pop_front_if(|it| it.0 <= context.done) {
             context.acknowledge(ticket);
         }

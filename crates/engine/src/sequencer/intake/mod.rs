@@ -42,8 +42,11 @@ pub(crate) trait Intake {
     /// Another replica's batch counted, so none of those under way ever will.
     fn give_up_under_way(&mut self, now: Duration);
 
-    /// Does what waits for time to pass, or for epochs to be done.
-    fn advance(&mut self, head: &Head, context: &mut Context);
+    /// Does what waits for time to pass, or for epochs to be done. It comes before any cut.
+    fn advance(&mut self, _context: &mut Context) {}
+
+    /// Asks for more input or for less, once the batches that were due are cut.
+    fn steer(&mut self, _head: &Head, _context: &mut Context) {}
 
     /// The events that wait in it.
     fn backlog(&self) -> Room {

@@ -112,7 +112,7 @@ impl Intake for Reads {
         }
     }
 
-    fn advance(&mut self, _: &Head, context: &mut Context) {
+    fn advance(&mut self, context: &mut Context) {
         while self.waiting.back().is_some_and(|(_, at)| *at + ABANDONED_AFTER <= context.now) {
             self.remove(self.waiting.len() - 1);
         }

@@ -84,7 +84,7 @@ impl Intake for Sources {
         }
     }
 
-    fn advance(&mut self, head: &Head, context: &mut Context) {
+    fn steer(&mut self, head: &Head, context: &mut Context) {
         let is_crowded = self.backlog().bytes >= context.settings().lane_buffer_bytes;
         self.queues.values_mut().for_each(|queue| queue.steer_reader(head, is_crowded, context));
     }

@@ -20,7 +20,7 @@ so a disk that holds the noted entry holds everything that the id acknowledged.
 
 | place | verdict |
 | --- | --- |
-| **tmpfs, before each vote or acknowledgement** | It covers crashes and kills. It costs one `pwrite` of 128 bytes for each fsync, on the writer's thread. |
+| **tmpfs, before each vote or acknowledgement** | It covers crashes and kills. It costs one `pwrite` of 128 bytes for each fsync, on the writer's thread. In a loop by itself that took 518, 531 and 635 ns. |
 | the other servers | They know what they were told, but the one that matters is the one that is dead. |
 | the checkpoint store, at each acknowledgement | A request to S3 in every commit. |
 | **the folder at a clean stop, under a ticket of the checkpoint store** | It covers reboots and new pods. The ticket is issued before the notes leave tmpfs, so a store that is down or slow at the stop costs nothing. |
@@ -40,7 +40,10 @@ so a disk that holds the noted entry holds everything that the id acknowledged.
 no dead one, and a leader may repeat a term of the lost history, which hides the loss from a witness that returns after the lane has grown.
 
 **Results.** In the two scripts, results resumed after 0.3 s and 0.2 s, on a busy machine with an unoptimised build. The four steps passed with seed 4201.
-The cluster simulator's operator now helps only after a proof may have been lost, and a founding without such a cause fails the run.
+The cluster simulator's operator now helps only after a proof may have been lost, and a founding without such a cause fails the run. It passed seeds 0 to 199, 0 to 99 and 8000 to 8199 with `--liveness`,
+0 to 99 with `--change-lanes`, and 7000 to 7059 with `--zones`. The first 200 never refused a ticket, so backups of a clean stop rest on the tests with real processes.
+
+One new test was wrong. It expected a lane to stall as soon as a disk was told to fill, but the order takes a moment, and half a failed write can hold whole records. It now waits for the failures.
 
 The existing tests of foundings killed their servers, which no longer leads to one. Those of `crates/order-log` run without proofs, as before. Those on whole clusters now delete the notes as well, as a power cut does.
 

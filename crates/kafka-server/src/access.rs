@@ -9,6 +9,7 @@ use kafka_protocol::messages::{SaslAuthenticateResponse, SaslHandshakeResponse};
 use ledgerline_config::security::Role;
 use ledgerline_protocol::topics::PartitionId;
 use ledgerline_security::Secret;
+use uuid::Uuid;
 
 use crate::wire::text;
 use crate::{Cluster, Topic};
@@ -42,6 +43,15 @@ impl Grant {
             Some(_) => ResponseError::TopicAuthorizationFailed,
             None => ResponseError::UnknownTopicOrPartition,
         })
+    }
+
+    pub(crate) fn topic_by_id<'c>(
+        &self,
+        cluster: &'c Cluster,
+        id: Uuid,
+    ) -> Result<&'c Topic, ResponseError> {
+        let is_it = |topic: &&Topic| cluster.topic_id(topic) == id && self.covers(topic);
+        cluster.topics.iter().find(is_it).ok_or(ResponseError::UnknownTopicId)
     }
 
     pub(crate) fn partition<'c>(
@@ -112,7 +122,8 @@ impl Login {
             return response.with_error_code(ResponseError::IllegalSaslState.code());
         }
         let password = message.splitn(3, |&byte| byte == 0).nth(2).unwrap_or_default();
-        let grants = tokens.iter().filter(|(token, _)| token.matches(password));
+        let grants =
+            tokens.iter().filter(|(token, it)| token.matches(password) && it.role >= Role::Read);
         let Some(grant) = grants.map(|(_, grant)| grant).max_by_key(|grant| grant.role) else {
             return response
                 .with_error_code(ResponseError::SaslAuthenticationFailed.code())

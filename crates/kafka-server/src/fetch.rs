@@ -11,11 +11,12 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::fetch_request::FetchPartition;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{BrokerId, FetchRequest, FetchResponse, TopicName};
 use ledgerline_kafka::number_batch;
 use ledgerline_protocol::topics::{Extent, PartitionId, TopicBatch};
+use uuid::Uuid;
 
 use crate::connection::Asker;
 use crate::wire::{Call, millis};
@@ -23,6 +24,7 @@ use crate::{Broker, Close, Cluster, Response, Room, Topic, Unavailable};
 
 const MOST_RESPONSE_BYTES: usize = 8 << 20;
 const MOST_WAIT: Duration = Duration::from_secs(30);
+const FIRST_VERSION_WITH_IDS: i16 = 13;
 const READS_AT_ONCE: usize = 8;
 /// How long old records may take. It is under every stock client's own timeout.
 const READ_PATIENCE: Duration = Duration::from_secs(8);
@@ -31,7 +33,8 @@ const END_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One partition of a request.
 struct Wanted {
-    topic: TopicName,
+    /// A request gives one of the two.
+    topic: (TopicName, Uuid),
     index: i32,
     most_bytes: usize,
     target: Result<Target, ResponseError>,
@@ -105,7 +108,11 @@ fn bytes_of(limit: i32) -> usize {
 fn resolve(asker: &Asker, request: &FetchRequest) -> Vec<Wanted> {
     let (ledger, mut seen) = (&asker.broker.ledger, BTreeSet::new());
     let cluster = ledger.cluster();
-    let mut target = |name: &TopicName, ask: &FetchPartition| {
+    let mut target = |topic: &FetchTopic, ask: &FetchPartition| {
+        let name = match asker.version {
+            FIRST_VERSION_WITH_IDS.. => &asker.grant.topic_by_id(&cluster, topic.topic_id)?.name,
+            _ => topic.topic.as_str(),
+        };
         let (topic, partition) = asker.grant.partition(&cluster, name, ask.partition)?;
         seen.insert(partition).then_some(()).ok_or(ResponseError::InvalidRequest)?;
         check_leader_epoch(&cluster, ask.current_leader_epoch)?;
@@ -115,10 +122,9 @@ fn resolve(asker: &Asker, request: &FetchRequest) -> Vec<Wanted> {
         let nearer = nearer_replica(asker, &cluster, topic, partition, &request.rack_id);
         Ok(Target { partition, offset, extent, nearer })
     };
-    let asks =
-        request.topics.iter().flat_map(|it| it.partitions.iter().map(|ask| (&it.topic, ask)));
-    let wanted = |(topic, ask): (&TopicName, &FetchPartition)| Wanted {
-        topic: topic.clone(),
+    let asks = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |ask| (it, ask)));
+    let wanted = |(topic, ask): (&FetchTopic, &FetchPartition)| Wanted {
+        topic: (topic.topic.clone(), topic.topic_id),
         index: ask.partition,
         most_bytes: bytes_of(ask.partition_max_bytes),
         target: target(topic, ask),
@@ -224,7 +230,8 @@ pub(crate) fn joined(batches: &[TopicBatch]) -> Bytes {
 
 fn respond(wanted: Vec<Wanted>) -> FetchResponse {
     let topics = wanted.chunk_by(|left, right| left.topic == right.topic).map(|partitions| {
-        let topic = FetchableTopicResponse::default().with_topic(partitions[0].topic.clone());
+        let (name, id) = partitions[0].topic.clone();
+        let topic = FetchableTopicResponse::default().with_topic(name).with_topic_id(id);
         topic.with_partitions(partitions.iter().map(Wanted::data).collect())
     });
     FetchResponse::default().with_responses(topics.collect())

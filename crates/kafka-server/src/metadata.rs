@@ -30,18 +30,17 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
         let broker = MetadataResponseBroker::default().with_node_id(id).with_host(text(&node.host));
         broker.with_port(node.port.into()).with_rack(node.zone.as_ref().map(text))
     });
-    let mut visible = cluster.topics.iter().filter(|topic| asker.grant.covers(topic));
+    let visible = cluster.topics.iter().filter(|topic| asker.grant.covers(topic));
     // In version 0 an empty list means all topics.
     let topics = match request.topics.filter(|asks| asker.version > 0 || !asks.is_empty()) {
-        None => visible.by_ref().map(|topic| describe(&cluster, topic, ids)).collect(),
+        None => visible.map(|topic| describe(&cluster, topic, ids)).collect(),
         Some(asks) => {
             let mut described = BTreeSet::new();
             let answer = |ask: MetadataRequestTopic| {
                 // Java sends an empty name beside an id.
                 let found = match &ask.name {
                     Some(name) if ask.topic_id.is_nil() => asker.grant.topic(&cluster, name),
-                    _ => (visible.clone().find(|it| cluster.topic_id(it) == ask.topic_id))
-                        .ok_or(ResponseError::UnknownTopicId),
+                    _ => asker.grant.topic_by_id(&cluster, ask.topic_id),
                 };
                 let unknown = MetadataResponseTopic::default().with_topic_id(ask.topic_id);
                 match found {

@@ -80,6 +80,7 @@ async fn find(
     let offset = match ask.timestamp {
         EARLIEST => extent.start,
         LATEST => broker.ledger.end(partition).await.map_err(|_| ASK_AGAIN)?,
+        // Only tools ask for the record with the newest timestamp.
         ..0 => return Err(ResponseError::UnsupportedVersion),
         timestamp_ms => return first_since(broker, partition, timestamp_ms).await,
     };

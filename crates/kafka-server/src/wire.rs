@@ -12,12 +12,12 @@ use ledgerline_kafka::Guarded;
 
 use crate::Room;
 
-/// Versions that name topics only by id are left out. So are fetch sessions, transactions and the
-/// group protocol of KIP-848, and clients fall back by themselves.
+/// Fetch sessions, transactions and the group protocol of KIP-848 are left out. Clients do without
+/// the first by themselves, and use the last only if told to.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::Produce, 3..=11),
-    (ApiKey::Fetch, 4..=12),
-    (ApiKey::ListOffsets, 1..=6),
+    (ApiKey::Fetch, 4..=13),
+    (ApiKey::ListOffsets, 1..=7),
     (ApiKey::Metadata, 0..=13),
     (ApiKey::OffsetCommit, 2..=8),
     (ApiKey::OffsetFetch, 1..=7),

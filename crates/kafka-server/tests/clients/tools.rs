@@ -1,16 +1,20 @@
-//! Kafka's own tools, and kcat.
+//! Kafka's own tools, kcat, and the client on which our own tools are built.
 
 use std::collections::BTreeSet;
 use std::process::Command;
 
 use ledgerline_config::security::Role;
+use ledgerline_kafka::{
+    BatchWriter, Client, Compression, Consumer, Content, OffsetOf, Position, Scratch,
+    TopicPartition,
+};
 use ledgerline_kafka_server::Grant;
 use ledgerline_security::TestFiles;
 use serde_json::Value;
 
 use crate::memory_ledger::{PARTITIONS, RESULTS, SOURCE};
 use crate::programs::{Running, java};
-use crate::stage::{Stage, wait_until};
+use crate::stage::{PATIENCE, Stage, wait_until};
 
 /// The class that one of Kafka's scripts runs.
 fn tool(stage: &Stage, class: &str, arguments: &str) -> Running {
@@ -140,4 +144,29 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     );
     assert_eq!(tool(&stage, "consumer.ConsoleConsumer", &arguments).finish(), ["writer"]);
     assert_eq!(stage.ledger.values(0), ["writer"]);
+}
+
+#[test]
+fn our_own_client_produces_and_follows_the_results() {
+    let (stage, mut writer, mut values) = (Stage::start(), BatchWriter::default(), Vec::new());
+    writer.push(None, Some(b"event"), &[]);
+    let story = async {
+        let (client, partition) = (Client::new([stage.address()]), TopicPartition::new(SOURCE, 1));
+        let (consumer, mut deliveries) = Consumer::start(&client, Default::default());
+        consumer.assign(&TopicPartition::new(RESULTS, 1), Position::at(0));
+        let connection = client.connect_to_leader(&partition).await.unwrap();
+        connection.produce_one(&partition, writer.finish(None, Compression::Lz4)).await.unwrap();
+        while values.is_empty() {
+            let Content::Records(fetched) = deliveries.next().await.content else {
+                panic!("no records")
+            };
+            fetched
+                .for_each(&mut Scratch::default(), |it| values.push(it.value.map(<[u8]>::to_vec)))
+                .unwrap();
+        }
+        client.offsets(RESULTS, OffsetOf::End).await.unwrap()
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ends = runtime.block_on(async { tokio::time::timeout(PATIENCE, story).await }).unwrap();
+    assert_eq!((values, ends), (vec![Some(b"event".to_vec())], vec![0, 1, 0, 0, 0, 0]));
 }

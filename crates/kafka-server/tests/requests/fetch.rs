@@ -11,6 +11,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::{
 use ledgerline_kafka::{Batches, Scratch};
 use ledgerline_protocol::Epoch;
 
+use crate::metadata::metadata;
 use crate::produce::forged;
 use crate::rig::*;
 
@@ -122,6 +123,17 @@ fn old_records_are_the_same_bytes_until_retention_drops_them() {
     rig.ledger.trim(Epoch(epoch.0 + 1));
     assert_eq!(offsets_in(&only(client.ask(12, &fetch(SOURCE, 0, 1)))), Err(OffsetOutOfRange));
     assert_eq!(found(client.ask(6, &list(-2))), (2, -1));
+}
+
+#[test]
+fn a_topics_id_reads_that_topic_and_nothing_of_another_ledger() {
+    let rig = Rig::new();
+    fill(&rig, 0, 1);
+    let (mut client, mut request) = (rig.connect(0), fetch("", 0, 0));
+    request.topics[0].topic_id = client.ask(12, &metadata(&[RESULTS])).topics[0].topic_id;
+    assert_eq!(offsets_in(&only(client.ask(13, &request))), Ok(vec![0]));
+    rig.ledger.edit_cluster(|cluster| cluster.ledger += 1);
+    assert_eq!(offsets_in(&only(client.ask(13, &request))), Err(UnknownTopicId));
 }
 
 #[test]

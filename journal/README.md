@@ -53,6 +53,10 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Logs and the network
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
+- [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
+- [kafka-server](kafka-server.md): the server's side of Kafka's protocol, and why only a new librdkafka sees several brokers in a node.
+- [producer-sequences](producer-sequences.md): which of a producer's batches count, and how librdkafka's two bugs are prevented.
+- [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [naming-a-slow-broker](naming-a-slow-broker.md): three nodes time requests that write nothing, and two must agree.

@@ -21,11 +21,24 @@ The goal is one implementation of the trait `Ledger`, in `crates/kafka-server/sr
 1. **The gateway** sends the batch, with a ticket, to every replica of `layout.lane_of(partition)`, as it does a posted request. It keeps one queue for each producer and partition, until each batch has a final verdict.
 2. **Each replica queues it,** in arrival order for each gateway. A full queue drops it and says that the lane is busy, and the gateway sends it again later. Nothing is ever refused to the client for overload.
 3. **The leading replica cuts** whole produced batches into the lane's batch, in queue order. It counts `stamp.count` against `batch_events`, and the size against `batch_bytes`. One that exceeds either goes alone. It judges nothing.
-4. **Every replica judges** each produced batch in `Lane::accept`, by `Sequences::admit`, with the batch's epoch and its lane's bounded time. Only `Taken` batches are declared. It then drops its queued copy, by the ticket.
+4. **Every replica judges** each produced batch as its lane reads it back, by `Sequences::admit`, with the batch's epoch and its lane's bounded time. Only `Taken` batches are declared. It then drops its queued copy, by the ticket.
 5. **The verdict leaves** when it is final, from every replica that has the ticket, and the gateway takes the first.
 6. **The records are shown** at that same moment, and their results after the receipt.
 
 We had meant the leading replica to number records at the cut. It would then need a table ahead of the log, and a way back whenever a sibling's batch wins. Judging as the log is read needs neither, and costs only the bytes of a repeat.
+
+### In the engine's seams
+
+The trait `Intake` and the split of the log into `Order`, `Sources` and `Sink` were written at the same time as this. We read their draft, and the three parts fit it unchanged.
+
+| seam | what goes there |
+| --- | --- |
+| `Intake::cut`, `give_up_under_way` | Step 3. A batch stays queued until it is ordered, and is only marked as under way. It obeys `Turn::takes_sources`, since its results wait for room too. |
+| `Intake::handle_ordered` | Step 4. It is the only place that may change the lane's state, so the intake owns the tables. It returns nothing today, and its verdicts must reach the batch's `first_results` and the declare job. |
+| `Intake::advance`, `is_neglected` | Step 5, and a sibling's taking over. |
+| `Sources` | None, as in the embedded ledger. |
+| `Sink::publish`, `completed` | Appending to the `TopicLog`s, and adopting catalogs. Source records need one more command to the sink, as they are final before their results. |
+| output partitions | `PartitionId` stands in for `(output, index)`, and should become it, with a source as one more output. Its two numbers are in stored formats. |
 
 ### The section
 
@@ -138,7 +151,7 @@ Each ends in something that runs. Those up to 5 give `serve --kafka-listen` on t
 | | step | files |
 | --- | --- | --- |
 | 1 | Batches can be read in the engine. | `kafka/src/batch`, to a new crate; `ARCHITECTURE.md` |
-| 2 | The section, its messages, and judging. | `protocol/src/batch/sections.rs`, `message`, `limits.rs`; `engine/src/io.rs`, `sequencer/{lane,cutter,declare,receipts}.rs`, and a new intake beside `posted/` |
+| 2 | The section, its messages, and judging. | `protocol/src/batch/sections.rs`, `message`, `limits.rs`; `engine/src/io.rs`, `sequencer/{lane,batches,declare,answer}.rs`, and a new `sequencer/intake/produced.rs` |
 | 3 | Finality, the gateway's queues, ids and `end`. The simulator gets producers, and planted bugs: a verdict at the Raft commit, a forgotten sequence, an offset shown early. | `engine/src/groups.rs`, `replica/`; `tools/simulator` |
 | 4 | Tables and catalogs in parts; restore; dealing. Raise the ledger's format. | `engine/src/{part,saving,setup}.rs`; `protocol/src/{checkpoint,dealing}.rs`; `checkpoints/src/{part,garbage,lib}.rs`; `runtime/src/checkpoint` |
 | 5 | `impl Ledger`, a sink that appends to `TopicLog`s, and the listener on a runtime of its own, with its share of memory. Topics' partition counts need a home in the identity. | new `runtime/src/topics/`; `runtime/src/{log/mod,memory}.rs`; `server/src`; `config`; `ledgerline`'s `serve` |

@@ -2,8 +2,11 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use ledgerline_config::security::Role;
+use ledgerline_kafka::{BatchWriter, Compression};
 use ledgerline_kafka_server::Grant;
 use ledgerline_security::Acceptor;
 
@@ -20,7 +23,15 @@ pub fn connect(stage: &Stage) -> TcpStream {
 }
 
 pub fn exchange(mut socket: &TcpStream, request: &[u8]) -> io::Result<Vec<u8>> {
-    socket.write_all(&[&(request.len() as u32).to_be_bytes(), request].concat())?;
+    socket.write_all(&sized(request))?;
+    receive(socket)
+}
+
+fn sized(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_be_bytes(), bytes].concat()
+}
+
+fn receive(mut socket: &TcpStream) -> io::Result<Vec<u8>> {
     let mut length = [0; 4];
     socket.read_exact(&mut length)?;
     let mut response = vec![0; u32::from_be_bytes(length) as usize];
@@ -86,5 +97,30 @@ fn a_request_past_the_limit_ends_its_connection_before_it_is_sent() {
     for mut socket in [connect(&stage), log_in(&stage, "writer")] {
         socket.write_all(b"\x7f\xff\xff\xff\0\0").unwrap();
         assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+    }
+}
+
+#[test]
+fn a_stalled_ledger_leaves_batches_in_the_socket_and_then_takes_them_all() {
+    /// Produce in version 3, with acks=all, to partition 0 of `payments`.
+    const HEAD: &[u8] = b"\0\0\0\x03\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0";
+    const BATCHES: usize = 200;
+    let (stage, mut writer) = (small_stage(), BatchWriter::default());
+    writer.push(None, Some(&[b'x'; 500_000]), &[]);
+    let request = sized(&[HEAD, &sized(&writer.finish(None, Compression::None))].concat());
+    let (mut socket, all) = (&log_in(&stage, "writer"), request.repeat(BATCHES));
+    stage.is_stalled.store(true, Relaxed);
+    socket.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    let mut rest = &all[..];
+    while let Ok(written @ 1..) = socket.write(rest) {
+        rest = &rest[written..];
+    }
+    assert!(!rest.is_empty() && stage.ledger.uncommitted() * request.len() <= MEMORY_BYTES / 4);
+    stage.is_stalled.store(false, Relaxed);
+    socket.set_write_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(rest).unwrap();
+    for offset in 0..BATCHES as u64 {
+        // No error, and the offset.
+        assert_eq!(receive(socket).unwrap()[26..36], [&[0, 0], &offset.to_be_bytes()[..]].concat());
     }
 }

@@ -1,6 +1,7 @@
 //! Three listeners over a ledger in memory, which commits by itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use ledgerline_kafka_server::{Broker, Settings, TokioClock, serve};
@@ -19,6 +20,8 @@ const EPOCH: Duration = Duration::from_millis(40);
 
 pub struct Stage {
     pub ledger: Arc<MemoryLedger>,
+    /// Whether the ledger has stopped committing.
+    pub is_stalled: Arc<AtomicBool>,
     closings: Vec<CancellationToken>,
     _runtime: Runtime,
     /// Held to the end, so that a stopped node's port goes to no other test.
@@ -45,13 +48,17 @@ impl Stage {
             closing
         };
         let (closings, committing) = ((0..NODES).map(start_node).collect(), ledger.clone());
+        let is_stalled = Arc::<AtomicBool>::default();
+        let stalls = is_stalled.clone();
         runtime.spawn(async move {
             loop {
                 tokio::time::sleep(EPOCH).await;
-                committing.commit();
+                if !stalls.load(Relaxed) {
+                    committing.commit();
+                }
             }
         });
-        Stage { ledger, closings, _runtime: runtime, ports }
+        Stage { ledger, is_stalled, closings, _runtime: runtime, ports }
     }
 
     /// The first node that is up.

@@ -224,7 +224,6 @@ impl Cluster {
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
                 allow_event_loss_by_skipped_markers: false,
-                dedicated: true,
                 let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,
                 fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
@@ -243,6 +242,20 @@ impl Cluster {
         };
         config.check_memory(1)?;
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
+    }
+
+    /// Removes the line that earlier releases wrote into every cluster's file, and that is now refused.
+    pub fn drop_dedicated(&self) -> Result<()> {
+        const LINE: &str = "\ndedicated = true\n";
+        let text = fs::read_to_string(self.config_file())?;
+        if text.contains(LINE) {
+            self.write(CONFIG_FILE, &text.replace(LINE, "\n"))?;
+            eprintln!(
+                "Brokers are no longer sidelined, so `dedicated` was removed from {CONFIG_FILE}. \
+                 Run `doctor`, which names any throttle that is left."
+            );
+        }
+        Ok(())
     }
 
     /// Lists this cluster's nodes and log servers in the configuration, and keeps its other settings.

@@ -21,7 +21,7 @@ pub(crate) const MOST_NAME_BYTES: usize = 255;
 /// What a token allows.
 #[derive(Clone, Debug)]
 pub struct Grant {
-    /// `Read` may consume, also in groups. `Write` may produce too.
+    /// `Read` may consume, also in groups. `Write` may produce too. `Metrics` cannot log in.
     pub role: Role,
     /// If given, only these streams' topics, and only the groups whose names begin with one of
     /// these and a dot. Otherwise such a token could move the offsets of other streams' consumers.

@@ -10,6 +10,7 @@ use crate::rig::*;
 pub fn secured() -> Rig {
     let refunds = || Some(["refunds".to_owned()].into());
     let tokens = [
+        ("scraper", Role::Metrics, None),
         ("reader", Role::Read, None),
         ("writer", Role::Write, None),
         ("limited", Role::Write, refunds()),
@@ -45,7 +46,7 @@ fn a_stranger_learns_only_the_versions_and_gets_one_guess() {
     client.send(9, &produce(SOURCE, 0, plain(&"x".repeat(5000))));
     assert!(matches!(client.next(), Err(Close::TooLarge(_))));
 
-    for guess in ["", "write", "writer\0"] {
+    for guess in ["", "write", "writer\0", "scraper"] {
         let mut client = rig.connect(0);
         client.ask(1, &handshake("PLAIN"));
         assert_eq!(

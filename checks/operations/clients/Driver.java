@@ -32,6 +32,9 @@ public class Driver {
                 try {
                     if (words[0].equals("read")) {
                         report(number, client.read(words[1]).strip(), null);
+                    } else if (words[0].equals("outcome")) {
+                        String id = words[1].substring(1, words[1].length() - 1);
+                        report(number, client.outcome("transfers", id).orElse("null"), null);
                     } else {
                         var future = words[1].startsWith("0x")
                             ? client.send(words[0], HexFormat.of().parseHex(words[1].substring(2)))

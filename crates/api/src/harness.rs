@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::erased::{
     Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, StreamId, TableSchema, table_of,
 };
-use crate::{Application, Record, Table, columns, panics, stored};
+use crate::{Application, Record, Table, columns, panics};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
@@ -85,9 +85,7 @@ impl Harness {
     /// Like [`send`](Self::send), for any record that a source may hold.
     #[track_caller]
     pub fn send_payload(&mut self, stream: &str, event: EventPayload) -> Value {
-        let Some(id) = self.application.stream_named(stream) else {
-            panic!("the application has no stream {stream}");
-        };
+        let id = self.stream_named(stream);
         let run = panics::reporting(true, || self.run(id, event));
         if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
             panic!(
@@ -102,6 +100,24 @@ impl Harness {
         }
         run.writes.into_iter().for_each(|(index, row)| self.write(run.keys[index].0.clone(), row));
         result
+    }
+
+    /// The first result of an id, if a stream that runs each id
+    /// [once](crate::ApplicationBuilder::once_per_id) remembers it.
+    #[track_caller]
+    pub fn outcome(&self, stream: &str, id: &str) -> Option<Value> {
+        let schema = &self.application.streams()[usize::from(self.stream_named(stream).0)];
+        let Some(outcomes) = schema.outcomes() else { panic!("stream {stream} keeps no outcomes") };
+        let json = outcomes.to_json(id, self.rows.get(&outcomes.key(id)?)?);
+        Some(json.and_then(|it| serde_json::from_str(&it).ok()).expect("an outcome is JSON"))
+    }
+
+    #[track_caller]
+    fn stream_named(&self, name: &str) -> StreamId {
+        match self.application.stream_named(name) {
+            Some(stream) => stream,
+            None => panic!("the application has no stream {name}"),
+        }
     }
 
     fn run(&mut self, stream: StreamId, event: EventPayload) -> Run {
@@ -124,7 +140,8 @@ impl Harness {
     #[track_caller]
     pub fn get<K: Record, R: Record>(&self, table: Table<K, R>, key: &K) -> Option<R> {
         let row = self.rows.get(&self.stored_key(table, key))?;
-        Some(stored::read(row).expect("the row's type can read what it wrote"))
+        let row = schema(&self.application, table.name).read_as::<K, R>(row);
+        Some(row.expect("the row's type can read what is stored"))
     }
 
     /// Inserts or replaces a row, outside any transaction.
@@ -134,7 +151,14 @@ impl Harness {
         if let Err(error) = columns::append_row(row, &mut bytes) {
             panic!("a row of {} can't be stored: {error}", table.name);
         }
-        self.write(self.stored_key(table, key), Some(bytes));
+        let (key, schema) = (self.stored_key(table, key), schema(&self.application, table.name));
+        if let Some(count) =
+            schema.columns_known_to::<K, R>().filter(|_| !schema.has_types::<K, R>())
+        {
+            let whole = schema.widen((&bytes, count), self.rows.get(&key).map(Vec::as_slice));
+            bytes = whole.expect("the table's own type accepts the row");
+        }
+        self.write(key, Some(bytes));
     }
 
     /// Loads starting rows from CSV text that has a header line and no quoting.

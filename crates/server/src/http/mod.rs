@@ -14,6 +14,7 @@ mod events;
 mod floods;
 mod idempotency;
 mod operations;
+mod outcomes;
 mod pauses;
 pub(crate) mod probe;
 mod rows;
@@ -143,12 +144,14 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
         .routes(routes!(events::send_frames))
+        .routes(routes!(outcomes::read_outcome))
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_reconfiguration))
+        .routes(routes!(operations::save_samples))
         .routes(routes!(operations::testify))
         .routes(routes!(probe::probe))
         .routes(routes!(operations::status))

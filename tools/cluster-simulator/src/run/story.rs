@@ -21,7 +21,7 @@ use super::machines::{self, Role};
 use super::operator::{self, status_of};
 use super::posting::{MOST_SKEW, outwait_listeners};
 use super::scenario::Scenario;
-use super::{World, audit, kafka, liveness, object_store, world};
+use super::{World, audit, kafka, liveness, object_store, proofs, world};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(100);
@@ -54,6 +54,8 @@ pub async fn tell() {
     // Some storms strike a ledger that is starting for the first time.
     if scenario.flaw.is_some() || !world(|world| world.dice.one_in(5)) {
         reach("starting", catching_up_left).await;
+    } else if !scenario.tests_liveness {
+        world(World::doubt_log_servers);
     }
     if scenario.flaw.is_some() {
         return expect_halt().await;
@@ -65,6 +67,7 @@ pub async fn tell() {
         do_without_replicas(scenario).await;
     }
     finish(scenario).await;
+    world(|world| world.check_foundings());
     audit::check(scenario).await;
 }
 
@@ -93,16 +96,19 @@ pub async fn weather_storm(scenario: &'static Scenario) {
 
 async fn do_without_replicas(scenario: &'static Scenario) {
     // A log server that has restarted counts only once it has caught up.
-    reach("the log servers' return", log_servers_left).await;
+    reach("the log servers' return", async || log_servers_left(&[]).await).await;
     let (lost, remedies) =
         world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Default::default() });
-    let giving_up = tokio::spawn(operator::go_on_without_replicas(lost));
+    let giving_up = tokio::spawn(operator::go_on_without_replicas(lost.clone()));
     world(|world| world.plan_traffic(scenario.storm_events / 4, scenario.storm / 4));
     reach("finishing with the replicas that are left", work_left).await;
     world(|world| world.plan_traffic(scenario.lull.as_secs(), scenario.lull));
     sleep(scenario.lull).await;
 
     giving_up.abort();
+    if scenario.log_servers > 0 && !lost.is_empty() && world(|world| world.dice.one_in(3)) {
+        proofs::restart_log_servers(&lost, liveness::expect_answers).await;
+    }
     say("every replica is back");
     world(|world| {
         world.apply_all(remedies);
@@ -115,11 +121,14 @@ async fn do_without_replicas(scenario: &'static Scenario) {
 }
 
 async fn finish(scenario: &'static Scenario) {
-    reach("catching up", async || catching_up_left().await + log_servers_left().await).await;
+    reach("catching up", async || catching_up_left().await + log_servers_left(&[]).await).await;
     world(|world| world.plan_traffic(scenario.storm_events / 10, millis(100)));
     reach("the last traffic", work_left).await;
     if scenario.lifetime.is_none() {
         expect_rest().await;
+        if scenario.has_zones && scenario.brokers == 0 && world(|world| world.dice.one_in(2)) {
+            expect_few_requests(scenario).await;
+        }
     } else if world(|world| world.dice.one_in(8)) {
         expect_time_to_pass().await;
     }
@@ -168,6 +177,26 @@ async fn expect_rest() {
         }
     }
     world(|world| world.fail(Promise::Conduct, "epochs keep running with no traffic".into()));
+}
+
+/// One node watches the store for all, so an idle one asks it hardly anything.
+async fn expect_few_requests(scenario: &Scenario) {
+    sleep(IDLE * 2).await;
+    let before = world(|world| world.bucket.requests);
+    sleep(IDLE).await;
+    world(|world| {
+        let rate = (world.bucket.requests - before) as f64 / IDLE.as_secs_f64();
+        let nodes = scenario.shapes[world.configuration].nodes().count();
+        let others = world.machines.iter().filter(|it| it.is_node()).count() - nodes;
+        let most = 2.0 + 0.15 * nodes as f64 + 0.3 * others as f64 + scenario.log_servers as f64;
+        world.note("idle ledgers measured");
+        if rate > most * 1.1 {
+            world.fail(
+                Promise::Conduct,
+                format!("{nodes} idle nodes made {rate} requests a second"),
+            );
+        }
+    });
 }
 
 /// With no traffic at all, epochs must still show the time passing if tables expire.
@@ -220,13 +249,14 @@ pub async fn work_left() -> u64 {
     })
 }
 
-pub async fn log_servers_left() -> u64 {
+/// Log servers come first among the machines, so `spared` names them by their numbers too.
+pub async fn log_servers_left(spared: &[usize]) -> u64 {
     // A new order log is created only once every log server is there.
     let mut left = world(|world| {
         u64::from(world.scenario.log_servers > 0 && !world.bucket.objects.contains_key(CREATED))
     });
-    let servers = (0..world(|world| world.scenario.log_servers) as u16).map(Role::LogServer);
-    for role in servers.filter(is_expected) {
+    let servers = (0..world(|world| world.scenario.log_servers)).filter(|it| !spared.contains(it));
+    for role in servers.map(|it| Role::LogServer(it as u16)).filter(is_expected) {
         let request = world(|world| world.request(Method::GET, role, "/readyz"));
         left += u64::from(success_of(request).await.is_none());
     }

@@ -1,0 +1,66 @@
+//! Running an event on rows that were kept with it, to see whether the engine would reject it.
+
+use super::Application;
+use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Status, StreamId, table_of};
+use crate::{Rejection, panics};
+
+const FAULTS: [&str; 5] = [
+    Rejection::UNDECLARED_ACCESS,
+    Rejection::PANICKED,
+    Rejection::TOO_LARGE,
+    Rejection::TOO_MANY_KEYS,
+    Rejection::ENCODING_FAILED,
+];
+
+impl Application {
+    /// Why the engine itself would reject an event, and not the application's rules, if it would.
+    ///
+    /// `row` gives a stored key's row, or `None` if it is not known whether there is one. Such a row
+    /// counts as absent, so a panic then proves nothing.
+    pub fn fault_in<'r>(
+        &self,
+        stream: StreamId,
+        value: &[u8],
+        row: impl Fn(&[u8]) -> Option<Option<&'r [u8]>>,
+    ) -> Option<String> {
+        let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
+        if let Some(fault) = self.declare_quietly(stream, value, &mut declaration) {
+            return Some(fault);
+        }
+        // An event that was a repeat is run all the same.
+        let is_outcome = |key| self.tables[usize::from(table_of(key).0)].is_system;
+        let known = |(key, _)| if is_outcome(key) { Some(None) } else { row(key) };
+        let rows = Vec::from_iter(declaration.keys().map(known));
+        let row = |index: usize| rows[index].flatten();
+        let apply = || self.apply(stream, declaration.packed(), rows.len(), &row, &mut effects);
+        panics::reporting(false, apply);
+        let (reason, described) = rejection_in(effects.outcome())?;
+        let is_excused = reason == Rejection::PANICKED && rows.contains(&None);
+        (FAULTS.contains(&reason) && !is_excused).then_some(described)
+    }
+
+    /// As [`fault_in`](Self::fault_in), for an event that is only parsed and declared.
+    pub fn fault_in_declaring(&self, stream: StreamId, value: &[u8]) -> Option<String> {
+        self.declare_quietly(stream, value, &mut Declaration::default())
+    }
+
+    fn declare_quietly(
+        &self,
+        stream: StreamId,
+        value: &[u8],
+        out: &mut Declaration,
+    ) -> Option<String> {
+        panics::reporting(false, || self.declare(stream, EventPayload::Value(value), out));
+        rejection_in(out.rejection().or(out.deferred_rejection())?).map(|(_, described)| described)
+    }
+}
+
+/// A rejection's reason, and the same with its detail.
+fn rejection_in(frame: OutcomeFrame<'_>) -> Option<(&str, String)> {
+    let outcome = frame.read()?;
+    let Status::Rejected { reason } = outcome.status else { return None };
+    let body: serde_json::Value =
+        serde_json::from_slice(&[b"{", outcome.body, b"}"].concat()).ok()?;
+    let detail = body["detail"].as_str().map(|detail| format!(" ({detail})"));
+    Some((reason, format!("{reason}{}", detail.unwrap_or_default())))
+}

@@ -53,6 +53,10 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Logs and the network
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
+- [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
+- [kafka-server](kafka-server.md): the server's side of Kafka's protocol, and why only a new librdkafka sees several brokers in a node.
+- [producer-sequences](producer-sequences.md): which of a producer's batches count, and how librdkafka's two bugs are prevented.
+- [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [naming-a-slow-broker](naming-a-slow-broker.md): three nodes time requests that write nothing, and two must agree.
@@ -76,11 +80,13 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
 - [raft-libraries](raft-libraries.md): two bugs of the pinned Raft libraries, and a verdict on each of their later fixes.
+- [zones](zones.md): who knows the zones, and steps that each bear the loss of one.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.
 
 ## Storage
 
+- [one-node-watches-the-store](one-node-watches-the-store.md): requests grew as the square of the nodes; a lookout, and a cache of depositions.
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
 - [archive-listings](archive-listings.md): many shards swamped the S3 server by listing each other's parts.
@@ -103,6 +109,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [application-api](application-api.md): serde types outside, and bytes inside.
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
+- [safe-versions](safe-versions.md): a new column took a stream down; old row types, kept events, and finding out that a build wraps.
+- [once-per-id](once-per-id.md): a resent event paid twice; an expiring table of outcomes, and what a repeat is told.
 - [renewing-certificates](renewing-certificates.md): a thread compares the files twice a second, and a bad renewal keeps the old value.
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
@@ -143,6 +151,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ### In Kafka, and in our use of it
 
+- [A release named a sequence that was ahead of its place](bug-a-release-names-a-later-sequence.md)
 - [Aborted events ran, and committed ones vanished, on brokers that users bring](bug-aborted-events-ran-on-users-brokers.md)
 - [A power cut just after formatting left a broker unable to start](bug-broker-cannot-start-after-formatting.md)
 - [One flipped bit, or one old disk, erased a source on all three brokers](bug-damaged-broker-erases-a-source.md)

@@ -4,6 +4,7 @@
 mod checkpoints;
 mod configurations;
 mod credentials;
+mod crowds;
 mod damage;
 mod documents;
 mod forgery;

@@ -26,7 +26,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_kafka::{
-    Client, ErrorCode, Metadata, NewTopic, OffsetOf, Settings, Topic, TopicId, TopicPartition,
+    Client, ErrorCode, Metadata, NewTopic, Settings, Topic, TopicId, TopicPartition,
 };
 use ledgerline_protocol::{LaneId, Layout, Partition, Position, StreamTopic};
 use ledgerline_support::Alert;
@@ -37,8 +37,9 @@ pub(super) use self::audit::Audit;
 pub use self::audit::fix;
 pub(super) use self::brokers::{producer_expiry_ms, young_below_ms};
 pub use self::checkup::{Checkup, create_scratch_topic};
-use self::claims::{check_unused, claim};
+use self::claims::check_unused;
 pub use self::existing::prepare_existing;
+use self::existing::{record, take};
 use self::placement::Wanted;
 pub use self::replace::NewTopics;
 use self::settings::Role;
@@ -199,12 +200,7 @@ async fn try_prepare(
     let names = TopicNames::new(config, application);
     let layout = Layout::new(application, 1, 1, config.lanes);
     let starts = create_streams(&client, config, (application, &layout), 0, mark).await?;
-    let topics = Topics::check(&client, config, &names, None).await?;
-    let created_sources = topics.created_with(mark);
-    let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
-    let producer_id = client.new_producer_id().await?;
-    let identity = KafkaIdentity { topic_ids: topic_ids.collect(), producer_id, created_sources };
-    Ok(Prepared { identity, starts })
+    record(&client, config, (&names, &Vec::from_iter(names.topics())), starts, mark).await
 }
 
 /// Like [`prepare`], for the streams that `application` adds to a running ledger.
@@ -271,12 +267,10 @@ async fn create_streams(
         let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(Partition { stream, index }));
         create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
             .await?;
-        check_unused(client, results).await?;
-        claim(client, results, mark).await?;
-        create_posted(client, config, names.posted(stream), layout.lanes_ever()).await?;
-        for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
-            starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
+        for topic in [StreamTopic::Results(stream), StreamTopic::Source(stream)] {
+            starts.extend(take(client, &names, topic, mark).await?);
         }
+        create_posted(client, config, names.posted(stream), layout.lanes_ever()).await?;
     }
     Ok(starts)
 }
@@ -432,7 +426,18 @@ impl Topics {
         names: &TopicNames,
         identity: Option<&KafkaIdentity>,
     ) -> anyhow::Result<(Topics, Vec<String>)> {
-        let checks = names.all().map(|(name, role)| async move {
+        let all = Vec::from_iter(names.topics());
+        Topics::inspect_some(client, config, (names, &all), identity).await
+    }
+
+    async fn inspect_some(
+        client: &Client,
+        config: &KafkaConfig,
+        (names, some): (&TopicNames, &[StreamTopic]),
+        identity: Option<&KafkaIdentity>,
+    ) -> anyhow::Result<(Topics, Vec<String>)> {
+        let checks = some.iter().copied().map(|topic| async move {
+            let (name, role) = (names.of(topic), Role::of(topic));
             let expected = identity.map(|identity| recorded_id(identity, name)).transpose()?;
             if let Some(id) = expected
                 && is_lost(&*client.describe(&[name]).await.context(UNREACHABLE)?, name, id)

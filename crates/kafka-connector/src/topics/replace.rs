@@ -11,11 +11,11 @@ use ledgerline_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::claims::claim;
 use super::placement::Wanted;
 use super::settings::Role;
 use super::{
-    LEADERLESS_PATIENCE, LEADERLESS_RETRY, TopicNames, Topics, audit, claim, create, find,
-    recorded_id,
+    LEADERLESS_PATIENCE, LEADERLESS_RETRY, TopicNames, Topics, audit, create, find, recorded_id,
 };
 
 /// New topics that are ready for a ledger to switch to.

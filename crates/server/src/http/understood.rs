@@ -73,10 +73,13 @@ pub(super) async fn check(
 
 /// hyper undoes `chunked`, and hands over whatever other coding lies under it.
 fn check_encodings(headers: &HeaderMap) -> Result<(), Error> {
-    for (header, plain) in [(CONTENT_ENCODING, "identity"), (TRANSFER_ENCODING, "chunked")] {
-        if let Some(coding) =
-            items(headers, &header, b',').find(|it| !it.eq_ignore_ascii_case(plain.as_bytes()))
-        {
+    // Java programs often give their charset as the encoding.
+    let harmless =
+        [(CONTENT_ENCODING, &["identity", "utf-8"][..]), (TRANSFER_ENCODING, &["chunked"])];
+    for (header, plain) in harmless {
+        let is_plain =
+            |it: &[u8]| plain.iter().any(|name| it.eq_ignore_ascii_case(name.as_bytes()));
+        if let Some(coding) = items(headers, &header, b',').find(|it| !is_plain(it)) {
             return Err(unsupported(&header, coding, "send the body uncompressed, without that"));
         }
     }

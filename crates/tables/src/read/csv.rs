@@ -129,12 +129,12 @@ impl<'a> CsvFile<'a> {
 
     #[inline]
     fn cell<'c>(&self, column: &Column, source: &Source<'c>, fields: &'c [Field]) -> Cell<'c> {
-        let text = match *source {
+        let place = match *source {
             Source::Folder(cell) => return cell,
-            Source::File(place) => fields[place].as_deref(),
+            Source::File(place) => place,
         };
-        let text = match text {
-            Some(text) if self.is_padded && text.starts_with(' ') => {
+        let text = match fields[place].as_deref() {
+            Some(text) if self.is_padded && place > 0 && text.starts_with(' ') => {
                 Some(&text[1..]).filter(|it| !it.is_empty())
             }
             text => text,
@@ -160,7 +160,9 @@ impl<'a> CsvFile<'a> {
             return Err((place, format!("the header has no name for value {}", place + 1)));
         }
         if !is_export && fields.iter().zip(&self.header).all(|(it, name)| text_of(it) == name) {
-            return Err((width, "the header is repeated; delete this line".into()));
+            let problem = "the header is repeated; delete this line or, if it is a row, write the \
+                header in another letter case";
+            return Err((width, problem.into()));
         }
         if self.separator == b'\t' {
             let is_doubtful = |&place: &usize| {

@@ -62,6 +62,12 @@ fn csv_loads_in_every_usual_dialect() {
 }
 
 #[test]
+fn only_a_space_after_a_separator_is_padding() {
+    let text = b"text, id, remark, amount, is_open\n\"a,b\", 1, , 5, t\n c;d, 2, e, , f\n";
+    assert_eq!(notes(&[("notes.csv", text)]), ROWS);
+}
+
+#[test]
 fn a_value_that_could_mean_two_things_is_refused() {
     for (row, problem) in [
         ("1;a;;1.000;t", "field `amount`: expected an integer"),

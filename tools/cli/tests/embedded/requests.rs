@@ -92,6 +92,15 @@ fn a_body_that_is_not_its_events_is_refused_and_leaves_its_key_unused() {
 }
 
 #[test]
+fn a_charset_that_is_given_as_the_encoding_is_harmless() {
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let header = [("content-encoding", "UTF-8")];
+    assert_eq!(client.post_with(TRANSFER, &header, &transfer("a", 1, 2, 10)).0, 200);
+    assert_eq!(client.balance(1), 9_990);
+}
+
+#[test]
 fn no_route_passes_over_a_query_parameter() {
     let site = Site::with_vectors();
     let client = &site.serve().client;

@@ -19,7 +19,7 @@ use ledgerline_protocol::Epoch;
 use ledgerline_runtime::log::order::last_whole_epoch;
 use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
-pub use ledgerline_tables::{CsvStream, Format, Snapshot};
+pub use ledgerline_tables::{CsvStream, Format, Snapshot, scan_starting_table};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 

@@ -5,12 +5,30 @@
 
 use ledgerline_api::erased::{Cell, RowError, TableSchema};
 
+const BLOCK_BYTES: usize = 1 << 20;
+
 pub(super) fn header(table: &TableSchema) -> String {
     table.columns().iter().map(|column| column.name).collect::<Vec<_>>().join(",")
 }
 
+/// Appends a stored row to `lines`, and hands those over once they are a block.
+pub(super) fn add_to_block(
+    table: &TableSchema,
+    key: &[u8],
+    value: &[u8],
+    lines: &mut Vec<u8>,
+    visit: impl Fn(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    write_row(table, key, value, lines)?;
+    if lines.len() >= BLOCK_BYTES {
+        visit(lines)?;
+        lines.clear();
+    }
+    Ok(())
+}
+
 /// Appends a stored row as a line.
-pub(super) fn write_row(
+fn write_row(
     table: &TableSchema,
     key: &[u8],
     value: &[u8],

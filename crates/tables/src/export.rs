@@ -23,8 +23,6 @@ use super::{
     workers,
 };
 
-const CSV_BUFFER_BYTES: usize = 1 << 20;
-
 /// Exports the newest complete checkpoint into the folder `out`. An earlier export of the same
 /// ledger is replaced there, but only once this one is whole and synced. Other tables are refused. It
 /// blocks.
@@ -209,13 +207,8 @@ impl Source<'_> {
     }
 
     fn scan_csv(&self, threads: usize, visit: impl Fn(&[u8]) -> Result<()> + Sync) -> Result<()> {
-        let remainders = self.scan(threads, |lines: &mut Vec<u8>, key, value| {
-            csv::write_row(self.table, key, value, lines)?;
-            if lines.len() >= CSV_BUFFER_BYTES {
-                visit(lines)?;
-                lines.clear();
-            }
-            Ok(())
+        let remainders = self.scan(threads, |lines, key, value| {
+            csv::add_to_block(self.table, key, value, lines, &visit)
         })?;
         remainders.iter().try_for_each(|lines| visit(lines))
     }

@@ -26,7 +26,7 @@ use super::read::{
 };
 use super::snapshot::{SNAPSHOT_FILE, checksum_of, unfinished};
 use super::spill::{Spill, SpilledRange};
-use super::{Draft, ReadRow, Snapshot, cut_slots, progress_bar, workers};
+use super::{Draft, ReadRow, Snapshot, csv, cut_slots, progress_bar, workers};
 
 /// A range is about this large, unless one slot alone is larger.
 const RANGE_BYTES: u64 = 24 << 20;
@@ -91,6 +91,23 @@ pub fn digest_of_tables(application: &Application, folder: &Path) -> Result<u64>
         digest.update(checksum_of(&path)?.as_bytes());
     }
     Ok(digest.digest())
+}
+
+/// Reads a table's files in `folder` as [`import`] does. It calls `visit` on several threads, with
+/// blocks of the lines that an export would have. It blocks.
+pub fn scan_starting_table(
+    application: &Application,
+    folder: &Path,
+    name: &str,
+    visit: impl Fn(&[u8]) -> Result<()> + Sync,
+) -> Result<()> {
+    let files = find_whole_files(application, folder)?;
+    let Some(file) = files.iter().find(|file| file.table.name() == name) else { return Ok(()) };
+    let remainders = file.scan(&ProgressBar::hidden(), |lines, read| {
+        let row = file.table.live_row(read.value, LedgerTime::START).expect("it was just written");
+        csv::add_to_block(file.table, read.key, row, lines, &visit)
+    })?;
+    remainders.iter().try_for_each(|lines| visit(lines))
 }
 
 /// Refuses an export that is unfinished or lacks a file, and notes what each file must hold.

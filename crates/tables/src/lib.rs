@@ -33,7 +33,7 @@ pub use self::copy::{checkpoint_to_copy, copy_checkpoint, digest_of_copy};
 pub use self::draft::Draft;
 pub use self::export::{CsvStream, export, export_newest};
 pub use self::generate::generate_share;
-pub use self::import::{digest_of_tables, import};
+pub use self::import::{digest_of_tables, import, scan_starting_table};
 pub use self::origin::Origin;
 pub use self::out_folder::commit_generated;
 pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};

@@ -1,7 +1,7 @@
 //! `verify`: a ledger's inputs, results and snapshots against the serial model.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ pub struct Verify {
     /// The ledger's configuration file
     #[arg(long, value_name = "FILE", required_unless_present = "recording")]
     config: Option<PathBuf>,
-    /// The starting tables, as `generate` wrote them or as CSV
+    /// The starting tables, in any form that `init` takes
     #[arg(long, value_name = "TABLES")]
     from: PathBuf,
     /// What `bench --record` wrote of all posted events; a ledger without Kafka needs it
@@ -61,7 +61,7 @@ impl Verify {
             Some(config) => poison_verdicts(config).await?,
             None => Vec::new(),
         };
-        let replay = || self.replay(config.as_ref(), counts, verdicts);
+        let replay = || self.replay(&application, config.as_ref(), counts, verdicts);
         let mut run = tokio::task::block_in_place(replay)?;
         ensure!(
             run.checked().events > 0,
@@ -99,6 +99,7 @@ impl Verify {
 
     fn replay(
         &self,
+        application: &Application,
         config: Option<&Config>,
         counts: ResultCounts,
         verdicts: Vec<SerialPosition>,
@@ -124,7 +125,12 @@ impl Verify {
         };
         histories.extend(topics.iter().flat_map(Topics::source_histories));
         eprintln!("Reading the starting tables");
-        let mut run = SerialRun::new(Model::load(&self.from)?);
+        // The model's own reader comes first, since it also checks the ledger's.
+        let model = Model::load(&self.from).or_else(|error| {
+            eprintln!("Reading them as `init` does, which leaves its reader unchecked: {error:#}");
+            Model::load_with(&self.from, &StartingFiles { application, folder: &self.from })
+        })?;
+        let mut run = SerialRun::new(model);
         run.allow_poison_at(verdicts);
         eprintln!("Running every event serially");
         let mut line = ProgressLine::new();
@@ -162,6 +168,23 @@ async fn poison_verdicts(config: &Config) -> Result<Vec<SerialPosition>> {
     let cases = CheckpointStore::open(&config.checkpoints)?.cases(&[]).await?.into_iter();
     let calls = cases.filter(|case| case.finding == Some(Finding::Poison)).map(|case| case.call);
     Ok(calls.map(|call| SerialPosition { epoch: call.epoch.0, position: call.position }).collect())
+}
+
+/// Starting tables in any form, as the ledger reads them.
+struct StartingFiles<'a> {
+    application: &'a Application,
+    folder: &'a Path,
+}
+
+impl Lines for StartingFiles<'_> {
+    fn scan(
+        &self,
+        table: &str,
+        _: &str,
+        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
+    ) -> Result<()> {
+        snapshot::scan_starting_table(self.application, self.folder, table, visit)
+    }
 }
 
 /// A snapshot that is read straight from the checkpoint store.

@@ -92,6 +92,26 @@ fn verify_fails_if_there_is_nothing_to_check_or_the_ledger_has_lost_what_it_answ
 }
 
 #[test]
+fn verify_starts_from_any_tables_that_a_ledger_starts_from() {
+    let (site, recording) = (generated_site(), tempfile::tempdir().unwrap());
+    let tables = site.tables();
+    fs::create_dir(tables.join("wallets")).unwrap();
+    fs::rename(tables.join("wallets.csv"), tables.join("wallets/part-0.csv")).unwrap();
+    let server = site.serve();
+    succeeds(bench(&server, "1000").arg("--record").arg(recording.path()));
+    let mut verify = ledgerline();
+    verify.args(["verify", "--config"]).arg(site.config()).arg("--from").arg(&tables);
+    succeeds(verify.arg("--recording").arg(recording.path()));
+
+    let limits = fs::read_to_string(tables.join("limits.csv")).unwrap();
+    fs::write(tables.join("limits.csv"), limits.replace(',', ";").replace('\n', "\r\n")).unwrap();
+    succeeds(&mut verify);
+    fs::write(tables.join("wallets/part-1.csv"), "id,currency,balance\n5000,USD,1\n").unwrap();
+    let error = fails(&mut verify);
+    assert!(error.contains("the contract is broken"), "{error}");
+}
+
+#[test]
 fn groups_that_run_on_several_cores_give_the_serial_results() {
     let (mut site, recording) = (generated_site(), tempfile::tempdir().unwrap());
     site.memory_mib = 2048;

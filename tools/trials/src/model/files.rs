@@ -31,6 +31,11 @@ pub struct Comparison {
 impl Model {
     /// Reads starting tables from a folder of CSV files.
     pub fn load(folder: &Path) -> Result<Model> {
+        Model::load_with(folder, folder)
+    }
+
+    /// As [`Model::load`], with another reader for the folder's files.
+    pub fn load_with(folder: &Path, tables: &(impl Lines + ?Sized)) -> Result<Model> {
         let mut model = Model::default();
         let recipe = folder.join(RECIPE_FILE);
         if recipe.exists() {
@@ -42,13 +47,13 @@ impl Model {
         // One thread at a time can add to a table, so the two large ones are filled side by side.
         let (accounts, others) = rayon::join(
             || {
-                WALLETS.load(folder, |id, row| wallets.insert(id, row).is_none())?;
-                FX_POSITIONS.load(folder, |id, row| fx_positions.insert(id, row).is_none())?;
-                MERCHANTS.load(folder, |id, row| merchants.insert(id, row).is_none())
+                WALLETS.load(tables, |id, row| wallets.insert(id, row).is_none())?;
+                FX_POSITIONS.load(tables, |id, row| fx_positions.insert(id, row).is_none())?;
+                MERCHANTS.load(tables, |id, row| merchants.insert(id, row).is_none())
             },
             || {
-                LIMITS.load(folder, |id, row| limits.insert(id, row).is_none())?;
-                ENTRIES.load(folder, |id, row| entries.add(id, row))
+                LIMITS.load(tables, |id, row| limits.insert(id, row).is_none())?;
+                ENTRIES.load(tables, |id, row| entries.add(id, row))
             },
         );
         accounts.and(others).map(|()| model)
@@ -187,9 +192,13 @@ impl KeySet {
 
 impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
     /// Gives every row to `add`, which says whether its key was new.
-    fn load(&self, folder: &Path, add: impl FnMut(Key, Row) -> bool + Send) -> Result<()> {
+    fn load(
+        &self,
+        tables: &(impl Lines + ?Sized),
+        add: impl FnMut(Key, Row) -> bool + Send,
+    ) -> Result<()> {
         let add = Mutex::new(add);
-        self.scan(folder, |rows| {
+        self.scan(tables, |rows| {
             let mut add = add.lock();
             for (line, key, row) in rows {
                 ensure!(add(*key, *row), "the key of `{line}` appears twice");

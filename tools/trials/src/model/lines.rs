@@ -8,6 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
+use crate::load::RECIPE_FILE;
+
 const BLOCK_BYTES: u64 = 1 << 20;
 
 /// Tables as lines of CSV. A folder is one source of them.
@@ -36,8 +38,15 @@ impl Lines for Path {
         ensure!(self.is_dir(), "{} is not a folder of tables", self.display());
         let path = self.join(table).with_extension("csv");
         if !path.exists() {
-            let parquet = path.with_extension("parquet");
-            ensure!(!parquet.exists(), "{}: the model reads only CSV", parquet.display());
+            for entry in self.read_dir()? {
+                let other = entry?.path();
+                let is_table = other.file_prefix().is_some_and(|it| it.eq_ignore_ascii_case(table));
+                ensure!(
+                    !is_table || other.ends_with(RECIPE_FILE),
+                    "{}: the model reads only plain CSV, as in an export",
+                    other.display(),
+                );
+            }
             return Ok(());
         }
         let scan_file = || {

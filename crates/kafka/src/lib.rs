@@ -60,6 +60,7 @@ mod rights;
 mod security;
 mod settings;
 mod transport;
+mod versions;
 
 pub use admin::{NewTopic, TRANSACTION_STATE_TOPIC};
 pub use batch::{
@@ -75,7 +76,7 @@ pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
 pub use guarded::Guarded;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use landmark::Landmark;
-pub use leaders::{LeaderChanges, ReplicaOrders, swap_others};
+pub use leaders::ReplicaOrders;
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;

@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const SIGNATURE_HEADER: &str = "ledgerline-results";
 /// The header beside it, `LANE,TIMELINE,LEADER,OFFSET,CHECK`: how far the publisher had read the lane.
 pub const POSITION_HEADER: &str = "ledgerline-log";
+/// The epoch that a result ran in, in decimal. It holds for the rest of its batch, up to the next such
+/// header, so most results pay nothing for it.
+pub const EPOCH_HEADER: &str = "ledgerline-epoch";
 
 /// Under whose name a ledger publishes.
 #[derive(Clone, Copy)]
@@ -27,7 +30,7 @@ pub struct Signer {
 impl Signer {
     /// The header's value for `count` results from number `first` on.
     pub fn sign(&self, partition: Partition, sequence: Sequence, first: u64, count: u64) -> String {
-        let (stream, index) = (partition.stream.0, partition.index);
+        let (stream, index) = (partition.stream.0, partition.code());
         let Sequence { epoch, number } = sequence;
         let facts = [stream.into(), index.into(), epoch as u64, number as u64, first, count];
         let check = xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.ledger);

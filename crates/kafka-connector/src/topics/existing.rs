@@ -55,7 +55,7 @@ pub(super) async fn take(
     if let StreamTopic::Source(stream) = topic {
         let offsets = client.offsets(name, OffsetOf::Start).await?.into_iter().zip(0..);
         return Ok(Vec::from_iter(offsets.map(|(offset, index)| {
-            (Partition { stream, index }, Position { offset, ..Position::START })
+            (Partition::of_source(stream, index), Position { offset, ..Position::START })
         })));
     }
     check_unused(client, name).await?;

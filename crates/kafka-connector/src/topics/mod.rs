@@ -10,6 +10,7 @@ mod brokers;
 mod checkup;
 mod claims;
 mod existing;
+mod leftovers;
 mod placement;
 mod replace;
 mod settings;
@@ -264,7 +265,8 @@ async fn create_streams(
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
     for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
         let (source, results) = (names.source(stream), names.results(stream));
-        let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(Partition { stream, index }));
+        let (lanes, lane_of) =
+            (layout.lanes, &|index| layout.lane_of(Partition::of_source(stream, index)));
         create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
             .await?;
         for topic in [StreamTopic::Results(stream), StreamTopic::Source(stream)] {
@@ -325,7 +327,7 @@ pub async fn create_for_trial(
 ) -> anyhow::Result<()> {
     let (client, names) = (config.client()?, TopicNames::new(config, application));
     for (stream, schema) in names.streams().zip(application.streams()) {
-        let lane_of = |index| layout.lane_of(Partition { stream, index });
+        let lane_of = |index| layout.lane_of(Partition::of_source(stream, index));
         let topics = (names.source(stream), names.results(stream));
         create_stream(&client, config, topics, schema.partitions, (layout.lanes, &lane_of), 0)
             .await?;

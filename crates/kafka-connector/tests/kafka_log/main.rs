@@ -39,7 +39,7 @@ const LANE: LaneId = LaneId(0);
 const READ: LogPosition = LogPosition { lane: LANE, timeline: 7, leader: 8, offset: 70 };
 
 fn partition(index: u32) -> Partition {
-    Partition { stream: STREAM, index }
+    Partition::of_source(STREAM, index)
 }
 
 /// The decision to give up these offsets of partition 0, under its first leader.
@@ -90,7 +90,6 @@ impl Ledger {
             allow_event_loss_on_power_cut: false,
             allow_event_loss_by_retention: false,
             allow_event_loss_by_skipped_markers: false,
-            dedicated: false,
             let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,
             tls: None,

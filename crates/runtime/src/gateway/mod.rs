@@ -40,6 +40,7 @@ pub use self::window::{Permit, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
+use crate::samples::Samples;
 use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
@@ -86,7 +87,7 @@ pub(crate) struct Running {
     pub application: Arc<Application>,
     pub inputs: Inputs,
     pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
-    pub log: Arc<dyn Log>,
+    pub log: Arc<Log>,
     pub mesh: Option<Arc<Mesh>>,
     pub state_store: Arc<StateStore>,
     pub checkpoint_store: CheckpointStore,
@@ -118,6 +119,8 @@ pub struct Gateway {
     pub metrics: Metrics,
     /// What the node knows of events that hang or crash the application.
     pub quarantine: Arc<Quarantine>,
+    /// Some of the events that the node has run, on which a new version is tried.
+    pub samples: Arc<Samples>,
     /// The ledger's id, once the node has read it from the checkpoint store.
     pub ledger: Arc<OnceLock<u64>>,
     name: String,
@@ -139,6 +142,7 @@ impl Gateway {
         idempotency_window: Duration,
     ) -> Gateway {
         Gateway {
+            samples: Arc::new(Samples::new(name, application.streams().len())),
             application,
             tickets: Tickets::new(),
             posts: WaitingClients::default(),
@@ -347,6 +351,7 @@ impl Gateway {
         status.admission = self.window.report();
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
+        status.alerts.extend(crate::status::credentials::alerts());
         self.disk.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
@@ -370,13 +375,12 @@ impl Gateway {
                 (status.configuration, status.version) =
                     (Some(*configuration), Some(application.version()));
                 let _ = questions.try_send(asker);
-                status.problems.extend(log.problem());
-                status.alerts.extend(log.alerts());
+                log.report(&mut status);
+                // A store that is full still answers every look.
+                let error = &mut status.checkpoint_store_error;
+                *error = error.take().or_else(|| checkpoint_store.upload_failure());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
-                status.alerts.extend(self.clocks.alerts(&self.name, &**log));
-                status.held_results = log.held_results();
-                status.sources = log.lag();
-                status.kafka = log.kafka_times();
+                status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

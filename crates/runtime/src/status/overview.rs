@@ -10,7 +10,6 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::{Role, SecurityConfig};
 use ledgerline_config::{Config, LogServerConfig, LogServers, NodeConfig};
-use ledgerline_order_log::ServerStatus;
 use ledgerline_support::KafkaTimes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,12 +18,16 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::diagnosis::findings;
+use super::flow::{Flow, is_safe_to_restart};
 use super::{
-    LaneOverview, LogServerOverview, Status, ZoneOverview, accepted, addressed_to, order_log,
+    LaneOverview, LogServerOverview, LogServerStatus, Status, ZoneOverview, accepted, addressed_to,
+    credentials, order_log,
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
+const NO_STORE: &str = "The checkpoint store cannot be read from here. Restart no node, as none can \
+                        start without it.";
 
 /// Every node's state at about one moment.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -36,6 +39,8 @@ pub struct Overview {
     pub healthy: bool,
     /// Whether every shard has a node that is, and every lane in use a majority.
     pub serving: bool,
+    /// Whether an event that came now would get its result.
+    pub results: Flow,
     /// The newest epoch that any node has done.
     pub epoch: Option<u64>,
     /// What needs attention and what to do, with causes before their symptoms.
@@ -65,7 +70,7 @@ pub struct NodeOverview {
     pub http: String,
     /// Whether clients should be sent to it.
     pub ready: bool,
-    /// Whether it runs, and another replica of its shard is ready.
+    /// Whether it runs, could start again, and has a sibling that would do all its work meanwhile.
     pub safe_to_restart: bool,
     /// How many epochs it is behind the node that is furthest.
     pub lag_epochs: Option<u64>,
@@ -138,16 +143,22 @@ impl Surveyor {
         let lanes = copies.map(|copy| copy.lanes).max().unwrap_or(self.lanes);
         let lanes = (lanes, identity.as_ref().map_or(lanes, |it| it.layout.lanes.min(lanes)));
         let mut overview = Overview::of(nodes, servers, lanes, self.replication.max(replication));
+        let lacks_store = self.checkpoint_store.is_some() && identity.is_none();
         let ended = identity.and_then(|it| it.check_not_ended().err()).map(|it| it.to_string());
-        overview
-            .findings
-            .splice(..0, ended.or(halt).map(|why| format!("No node may run, as {why}.")));
+        let barred = ended.or(halt).map(|why| format!("No node may run, as {why}."));
+        if barred.is_some() {
+            overview.results = Flow::Stopped("no node may run".into());
+        }
+        if let Some(finding) = barred.or(lacks_store.then(|| NO_STORE.into())) {
+            overview.nodes.iter_mut().for_each(|node| node.safe_to_restart = false);
+            overview.findings.insert(0, finding);
+        }
         overview.ledger = self.ledger.get().copied();
         overview
     }
 
     async fn identity(&self) -> Option<Identity> {
-        timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.current_identity()).await.ok()?.ok()
+        timeout(PATIENCE, self.checkpoint_store.as_ref()?.current_identity()).await.ok()?.ok()
     }
 
     /// Why the ledger is halted, if it is. No node is left to say so.
@@ -167,9 +178,13 @@ impl Surveyor {
         Ok(status)
     }
 
-    async fn ask_log_server(&self, server: &LogServerConfig) -> anyhow::Result<ServerStatus> {
-        let status: ServerStatus = self.status_at(&server.http).await?;
-        ensure!(status.name == server.name, "`{}` answers there instead", status.name);
+    async fn ask_log_server(&self, server: &LogServerConfig) -> anyhow::Result<LogServerStatus> {
+        let status: LogServerStatus = self.status_at(&server.http).await?;
+        ensure!(
+            status.server.name == server.name,
+            "`{}` answers there instead",
+            status.server.name
+        );
         Ok(status)
     }
 
@@ -201,21 +216,23 @@ impl Overview {
         replication: usize,
     ) -> Overview {
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
-        let ready = nodes.iter().filter(|node| node.ready);
-        let ready: Vec<_> = ready.map(|node| (node.shard, node.name.clone())).collect();
-        let mut alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
-        let is_store_damaged = alerts.any(|it| it.kind == crate::checkpoint::DAMAGE_ALERT);
-        for node in &mut nodes {
-            node.safe_to_restart = node.status.is_some()
-                && !is_store_damaged
-                && ready.iter().any(|(shard, name)| *shard == node.shard && *name != node.name);
+        let alerts = nodes.iter().flat_map(|node| &node.status).flat_map(|it| &it.alerts);
+        let mut alerts = alerts.chain(log_servers.iter().flat_map(|it| &it.alerts));
+        let can_reconnect = alerts.all(|it| it.kind != credentials::EXPIRED);
+        let safe = Vec::from_iter(nodes.iter().map(|node| is_safe_to_restart(node, &nodes)));
+        for (node, is_safe) in nodes.iter_mut().zip(safe) {
+            node.safe_to_restart = is_safe
+                && can_reconnect
+                && node.status.iter().all(|it| credentials::can_start(&it.alerts));
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
         }
         let is_served = |shard| nodes.iter().any(|node| node.shard == shard && node.ready);
         let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
         for index in 0..log_servers.len() {
-            let LogServerOverview { name, status, .. } = &log_servers[index];
+            let LogServerOverview { name, status, alerts, .. } = &log_servers[index];
             log_servers[index].safe_to_restart = status.is_some()
+                && can_reconnect
+                && credentials::can_start(alerts)
                 && lanes.iter().all(|lane| lane.can_spare(|it| it.name == *name, &log_servers));
         }
         let (used, unused) = lanes.split_at(in_use.into());
@@ -226,6 +243,7 @@ impl Overview {
             healthy: nodes.iter().all(|node| node.ready) && is_log_whole,
             serving: nodes.iter().all(|node| is_served(node.shard))
                 && used.iter().all(LaneOverview::has_majority),
+            results: Flow::of(&nodes, &log_servers, used),
             epoch,
             kafka: KafkaTimes::merged(nodes.iter().flat_map(|it| &it.status).map(|it| &it.kafka)),
             findings: [

@@ -4,6 +4,7 @@
 //! (`log.rs`). So a lagging follower shows only as a tail that an election takes.
 
 mod log;
+mod quirks;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use serde_json::Value;
 use tokio::sync::Notify;
 
 use self::log::{Holds, Log};
+use self::quirks::Quirks;
 use super::machines::FIRST_BROKER;
 use super::{World, after, listen};
 
@@ -33,6 +35,7 @@ pub struct Kafka {
     topics: Vec<Topic>,
     /// Wakes the fetches that wait for records.
     changed: Arc<Notify>,
+    quirks: Quirks,
 }
 
 #[derive(Clone, Default)]
@@ -71,17 +74,18 @@ impl Topic {
         let stream = StreamId(stream.parse().ok()?);
         Some(match kind {
             "posted" => Partition::posted(stream, LaneId(index as u16)),
-            _ => Partition { stream, index: index as u32 },
+            _ => Partition::of_source(stream, index as u32),
         })
     }
 }
 
 impl Kafka {
-    pub fn new(brokers: usize) -> Kafka {
+    pub fn new(brokers: usize, seed: u64) -> Kafka {
         Kafka {
             brokers: vec![Broker::default(); brokers],
             topics: Vec::new(),
             changed: Arc::default(),
+            quirks: Quirks::new(seed),
         }
     }
 
@@ -120,7 +124,7 @@ impl Kafka {
 impl World {
     fn any_partition(&mut self) -> Partition {
         let stream = StreamId(self.dice.index(self.scenario.streams(self.configuration)) as u16);
-        Partition { stream, index: self.dice.index(self.kafka.source(stream, "").len()) as u32 }
+        Partition::of_source(stream, self.dice.index(self.kafka.source(stream, "").len()) as u32)
     }
 
     /// Writes events to the sources, in batches of any size.
@@ -156,7 +160,7 @@ impl World {
             self.kafka.source(stream, suffix).push(Log::led_by(leader));
         }
         let index = self.kafka.source(stream, "").len() as u32 - 1;
-        self.produce_to(Partition { stream, index }, 1);
+        self.produce_to(Partition::of_source(stream, index), 1);
     }
 
     /// A batch of the ledger's has landed after `first` results. It must hold the next ones.

@@ -30,13 +30,14 @@ pub(super) fn split_lines(body: &[u8]) -> Result<Vec<Range<usize>>, Error> {
 /// Refuses a body whose line feeds do not part its events, since the pieces might run. A bad line
 /// among lines of JSON is no such case, and gets a rejection of its own.
 fn check_lines_are_events(body: &[u8], lines: &[Range<usize>]) -> Result<(), &'static str> {
-    if COMPRESSED.iter().any(|magic| body.starts_with(magic)) {
+    let is_object = |line: &Range<usize>| matches!(body[line.clone()].trim_ascii(), [b'{', inside @ .., b'}'] if is_text(inside));
+    let is_only_first_line = || lines.len() > 1 && lines[1..].iter().all(is_object);
+    if COMPRESSED.iter().any(|magic| body.starts_with(magic)) && !is_only_first_line() {
         return Err("the body is compressed; send it uncompressed");
     }
     if lines.len() < 2 {
         return Ok(());
     }
-    let is_object = |line: &Range<usize>| matches!(body[line.clone()].trim_ascii(), [b'{', inside @ .., b'}'] if is_text(inside));
     if !lines.iter().any(is_object) && !is_text(body) {
         return Err("the body is not UTF-8 text, so its line feeds may lie within events; post \
                     binary events to /v1/streams/{stream}/frames");

@@ -92,6 +92,16 @@ fn a_body_that_is_not_its_events_is_refused_and_leaves_its_key_unused() {
 }
 
 #[test]
+fn one_compressed_event_at_the_head_of_a_batch_is_only_a_rejection() {
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let body = [b"\x1f\x8b\x08\0\n", transfer("a", 1, 2, 10).as_bytes()].concat();
+    let (_, answer) = client.post_with(TRANSFERS, &[], &body);
+    let statuses = Vec::from_iter(answer.lines().map(|it| json(it)["status"].clone()));
+    assert_eq!(statuses, ["rejected", "applied"], "{answer}");
+}
+
+#[test]
 fn a_charset_that_is_given_as_the_encoding_is_harmless() {
     let site = Site::with_vectors();
     let client = &site.serve().client;

@@ -27,4 +27,9 @@ Two things had to change with it:
 The brokers' folders are in them, because batches from Kafka and published results are the parts of the format that differ most. Their topics keep records for ever,
 or Kafka would have emptied them a week after the archives were made.
 
-Both old binaries were seen to refuse `serve`, `node` and `snapshot export` on all eight ledgers once the new code had run them. Their refusals were not tried with every other command.
+Both old binaries were seen to refuse `serve`, `node` and `snapshot export` on all eight ledgers once the new code had run them.
+
+**Their other commands** were tried later, with every file of the store, the nodes and the log servers hashed around each: `init`, `log-server`, `checkpoints`, `snapshot export --final`,
+`layout`, `version`, `poison`, `order-log apply` and `recover`, `skip-input`, `topics replace` and `results`. None changed a file. All named format 3, but for `results release`, which found no node to ask.
+The ledgers were a cluster that cf65cf9 had resized and the new code had then run, the same after another resize and `--final`, and an embedded ledger of each release that the new code had only ended.
+The resized cluster passed `verify`. A ledger that cf65cf9 had ended stayed ended, and exported the same tables. Not tried: the `kafka` commands, which change brokers, and old commands beside running new nodes.

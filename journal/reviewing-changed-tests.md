@@ -457,3 +457,16 @@ A reader who had not written these changes checked them. They came with [the wai
 
 The demands for no events still mean something. With `may_repeat` and `may_skip` switched off in `departs`, all three tests that make them failed there, having ordered 5, 4 and 2 events. With those guards on, the whole suite passed.
 One gap is older than this change. With the exception for a replica's own batches switched off in `Queue::handle_ordered`, this suite still passes, as it does with the earlier harness and no wait. Other suites were not tried with that.
+
+## Starting tables, requests and the ledger's format, after cf65cf9
+
+A separate review of the diffs up to e3c8ad65. No test became weaker.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `an_exports_positions_are_refused_if_their_records_or_their_topic_are_gone` (the bank's `starting_over.rs`) | It creates the source itself, which a refused `init` used to leave behind. | Stricter: both refusals stay, and the creation fails if `init` left the topic. |
+| `bad_folders` in `checks/independent/embedded.py` | A header in another order, which now loads, became one with a column twice and one missing. | As strict. `csv_loads_in_every_usual_dialect` checks the values of reordered columns. |
+| `a_wrong_header_or_a_stray_file_is_refused` | A reordered header became one that lacks a column, and `.csv.gz` became `.csv.xz`. | As strict: the same messages, for input that is still wrong. |
+| `every_route_in_the_openapi_document_answers` | `/frames` gets a frame. | As strict: the other routes' bodies and the assertion are the same. |
+| `forgery.rs` | The forged checksum is seeded with the document's version. | As strict. Without the seed, a forged identity would fail its checksum, and its content would never be used. |
+| `older_ledger` in `divergence/upgrades.rs` | The forged identity says version 2. | As strict: that is what the old release wrote, and what its checksum covers. |

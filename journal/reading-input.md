@@ -16,7 +16,7 @@ The rule now is that input with one meaning loads, and input with two is refused
 | --- | --- |
 | load it with a warning | A wrong balance still loads, and a deployment's `init` has no reader |
 | refuse it always | It also refuses files that cannot have been cut |
-| **refuse it unless the row is provably whole** | Chosen. Gzip has a checksum, and a boolean's beginning means the same boolean. The message gives the one-line cure |
+| **refuse it unless the row is provably whole** | Chosen. A boolean's beginning means the same boolean. Gzip's checksum counted as proof at first, wrongly: `dump \| gzip` writes a good one when `dump` dies within a number. The message gives the one-line cure |
 
 **The `csv` crate was not taken.** It does not tell an empty field from `""`, which is null from empty text here. It also reads on after a stray quote mark, which is a sign of damage.
 The splitter that was there only got a separator. No column's name can hold a separator, so the header's first one decides, and nothing is guessed from the rows.
@@ -55,3 +55,20 @@ Deleting the topics after a refusal would race with producers and with a second 
 and only then are topics created. The positions come before the load so that `--start latest` does not pass over what arrives during it.
 
 Each S3 location is tried on a scratch object before it is claimed. Objects were always deleted one at a time, so turning off `DeleteObjects` costs nothing.
+
+## What the dialects cost
+
+On a busy machine, loading clean CSV seemed to take up to 23% more CPU, and `check_shape` and `cell` were suspected. That was noise. On an idle AMD EPYC, `init` loaded `generate --wallets 40000000`
+on 8 cores into a folder in memory, five times with each build in turn:
+
+| build | user CPU, median (range) | wall time |
+| --- | --- | --- |
+| cf65cf9 | 35.8 s (33.0 to 37.8) | 5.9 s (5.4 to 6.5) |
+| e3c8ad65 | 35.9 s (33.4 to 40.0) | 6.1 s (5.4 to 6.5) |
+
+Pair by pair, the new build took from 4% less to 6% more, so nothing was changed.
+
+## `verify`
+
+The model has its own reader of plain CSV, which is what checks the ledger's. It took `wallets.csv.gz` or `wallets/` for no file, and so called a right ledger wrong.
+Using the ledger's reader always would have lost that check. So the model's reader refuses what it does not know, and `verify` then says so and uses the ledger's.

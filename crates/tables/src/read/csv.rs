@@ -18,7 +18,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// pandas and R write their row labels first, without a name. pandas reads that back as this.
 const INDEX_NAME: &str = "Unnamed: 0";
 const CUT_SHORT: &str = "the file ends without a line end, so its last value may be cut short. \
-    Copy it again or, if it is whole, add a line end: `echo >> FILE`";
+    Copy it again or, if it is whole, add a line end: `echo >> FILE`, or `echo | gzip >> FILE.gz`";
 
 /// A file whose header fits its table.
 pub(super) struct CsvFile<'a> {
@@ -185,13 +185,12 @@ impl<'a> CsvFile<'a> {
         }
     }
 
-    /// Whether a last row without a line end cannot be the beginning of another one.
+    /// Whether a last row without a line end cannot be the beginning of another one. Gzip's
+    /// checksum proves nothing here: `dump | gzip` writes a good one also when `dump` dies.
     fn is_surely_whole(&self, fields: &[Field]) -> bool {
         let last = fields.len() - 1;
         let is_bool = self.column_at(last).is_some_and(|it| it.kind == ColumnKind::Bool);
-        self.part.encoding == Encoding::GzippedCsv
-            || self.unnamed.contains(&last)
-            || (is_bool && !text_of(&fields[last]).trim_ascii().is_empty())
+        self.unnamed.contains(&last) || (is_bool && !text_of(&fields[last]).trim_ascii().is_empty())
     }
 
     fn column_at(&self, place: usize) -> Option<&Column> {

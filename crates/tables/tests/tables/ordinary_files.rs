@@ -95,6 +95,7 @@ fn a_file_that_is_cut_within_a_row_never_loads() {
     for end in text.find('3').unwrap() + 1..text.len() {
         let refusal = wallets(&[("wallets.csv", &text.as_bytes()[..end])]).unwrap_err();
         assert!(refusal.starts_with("wallets.csv, line 3") && refusal.contains("cut short"));
+        assert_says(wallets(&[("wallets.csv.gz", &gzip(&text[..end]))]).unwrap_err(), "line end");
     }
     let (gzipped, parquet) = (gzip(text), sample("checksums"));
     for (name, whole) in [("wallets.csv.gz", gzipped), ("wallets.parquet", parquet)] {

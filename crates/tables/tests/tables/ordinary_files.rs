@@ -62,6 +62,12 @@ fn csv_loads_in_every_usual_dialect() {
 }
 
 #[test]
+fn only_a_space_after_a_separator_is_padding() {
+    let text = b"text, id, remark, amount, is_open\n\"a,b\", 1, , 5, t\n c;d, 2, e, , f\n";
+    assert_eq!(notes(&[("notes.csv", text)]), ROWS);
+}
+
+#[test]
 fn a_value_that_could_mean_two_things_is_refused() {
     for (row, problem) in [
         ("1;a;;1.000;t", "field `amount`: expected an integer"),
@@ -89,6 +95,7 @@ fn a_file_that_is_cut_within_a_row_never_loads() {
     for end in text.find('3').unwrap() + 1..text.len() {
         let refusal = wallets(&[("wallets.csv", &text.as_bytes()[..end])]).unwrap_err();
         assert!(refusal.starts_with("wallets.csv, line 3") && refusal.contains("cut short"));
+        assert_says(wallets(&[("wallets.csv.gz", &gzip(&text[..end]))]).unwrap_err(), "line end");
     }
     let (gzipped, parquet) = (gzip(text), sample("checksums"));
     for (name, whole) in [("wallets.csv.gz", gzipped), ("wallets.parquet", parquet)] {

@@ -11,11 +11,11 @@ use ledgerline_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::claims::claim;
 use super::placement::Wanted;
 use super::settings::Role;
 use super::{
-    LEADERLESS_PATIENCE, LEADERLESS_RETRY, TopicNames, Topics, audit, claim, create, find,
-    recorded_id,
+    LEADERLESS_PATIENCE, LEADERLESS_RETRY, TopicNames, Topics, audit, create, find, recorded_id,
 };
 
 /// New topics that are ready for a ledger to switch to.
@@ -50,7 +50,7 @@ impl NewTopics {
             let recorded = recorded_id(&kafka, name)?;
             let partition = |index| match role {
                 Role::Posted => Partition::posted(stream, LaneId(index as u16)),
-                _ => Partition { stream, index },
+                _ => Partition::of_source(stream, index),
             };
             let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(partition(index)));
             let partitions = match role {

@@ -23,7 +23,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{Input, Report};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket, spilled};
+use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
@@ -87,7 +87,7 @@ pub(crate) struct Running {
     pub application: Arc<Application>,
     pub inputs: Inputs,
     pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
-    pub log: Arc<dyn Log>,
+    pub log: Arc<Log>,
     pub mesh: Option<Arc<Mesh>>,
     pub state_store: Arc<StateStore>,
     pub checkpoint_store: CheckpointStore,
@@ -248,8 +248,6 @@ impl Gateway {
             }
             reply = self.ask(waits_ms, request).await?;
         }
-        // The rows are slices of the reply, and a slow client would read a spilled one much later.
-        let reply = spilled::in_memory(reply);
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }
@@ -375,16 +373,12 @@ impl Gateway {
                 (status.configuration, status.version) =
                     (Some(*configuration), Some(application.version()));
                 let _ = questions.try_send(asker);
-                status.problems.extend(log.problem());
+                log.report(&mut status);
                 // A store that is full still answers every look.
                 let error = &mut status.checkpoint_store_error;
                 *error = error.take().or_else(|| checkpoint_store.upload_failure());
-                status.alerts.extend(log.alerts());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
-                status.alerts.extend(self.clocks.alerts(&self.name, &**log));
-                status.held_results = log.held_results();
-                status.sources = log.lag();
-                status.kafka = log.kafka_times();
+                status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

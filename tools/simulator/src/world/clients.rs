@@ -72,8 +72,8 @@ impl World<'_> {
         self.coverage.note("late partitions");
         let stream = self.any_partition().stream;
         let index = self.sources.keys().filter(|known| known.stream == stream).count() as u32;
-        self.create_partition(Partition { stream, index }, Position::START);
-        self.send_event(Partition { stream, index });
+        self.create_partition(Partition::of_source(stream, index), Position::START);
+        self.send_event(Partition::of_source(stream, index));
     }
 
     /// Some bursts come with a posted batch. An embedded ledger has no sources, and only those.
@@ -176,13 +176,13 @@ impl World<'_> {
             match purpose {
                 Purpose::Decision => {}
                 &Purpose::Seal(request) => self.take_seal(request),
-                Purpose::Read(..) if ReadAnswer::is_deferred(&body) => {
+                Purpose::Read(..) if ReadAnswer::is_deferred(&body.open()) => {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);
                 }
                 Purpose::Read(reader, question) => {
                     self.coverage.note("reads answered");
-                    let Ok(answer) = ReadAnswer::decode(&body) else {
+                    let Ok(answer) = ReadAnswer::decode(&body.open()) else {
                         broken!(Atomic, "the answer to ticket {number} cannot be read");
                     };
                     self.clients.readers.remove(reader);

@@ -134,9 +134,9 @@ pub enum Stop {
     Changed(String),
     /// This build differs from the one that answers for the ledger. Only this node must stop.
     #[error(
-        "this build disagrees with the ledger: {0}. It has answered nothing that differs, and the \
-         ledger goes on wherever the earlier build runs. Start that build here again, and release \
-         the change as a new version; see \"Deploying a build\" in docs/applications.md"
+        "this build disagrees with the ledger: {0}. It has answered nothing that differs. The \
+         ledger goes on wherever the build that answered last runs, so start that one here. Release \
+         changed logic as a new version; see \"Deploying a build\" in docs/applications.md"
     )]
     Disagrees(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.

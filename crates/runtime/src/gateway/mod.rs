@@ -328,6 +328,13 @@ impl Gateway {
         }
     }
 
+    /// Returns once the ledger waits because no build runs in every shard.
+    pub(crate) async fn until_rollout_is_awaited(&self) {
+        while !self.status().await.engine.is_some_and(|report| report.awaits_rollout) {
+            sleep(WANT_CHECKPOINT_INTERVAL).await;
+        }
+    }
+
     /// Has this node write new bases of its shard's tables, after the next checkpoint.
     pub async fn ask_for_bases(&self) -> Result<(), Failure> {
         self.with_replica(|running| running.checkpoint_store.ask_for_bases()).await

@@ -10,10 +10,11 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_config::LONGEST_RECEIPT;
 use ledgerline_engine::Input;
 use ledgerline_protocol::{Epoch, LineResults, Post, Request, RequestKey, Seal, Ticket};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
-use super::{Allowance, Failure, Gateway, READ_WAITS_MS, RESULT_PATIENCE, Running};
+use super::{Allowance, Failure, Gateway, READ_WAITS_MS, RESULT_PATIENCE, Running, State};
+use crate::status::Phase;
 
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 const HELD_UP: &str = "the request may have waited so long at this node that its key is forgotten; \
@@ -149,10 +150,17 @@ impl Gateway {
         if *self.has_caught_up.borrow() {
             return Ok(());
         }
-        let mut changes = self.has_caught_up.subscribe();
-        let waited = timeout(CATCH_UP_PATIENCE, changes.wait_for(|&it| it)).await;
-        let reason = "the node has not caught up yet; `status` says what it waits for";
-        waited.map(drop).map_err(|_| Failure::Unavailable(reason.into()))
+        let (mut changes, mut states) = (self.has_caught_up.subscribe(), self.state.subscribe());
+        let reason = tokio::select! {
+            _ = changes.wait_for(|&it| it) => return Ok(()),
+            _ = states.wait_for(|it| matches!(it, State::Waiting(Phase::Stopping))) => {
+                "the node is stopping"
+            }
+            () = sleep(CATCH_UP_PATIENCE) => {
+                "the node has not caught up yet; `status` says what it waits for"
+            }
+        };
+        Err(Failure::Unavailable(reason.into()))
     }
 
     async fn join(
@@ -181,5 +189,45 @@ impl Gateway {
             }
         }
         Ok(lines)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use ledgerline_api::{Application, Event, Keys, Rejection, Transaction};
+    use ledgerline_protocol::{NodeId, ShardId};
+
+    use super::*;
+
+    #[derive(serde::Deserialize)]
+    struct Nothing;
+
+    impl Event for Nothing {
+        type Output = ();
+
+        fn declare(&self, _: &mut Keys) {}
+
+        fn apply(&self, _: &mut Transaction) -> Result<(), Rejection> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_that_stops_in_its_replay_refuses_the_requests_that_wait_for_it() {
+        let application = Application::builder("idle", 1).stream::<Nothing>("nothings", 1);
+        let node = NodeId { shard: ShardId(0), replica: 0 };
+        let gateway = Gateway::new(
+            Arc::new(application.build().unwrap()),
+            "a",
+            node,
+            Duration::from_secs(60),
+        );
+        let mut waiting = Box::pin(gateway.until_caught_up());
+        gateway.close(Phase::Restoring);
+        assert!(waiting.as_mut().now_or_never().is_none());
+        gateway.close(Phase::Stopping);
+        let outcome = waiting.now_or_never();
+        assert!(matches!(outcome, Some(Err(Failure::Unavailable(_)))), "{outcome:?}");
     }
 }

@@ -132,9 +132,16 @@ impl Node {
         let stop_when_asked = async {
             shutdown.await;
             tracing::info!("shutting down");
-            let _ = timeout(SHUTDOWN_STEP, drain()).await;
-            if !self.only_replays {
-                let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
+            let finish = async {
+                let _ = timeout(SHUTDOWN_STEP, drain()).await;
+                if !self.only_replays {
+                    let _ = timeout(SHUTDOWN_STEP, self.gateway.checkpoint_what_is_done()).await;
+                }
+            };
+            tokio::select! {
+                () = finish => {}
+                // No answer or checkpoint can come then, and the ledger may wait for this very stop.
+                () = self.gateway.until_rollout_is_awaited() => {}
             }
             stopping.cancel();
             self.gateway.close(Phase::Stopping);

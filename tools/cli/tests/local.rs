@@ -150,6 +150,31 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
 }
 
 #[test]
+fn up_from_a_rebuilt_file_brings_back_a_cluster_that_has_lost_a_shard() {
+    let folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    let shape = "--shards 2 --replicas 1 --brokers 1 --from tables";
+    assert_succeeds(folder.local("up", &format!("{shape} --port-base {}", folder.ports.base())));
+    assert_eq!(folder.transfer("node-0-0", "a"), 900);
+    let other = folder.process("node-1-0");
+    let kill = || {
+        let address = folder.process("node-0-0")["http"].as_str().unwrap().to_owned();
+        folder.signal("node-0-0", "KILL");
+        while TcpStream::connect(&address).is_ok() {}
+    };
+    kill();
+    assert_succeeds(folder.local("up", ""));
+    assert_eq!(folder.process("node-1-0")["pid"], other["pid"]);
+
+    kill();
+    let script = r#"cp "$0" rebuilt && echo >>rebuilt && ./rebuilt local up --dir cluster"#;
+    let mut up = Command::new("sh");
+    assert_succeeds(
+        up.current_dir(&folder.root).args(["-c", script, LEDGERLINE]).output().unwrap(),
+    );
+    assert_eq!(folder.transfer("node-0-0", "b"), 800);
+}
+
+#[test]
 fn down_and_up_find_the_processes_of_a_moved_folder_and_spare_those_of_a_copied_one() {
     let folder = Folder::new("1,USD,1000\n2,USD,0\n");
     let at = |name: &str| folder.root.path().join(name);

@@ -165,6 +165,12 @@ impl Cluster {
     }
 
     pub fn start_nodes(&self) -> Result<()> {
+        // A shard that is down gets this build, and the ledger goes on only if the others have it too.
+        let is_down = |shard| self.nodes.iter().all(|it| it.shard != shard || find(it).is_none());
+        if self.nodes.iter().any(|it| is_down(it.shard)) {
+            let outdated = self.nodes.iter().filter(|it| it.runs_another_file());
+            shut_down(&Vec::from_iter(outdated.cloned()), Duration::ZERO);
+        }
         bring_up(&self.nodes, Lifetime::Detached, START_PATIENCE)?;
         order_log::await_every_server(self)
     }

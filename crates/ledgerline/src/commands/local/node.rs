@@ -1,15 +1,17 @@
 //! A node as a background process: this same executable, running `node`.
 
 use std::ffi::OsString;
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_config::NodeConfig;
-use ledgerline_local::Service;
+use ledgerline_local::{Service, find};
 use ledgerline_runtime::poison;
 use ledgerline_security::TestFiles;
 
@@ -42,6 +44,13 @@ pub fn this_executable() -> Result<Command> {
 }
 
 impl Node {
+    /// Whether it is known to run another file than this process, as after a rebuild.
+    pub fn runs_another_file(&self) -> bool {
+        let file_of = |pid| fs::metadata(format!("/proc/{pid}/exe")).map(|it| (it.dev(), it.ino()));
+        let files = find(self).map(|it| (file_of(it.pid()), file_of(std::process::id())));
+        matches!(files, Some((Ok(its), Ok(own))) if its != own)
+    }
+
     pub fn config(&self) -> NodeConfig {
         NodeConfig {
             name: self.name.clone(),

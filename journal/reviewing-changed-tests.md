@@ -457,3 +457,19 @@ A reader who had not written these changes checked them. They came with [the wai
 
 The demands for no events still mean something. With `may_repeat` and `may_skip` switched off in `departs`, all three tests that make them failed there, having ordered 5, 4 and 2 events. With those guards on, the whole suite passed.
 One gap is older than this change. With the exception for a replica's own batches switched off in `Queue::handle_ordered`, this suite still passes, as it does with the earlier harness and no wait. Other suites were not tried with that.
+
+## The named build, kept samples and resends
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the engine's `placements.rs`, and `a_node_stops_at_a_key_that_another_shards_build_places_elsewhere` | They were deleted with the list of placed keys. | Their guard is gone, and two builds no longer answer together. But nothing was left to show that a receipt tells a row's slot by itself. `a_hotfix_on_every_node_of_a_killed_cluster_…` now also starts the moving build, on one event whose result and row are the same. Keys that are only read, and 4 or 16 shards, have no such case any more. |
+| the harness of `outages` | It takes `Disagrees` as well as `Changed`. | That was looser, since a hotfix that halts the ledger passed. Both tests of hotfixes now demand `Disagrees`. |
+| `a_hotfix_that_one_lane_refuses_…` | It is no longer an expected failure. | Stricter. |
+| both tests of `divergence/lost_disks.rs` | A changed rebuild must exit alone, where it had to halt. | Accepted, as the promise has changed. They demand the same words and answers, and now also that there is no `HALTED`. Code that changes within one file must still halt. |
+| `held_calls.rs` | Its event returns a short text. | Accepted. That keeps the size at which its slices end, and no assertion changed. |
+| `replaced_topics.rs`, `backpressure.rs` | They follow changed signatures. | No assertion changed. |
+| `an_older_ledger_refuses_…`, `a_version_is_activated_only_if_it_reads_every_stored_row` | They pass the new flags. | Stricter. Each also demands the refusal without its flag. |
+| the simulation | Receipts and parts may differ, and a node may exit alone. | Accepted. Each excuse needs a hotfix among the scenario's builds, which no older scenario has. The serial run uses the logic of the build whose receipt counted. |
+| the simulation's model | It knows repeats, and only counts the rows of stored outcomes. | Accepted. Without resends it demands no such row and no repeat, so older seeds are checked as before. |

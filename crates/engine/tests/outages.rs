@@ -458,7 +458,8 @@ fn a_hotfix_answers_no_new_request_before_every_lane_has_checked_its_replay() {
         hotfix.run_for(Duration::from_secs(5));
         hotfix.unfinished.take().into_iter().for_each(|(shard, it)| hotfix.give(shard, it));
         hotfix.run_for(Duration::from_secs(1));
-        assert_eq!((hotfix.ran_and_refused(), hotfix.stop.is_some()), ((0, 0), true), "job {job}");
+        assert_eq!(hotfix.ran_and_refused(), (0, 0), "job {job}");
+        assert!(matches!(hotfix.stop, Some(Stop::Disagrees(_))), "job {job}: {:?}", hotfix.stop);
 
         let mut earlier = Ledger { lane: 1, ..start(hotfix.log, 0) };
         earlier.post(3, 1);
@@ -497,7 +498,7 @@ fn a_hotfix_that_one_lane_refuses_leaves_no_answer_or_receipt_in_another() {
         hotfix.post(3, 1);
         assert!(!is_refused(&mut hotfix));
         hotfix.away = None;
-        assert!(is_refused(&mut hotfix));
+        assert!(is_refused(&mut hotfix) && matches!(hotfix.stop, Some(Stop::Disagrees(_))));
 
         assert!(!is_refused(&mut start(hotfix.log.clone(), 0, 1)), "accepting changes fails");
         (hotfix.ran_and_refused().0, is_refused(&mut start(hotfix.log, 0, 0)))

@@ -130,13 +130,17 @@ pub fn a_build_that_disagrees_exits_alone_while_the_ledger_goes_on() {
     }
 }
 
+/// The moving build gives the one event the same result and row, so only the row's slot tells.
 pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on() {
-    let cluster = Cluster::start(2, 2);
-    assert_eq!(cluster.add(1), 1);
-    cluster.ledger.kill_nodes();
-    let mut all = Vec::from_iter((0..4).map(|node| cluster.deploy(node, HOTFIX)));
-    wait_until("the build exits", || all.iter().any(|it| it.says(DISAGREES) && it.says(CHANGED)));
-    all.clear();
-    cluster.ledger.start();
-    assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2]);
+    for name in [HOTFIX, MOVING_BUILD] {
+        let cluster = Cluster::start(2, 2);
+        assert_eq!(cluster.add(1), 1);
+        cluster.ledger.kill_nodes();
+        let mut all = Vec::from_iter((0..4).map(|node| cluster.deploy(node, name)));
+        let is_refused = |it: &Deployed| it.says(DISAGREES) && it.says(CHANGED);
+        wait_until("the build exits", || all.iter().any(is_refused));
+        all.clear();
+        cluster.ledger.start();
+        assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2], "{name}");
+    }
 }

@@ -10,7 +10,7 @@
 //! is deleted, which only costs the id.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -75,7 +75,7 @@ pub fn notes_path(tmpfs: &Path, ledger: u64, server: &str) -> PathBuf {
 impl Notebook {
     /// Fails with [`io::ErrorKind::WouldBlock`] while another process has the file.
     pub fn open(path: &Path) -> io::Result<Notebook> {
-        if rustix::fs::statfs(path.parent().unwrap_or(path))?.f_type as u32 != TMPFS_MAGIC {
+        if !is_in_tmpfs(path)? {
             return Err(io::Error::other("it is not in a tmpfs, so a backup could include it"));
         }
         let seed = xxh3_64(&fs::read(BOOT_ID)?);
@@ -83,8 +83,7 @@ impl Notebook {
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let mut file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
         let found = file.metadata()?;
-        let is_own = found.uid() == rustix::process::geteuid().as_raw();
-        if !(is_own && found.is_file() && found.nlink() == 1 && found.mode() & 0o022 == 0) {
+        if !(is_own(&found) && found.is_file() && found.nlink() == 1 && found.mode() & 0o022 == 0) {
             return Err(io::Error::other("another user could have written it"));
         }
         file.try_lock().map_err(|error| match error {
@@ -174,6 +173,22 @@ impl Pages {
         self.file = None;
         Ok(())
     }
+}
+
+/// Deletes notes that this run cannot keep up. It fails if a later run could still trust them.
+pub(crate) fn discard(path: &Path) -> io::Result<()> {
+    let Ok(found) = fs::symlink_metadata(path) else { return Ok(()) };
+    let could_be_trusted =
+        is_own(&found) && found.is_file() && is_in_tmpfs(path).unwrap_or_default();
+    fs::remove_file(path).or_else(|error| if could_be_trusted { Err(error) } else { Ok(()) })
+}
+
+fn is_in_tmpfs(path: &Path) -> io::Result<bool> {
+    Ok(rustix::fs::statfs(path.parent().unwrap_or(path))?.f_type as u32 == TMPFS_MAGIC)
+}
+
+fn is_own(file: &Metadata) -> bool {
+    file.uid() == rustix::process::geteuid().as_raw()
 }
 
 pub(crate) fn warn_of_no_notes(path: &Path, cause: &io::Error) {

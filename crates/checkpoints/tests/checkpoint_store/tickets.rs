@@ -1,13 +1,22 @@
 //! A log server's ticket is good for one start.
 
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::CheckpointsConfig;
+
+fn open(folder: &Path) -> CheckpointStore {
+    let url = folder.display().to_string();
+    CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() }).unwrap()
+}
 
 #[test]
 fn only_the_first_start_redeems_a_ticket_and_only_while_it_is_open() {
     let folder = tempfile::tempdir().unwrap();
-    let url = folder.path().display().to_string();
-    let store = CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() }).unwrap();
+    let store = open(folder.path());
     let issue = |server, ticket| block_on(store.issue_ticket(server, ticket)).unwrap();
     let redeem =
         |server, ticket, start| block_on(store.redeem_ticket(server, ticket, start)).unwrap();
@@ -26,4 +35,24 @@ fn only_the_first_start_redeems_a_ticket_and_only_while_it_is_open() {
     withdraw("log-1");
     assert!(!redeem("log-1", 3, 104));
     assert!(redeem("log-10", 4, 105));
+}
+
+#[test]
+fn a_ticket_that_comes_back_with_a_backup_of_the_store_is_void() {
+    let root = tempfile::tempdir().unwrap();
+    let [folder, backup, moved] = ["store", "backup", "moved"].map(|it| root.path().join(it));
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    fs::create_dir(&folder).unwrap();
+    block_on(open(&folder).issue_ticket("log-1", 1)).unwrap();
+    copy(&folder, &backup);
+    fs::rename(&folder, &moved).unwrap();
+    assert!(block_on(open(&moved).redeem_ticket("log-1", 1, 100)).unwrap(), "it is the same file");
+
+    // File times are as coarse as the kernel's tick.
+    std::thread::sleep(Duration::from_millis(20));
+    fs::remove_dir_all(&moved).unwrap();
+    copy(&backup, &folder);
+    assert!(!block_on(open(&folder).redeem_ticket("log-1", 1, 101)).unwrap());
 }

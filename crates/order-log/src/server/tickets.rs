@@ -22,6 +22,7 @@ use super::Shared;
 use super::config::Settings;
 use super::copy::Fate;
 use super::folder::Folder;
+use crate::Error;
 use crate::notes::{self, Notebook, Notes, notes_path, warn_of_no_notes};
 use crate::store::files::sync_dir;
 
@@ -51,19 +52,29 @@ pub(super) struct CleanStop {
 }
 
 /// Opens the notes in tmpfs, or goes on without them.
-pub(super) async fn open_notebook(config: &Settings) -> Notebook {
-    let Some(tmpfs) = &config.tmpfs else { return Notebook::default() };
+pub(super) async fn open_notebook(config: &Settings) -> Result<Notebook, Error> {
+    let Some(tmpfs) = &config.tmpfs else { return Ok(Notebook::default()) };
     let (path, end) =
         (notes_path(tmpfs, config.ledger, &config.name), Instant::now() + LOCK_PATIENCE);
     loop {
         match Notebook::open(&path) {
-            Ok(notebook) => return notebook,
+            Ok(notebook) => return Ok(notebook),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock && Instant::now() < end => {
                 sleep(LOCK_PATIENCE / 50).await;
             }
             Err(error) => {
+                // A process that holds the lock keeps the notes up.
+                if error.kind() != io::ErrorKind::WouldBlock {
+                    notes::discard(&path).map_err(|cause| {
+                        Error::Invalid(format!(
+                            "cannot use or delete {}: {cause}. Notes that fall behind could later \
+                             prove an old disk whole, so make that tmpfs writable",
+                            path.display()
+                        ))
+                    })?;
+                }
                 warn_of_no_notes(&path, &error);
-                return Notebook::default();
+                return Ok(Notebook::default());
             }
         }
     }

@@ -1,6 +1,7 @@
 //! A server that can prove its disk whole keeps its vote through a restart, and no other does.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use ledgerline_order_log::ServerReport;
@@ -165,6 +166,23 @@ async fn a_machine_that_has_seen_a_later_stop_distrusts_a_backup_though_its_tick
     cluster.stop(0).await;
     cluster.restore(0);
     fs::write(&tickets[0], "").unwrap();
+    cluster.start(0);
+    cluster.whole().await;
+    assert_ne!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn notes_that_one_run_could_not_use_prove_no_backup_from_before_it() {
+    let mut cluster = with_proofs(1, 1).await;
+    let (first, notes) = (timeline(&cluster).await, cluster.notes(0));
+    let set_mode = |mode| fs::set_permissions(&notes, fs::Permissions::from_mode(mode));
+    cluster.kill(0);
+    cluster.back_up(0).await;
+    set_mode(0o666).unwrap();
+    cluster.start(0);
+    drop(Load::start(&cluster).await);
+    cluster.restore(0);
+    _ = set_mode(0o600);
     cluster.start(0);
     cluster.whole().await;
     assert_ne!(timeline(&cluster).await, first);

@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from clients import request
@@ -41,11 +42,20 @@ def back_up(cluster, server):
         time.sleep(3)
 
 
-def spoil(cluster, server, how, together=()):
+def lose_notes(server: dict[str, str]) -> None:
+    """Takes what a reboot takes from a dead log server, which then cannot prove its disk whole."""
+    with suppress(FileNotFoundError):
+        ledger = Path(server["dir"], "ledger-id").read_text().strip()
+        Path(f"/dev/shm/ledgerline-{ledger}-{server['name']}.notes").unlink()
+
+
+def spoil(cluster, server, how, together=(), rebooted=()):
     """Kills a server, with any others at the same moment, and leaves its disk empty, old or corrupt."""
     if how == "old":
         back_up(cluster, server)
     cluster.do("kill", [server, *together])
+    for other in rebooted:
+        lose_notes(other)
     if how != "corrupt":
         return cluster.do({"empty": "wipe", "old": "restore"}[how], [server])
     print(f"    every lane of {server['name']} is corrupt", flush=True)
@@ -107,6 +117,11 @@ def spoil_one(how, *roles):
     return lambda c, _: spoil(c, any_leader(c), how, [process for role in roles for process in c.every(role)])
 
 
+def reboot_all_and_spoil_one(how):
+    """No server has a proof, so each lane must be founded again, from the best copy."""
+    return lambda c, _: spoil(c, any_leader(c), how, c.every("log") + c.every("node"), rebooted=c.every("log"))
+
+
 # Results and answers must go on while one of these lasts.
 LOG_MASKED = {
     "kill-log": step("kill", leader),
@@ -124,6 +139,9 @@ LOG_FAULTS = LOG_MASKED | {
     "kill-logs-wipe-one": spoil_one("empty", "log", "node"),
     "kill-logs-age-one": spoil_one("old", "log", "node"),
     "kill-logs-corrupt-one": spoil_one("corrupt", "log", "node"),
+    "reboot-logs-wipe-one": reboot_all_and_spoil_one("empty"),
+    "reboot-logs-age-one": reboot_all_and_spoil_one("old"),
+    "reboot-logs-corrupt-one": reboot_all_and_spoil_one("corrupt"),
     "hide-the-only-good-copy": hide_the_only_good_copy,
     "log-crash-loop": crash_loop,
 }

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from clients import request
 from disk import LazyDisk, send
-from log_faults import not_counting
+from log_faults import lose_notes, not_counting
 from ports import free_ports
 from stage import Stage, wait_until
 from traps import Traps
@@ -231,10 +231,7 @@ class Powered(Stage):
         send(pids := self.pids(processes) + commands(), signal.SIGSTOP)
         await_still(pids)
         for server in (process for process in processes if process["role"] == "log"):
-            # Its notes in tmpfs go with the power.
-            with suppress(FileNotFoundError):
-                ledger = Path(server["dir"], "ledger-id").read_text().strip()
-                Path(f"/dev/shm/ledgerline-{ledger}-{server['name']}.notes").unlink()
+            lose_notes(server)
         for disk in (self.disks[name] for name in sorted(disks)):
             loss = self.random.choice(("all unsynced", "all unsynced", "only data", "torn", "torn"))
             if loss == "only data":

@@ -23,6 +23,6 @@ if [[ $form == power-cuts ]]; then
     --steps everything everything@checkpoint everything@crash everything@recovery
 else
   "$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 250 \
-    --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one replace-node lose-result-tails
+    --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one reboot-logs-wipe-one replace-node lose-result-tails
 fi
 rm -rf "$scratch"

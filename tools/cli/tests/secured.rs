@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use ledgerline_local::Ports;
+use ledgerline_local::{Ports, TempDir};
 use reqwest::Method;
 use reqwest::blocking::Client;
 use serde_json::Value;
-use tempfile::TempDir;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -473,3 +473,15 @@ A reader who had not written these changes checked them.
 | `an_older_ledger_refuses_…`, `a_version_is_activated_only_if_it_reads_every_stored_row` | They pass the new flags. | Stricter. Each also demands the refusal without its flag. |
 | the simulation | Receipts and parts may differ, and a node may exit alone. | Accepted. Each excuse needs a hotfix among the scenario's builds, which no older scenario has. The serial run uses the logic of the build whose receipt counted. |
 | the simulation's model | It knows repeats, and only counts the rows of stored outcomes. | Accepted. Without resends it demands no such row and no repeat, so older seeds are checked as before. |
+## Starting tables, requests and the ledger's format, after cf65cf9
+
+A separate review of the diffs up to e3c8ad65. No test became weaker.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `an_exports_positions_are_refused_if_their_records_or_their_topic_are_gone` (the bank's `starting_over.rs`) | It creates the source itself, which a refused `init` used to leave behind. | Stricter: both refusals stay, and the creation fails if `init` left the topic. |
+| `bad_folders` in `checks/independent/embedded.py` | A header in another order, which now loads, became one with a column twice and one missing. | As strict. `csv_loads_in_every_usual_dialect` checks the values of reordered columns. |
+| `a_wrong_header_or_a_stray_file_is_refused` | A reordered header became one that lacks a column, and `.csv.gz` became `.csv.xz`. | As strict: the same messages, for input that is still wrong. |
+| `every_route_in_the_openapi_document_answers` | `/frames` gets a frame. | As strict: the other routes' bodies and the assertion are the same. |
+| `forgery.rs` | The forged checksum is seeded with the document's version. | As strict. Without the seed, a forged identity would fail its checksum, and its content would never be used. |
+| `older_ledger` in `divergence/upgrades.rs` | The forged identity says version 2. | As strict: that is what the old release wrote, and what its checksum covers. |

@@ -6,9 +6,8 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use ledgerline_config::Config;
-use ledgerline_local::{Ports, TestLedger, find};
+use ledgerline_local::{Ports, TempDir, TestLedger, find};
 use ledgerline_trials::load::Accounts;
-use tempfile::TempDir;
 
 use crate::BINARY;
 

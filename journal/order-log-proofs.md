@@ -47,6 +47,15 @@ One new test was wrong. It expected a lane to stall as soon as a disk was told t
 
 The existing tests of foundings killed their servers, which no longer leads to one. Those of `crates/order-log` run without proofs, as before. Those on whole clusters now delete the notes as well, as a power cut does.
 
+## Tickets were removed again
+
+An attack on real processes turned "what defeats it" into a silent loss. The store and the stopped log servers were rolled back together, as volumes' snapshots do, and the machines were rebooted.
+The same leader then wrote other batches in the same term, so the nodes' disks saw no difference: 14 answered events were gone, and nothing halted. Before proofs, the new timeline caught that.
+Stamping each ticket with its object's time of creation cured copies by file or object, but not snapshots. No register can be trusted to be newer than the disks that it vouches for.
+
+So a clean stop now leaves its notes in tmpfs, as a crash does, and a reboot or a new pod ends the proof. Tickets are in commit 7c99b77d, and what this entry says of them describes that code.
+They can return once a redeemed ticket begins a timeline that waits for no witness, so that every witness within reach still sees a fork. That changes the wire and the folder's format, as step 3 below does.
+
 ## Not built: dropping a dead voter
 
 A power cut of one server while another is dead still needs `order-log recover --without`. The two that are left cannot know that the restarted disk is whole, and the dead one may hold the only other copy of a committed batch.

@@ -13,8 +13,8 @@ spec:
     metadata:
       labels: { app.kubernetes.io/name: ledgerline-log }
     spec:
-      # A server proves its disk whole by notes in the pod's /dev/shm, which outlives a container. To
-      # carry them to the next pod it needs a clean stop, so don't shorten this or force a deletion.
+      # A server proves its disk whole by notes in the pod's /dev/shm, which outlives a container but not
+      # the pod. So replace one pod at a time, while the others are ready.
       terminationGracePeriodSeconds: 15
       enableServiceLinks: false
       securityContext:

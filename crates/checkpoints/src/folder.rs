@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
 use ledgerline_support::disk::{BackgroundFile, in_turn};
 use ledgerline_support::folders::create_durably;
@@ -46,13 +46,6 @@ pub(super) fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
     }
     let mut bytes = vec![0; (range.end - range.start) as usize];
     file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
-}
-
-/// A file's birth, or where that is not kept, its inode's last change. No tool can set either.
-pub(super) fn made_at(path: &Path) -> io::Result<SystemTime> {
-    let file = fs::metadata(path)?;
-    let changed = Duration::new(file.ctime().unsigned_abs(), file.ctime_nsec() as u32);
-    Ok(file.created().unwrap_or(UNIX_EPOCH + changed))
 }
 
 /// Deletes an object if it is there. Freeing a file's blocks can keep the disk as busy as writing.

@@ -33,7 +33,6 @@
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
 //! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
-//! tickets/       one per clean stop of a log server, by which its folder is told from a backup
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
@@ -94,7 +93,6 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
-mod tickets;
 pub mod topics;
 mod uploads;
 mod vacancy;

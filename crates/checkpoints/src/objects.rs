@@ -246,21 +246,6 @@ impl Objects {
         Ok(listed.collect())
     }
 
-    /// When the store made an object, if there is one. Copying it gives a later time, even with a
-    /// tool that keeps a file's modification time.
-    pub async fn made_at(&self, path: &str) -> Result<Option<SystemTime>> {
-        let Some(file) = self.in_a_folder(path) else {
-            let listed = self.list(path.rsplit_once('/').map_or("", |(folder, _)| folder)).await?;
-            let escaped = Path::from(path);
-            return Ok(listed.iter().find(|it| it.path == escaped.as_ref()).map(|it| it.written));
-        };
-        match spawn_blocking(move || folder::made_at(&file)).await {
-            Ok(time) => Ok(Some(time)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(self.unavailable("read", path, error)),
-        }
-    }
-
     /// The paths of the folders directly under `prefix`.
     pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
         let lists = self.ask_all(prefix, |store, prefix| async move {

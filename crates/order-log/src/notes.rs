@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Lane;
-use crate::raft::{LeaderId, LogId, NOBODY, RaftId};
+use crate::raft::{LeaderId, LogId, RaftId};
 
 /// Every checksum covers it, so a note in another format counts as none.
 const VERSION: u64 = 1;
@@ -35,7 +35,6 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// What one Raft id has promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Note {
-    /// It is [`NOBODY`] in what a clean stop leaves behind, which proves nothing.
     pub id: RaftId,
     /// The identity of the copy that it runs on.
     pub disk: u64,
@@ -47,7 +46,7 @@ pub(crate) struct Note {
     pub snapshot: Option<LogId>,
 }
 
-pub(crate) type Notes = BTreeMap<Lane, Note>;
+type Notes = BTreeMap<Lane, Note>;
 
 /// The notes of one server. Without a file, they last as long as the process.
 #[derive(Default)]
@@ -100,41 +99,13 @@ impl Notebook {
     }
 
     pub fn get(&self, lane: Lane) -> Option<Note> {
-        self.0.lock().notes.get(&lane).copied().filter(|note| note.id != NOBODY)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().notes.values().all(|note| note.id == NOBODY)
+        self.0.lock().notes.get(&lane).copied()
     }
 
     /// Replaces or deletes a lane's note. After an error the earlier one may still be there, so the
     /// copy must promise nothing more.
     pub fn set(&self, lane: Lane, note: Option<Note>) -> io::Result<()> {
         self.0.lock().set(lane, note)
-    }
-
-    /// Adds the notes of a clean stop, unless the lane has got further since.
-    pub fn adopt(&self, notes: Notes) -> io::Result<()> {
-        let mut pages = self.0.lock();
-        let progress = |note: &Note| (note.vote, note.last, note.id != NOBODY);
-        for (lane, note) in notes {
-            if pages.notes.get(&lane).map(progress) < Some(progress(&note)) {
-                pages.set(lane, Some(note))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes the ids out of tmpfs, so that their notes may be kept elsewhere. The rest stays, so that
-    /// this machine adopts no earlier stop, even if the register of tickets is restored too.
-    pub fn take(&self) -> io::Result<Notes> {
-        let mut pages = self.0.lock();
-        let mut notes = pages.notes.clone();
-        notes.retain(|_, note| note.id != NOBODY);
-        for (&lane, &note) in &notes {
-            pages.set(lane, Some(Note { id: NOBODY, ..note }))?;
-        }
-        Ok(notes)
     }
 
     /// Leaves the file to the next process. Every copy must be closed.
@@ -193,21 +164,21 @@ fn is_own(file: &Metadata) -> bool {
 
 pub(crate) fn warn_of_no_notes(path: &Path, cause: &io::Error) {
     tracing::warn!(
-        "cannot keep notes in {}: {cause}. After a crash, this server will count only once a \
+        "cannot keep notes in {}: {cause}. After a restart, this server will count only once a \
          majority has taken it in. Set `tmpfs` under [order_log] to a tmpfs that it can write to",
         path.display()
     );
 }
 
 /// The value, followed by its checksum.
-pub(crate) fn encode(value: &impl Serialize, seed: u64) -> Vec<u8> {
+fn encode(value: &impl Serialize, seed: u64) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("notes are plain data");
     bytes.extend(checksum(&bytes, seed));
     bytes
 }
 
 /// Ignores what follows the checksum.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], seed: u64) -> Option<T> {
+fn decode<T: DeserializeOwned>(bytes: &[u8], seed: u64) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
     rest.starts_with(&checksum(&bytes[..bytes.len() - rest.len()], seed)).then_some(value)
 }

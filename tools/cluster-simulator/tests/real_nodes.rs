@@ -37,7 +37,7 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "layouts changed",
         "log copies proven",
         "log servers killed",
-        "log servers rebooted cleanly",
+        "log servers stopped cleanly",
         "nodes retired",
         "objects collected",
         "old disks",

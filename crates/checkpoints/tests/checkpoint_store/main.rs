@@ -13,4 +13,3 @@ mod ledger;
 mod locations;
 mod s3;
 mod sizes;
-mod tickets;

@@ -7,7 +7,6 @@ use ledgerline_security::{Acceptor, Connector};
 
 use tokio::net::TcpListener;
 
-use super::Tickets;
 use crate::Member;
 
 /// One log server's settings. Which lanes it holds is not among them: the groups decide that.
@@ -26,10 +25,8 @@ pub struct ServerConfig {
     pub tls: Tls,
     /// Times and sizes, whose defaults suit one region.
     pub tuning: Tuning,
-    /// A folder in tmpfs. Notes there let the server keep its place in the groups through a crash.
+    /// A folder in tmpfs. Notes there let the server keep its place in the groups through a restart.
     pub tmpfs: Option<PathBuf>,
-    /// Lets it keep that place through a clean stop that the tmpfs does not outlive.
-    pub tickets: Option<Box<dyn Tickets>>,
 }
 
 /// Both ends of a log server's connections. The default encrypts nothing.
@@ -80,5 +77,4 @@ pub(super) struct Settings {
     pub tls: Tls,
     pub tuning: Tuning,
     pub tmpfs: Option<PathBuf>,
-    pub tickets: Option<Box<dyn Tickets>>,
 }

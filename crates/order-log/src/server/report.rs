@@ -65,7 +65,6 @@ impl Shared {
                 lanes.push(copy.status(self));
             }
         }
-        problems.extend(self.open_ticket().filter(|_| lanes.iter().any(|copy| !copy.counts)));
         ServerStatus {
             name,
             opening,

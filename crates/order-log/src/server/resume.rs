@@ -368,9 +368,6 @@ fn is_lost(node: &Node, reports: &Reports) -> bool {
 /// Gives the highest term that any has seen.
 async fn quiesce(shared: &Shared, copy: &LaneCopy, reports: &Reports) -> Result<u64, Obstacle> {
     let lane = copy.lane;
-    if let Some(why) = shared.open_ticket() {
-        return Err(Obstacle::Stuck(why));
-    }
     let awake: Vec<_> = reports.iter().filter(|(_, report)| report.awake).collect();
     let others = awake.iter().filter(|(_, report)| report.id != copy.id);
     let retirements = others.map(|(name, report)| {

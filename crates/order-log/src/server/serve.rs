@@ -184,10 +184,6 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             answer_raft(shared, &copy, raft, message).await
         }
         Request::Report { lane, open } => {
-            // A leader asks with `open`, and every founding needs an answer without it.
-            if let Some(why) = shared.open_ticket().filter(|_| !open) {
-                return Err(why);
-            }
             Ok(Response::Report(opened(shared, lane, open).await?.map(|copy| copy.report())))
         }
         Request::Retire { lane, id, set_aside } => {

@@ -121,9 +121,9 @@ fn notes_outlive_their_process_and_one_process_has_them_at_a_time() {
     first.set(2, None).unwrap();
     assert_eq!(Notebook::open(&path).err().map(|it| it.kind()), Some(io::ErrorKind::WouldBlock));
     drop(first);
-    let notes = Notebook::open(&path).unwrap().take().unwrap();
-    assert_eq!(notes, [(0, largest), (1, copy.note()), (Lane::MAX, largest)].into());
-    assert!(Notebook::open(&path).unwrap().is_empty());
+    let second = Notebook::open(&path).unwrap();
+    let notes = [0, 1, 2, Lane::MAX].map(|lane| second.get(lane));
+    assert_eq!(notes, [Some(largest), Some(copy.note()), None, Some(largest)]);
     close(&copy.store);
 }
 

@@ -27,8 +27,8 @@ async fn config(dir: &Path, servers: &[Member], server: usize) -> ServerConfig {
     let listener = TcpListener::bind(address).await.unwrap();
     let tuning = Tuning { reserve_bytes: 16 << 20, ..Tuning::default() };
     let (dir, servers) = (dir.join(&name), servers.to_vec());
-    let (tls, tmpfs, tickets) = Default::default();
-    ServerConfig { ledger: LEDGER, name, dir, listener, servers, tls, tuning, tmpfs, tickets }
+    let (tls, tmpfs) = Default::default();
+    ServerConfig { ledger: LEDGER, name, dir, listener, servers, tls, tuning, tmpfs }
 }
 
 fn client(ledger: u64, servers: &[Member], connector: Connector) -> Client {

@@ -38,18 +38,14 @@ async fn with_one_server_dead_the_others_can_be_killed_in_turn_or_together() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_clean_stop_outlasts_a_reboot_and_needs_no_register_without_one() {
+async fn with_one_server_dead_the_others_can_be_stopped_in_turn() {
     let mut cluster = with_proofs(3, 2).await;
     let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
     cluster.lose_power(&[2]);
-    for is_register_up in [true, false, true] {
-        cluster.set_register_up(is_register_up);
+    for _ in 0..3 {
         for server in [0, 1] {
             load.progresses().await;
             cluster.stop(server).await;
-            if is_register_up {
-                cluster.lose_power(&[server]);
-            }
             cluster.start(server);
         }
         load.progresses().await;
@@ -133,42 +129,24 @@ async fn a_backup_of_a_clean_stop_does_not_look_clean() {
     }
 }
 
-/// The server moves to another machine and goes on, so a note left on the first would be behind.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_machine_that_a_server_has_left_proves_no_backup_of_its_clean_stop() {
-    let mut cluster = with_proofs(3, 1).await;
-    let load = Load::start(&cluster).await;
-    let first_machine = cluster.notes(1).with_extension("first");
-    cluster.stop(1).await;
-    cluster.back_up(1).await;
-    fs::rename(cluster.notes(1), &first_machine).unwrap();
-    cluster.kill(2);
-    cluster.start(1);
-    load.progresses().await;
-    cluster.restore(1);
-    fs::rename(first_machine, cluster.notes(1)).unwrap();
-    cluster.start(1);
-    load.stalls().await;
-    cluster.start(2);
-    load.check(&cluster).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_machine_that_has_seen_a_later_stop_distrusts_a_backup_though_its_ticket_is_open_again() {
-    let mut cluster = with_proofs(1, 1).await;
-    let first = timeline(&cluster).await;
-    cluster.stop(0).await;
-    cluster.back_up(0).await;
-    let tickets = cluster.open_tickets();
-    assert_eq!(tickets.len(), 1);
-    cluster.start(0);
-    drop(Load::start(&cluster).await);
-    cluster.stop(0).await;
-    cluster.restore(0);
-    fs::write(&tickets[0], "").unwrap();
-    cluster.start(0);
-    cluster.whole().await;
-    assert_ne!(timeline(&cluster).await, first);
+async fn a_backup_of_a_clean_stop_begins_a_new_timeline_with_or_without_a_reboot() {
+    for reboots in [false, true] {
+        let mut cluster = with_proofs(1, 1).await;
+        let first = timeline(&cluster).await;
+        cluster.stop(0).await;
+        cluster.back_up(0).await;
+        cluster.start(0);
+        drop(Load::start(&cluster).await);
+        cluster.stop(0).await;
+        cluster.restore(0);
+        if reboots {
+            cluster.lose_power(&[0]);
+        }
+        cluster.start(0);
+        cluster.whole().await;
+        assert_ne!(timeline(&cluster).await, first);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -205,43 +183,6 @@ async fn a_majority_of_backups_begins_a_new_timeline_so_that_witnesses_are_heard
     cluster.start_all();
     cluster.whole().await;
     assert_ne!(timeline(&cluster).await, first);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_lane_is_founded_while_a_ticket_is_open_and_it_goes_on_once_the_register_is_back() {
-    let mut cluster = with_proofs(3, 1).await;
-    let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
-    for server in 0..3 {
-        cluster.stop(server).await;
-    }
-    cluster.set_register_up(false);
-    cluster.start_all();
-    cluster.until_problem("must confirm its last clean stop").await;
-    load.stalls().await;
-    cluster.set_register_up(true);
-    load.check(&cluster).await;
-    assert_eq!(timeline(&cluster).await, first);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_majority_takes_in_a_server_whose_ticket_is_open() {
-    let mut cluster = with_proofs(3, 1).await;
-    let load = Load::start(&cluster).await;
-    cluster.stop(0).await;
-    cluster.set_register_up(false);
-    cluster.start(0);
-    assert_eq!(cluster.whole().await.problems, [""; 0]);
-    // The notes of the stop come late, and must not take the place of the new id's.
-    cluster.set_register_up(true);
-    while cluster.folder(0).join("stopped").exists() {
-        sleep(Duration::from_millis(10)).await;
-    }
-    cluster.lose_power(&[1]);
-    cluster.kill(0);
-    cluster.start(0);
-    load.progresses().await;
-    cluster.start(1);
-    load.check(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -73,7 +73,6 @@ async fn run(seed: u64, has_proofs: bool) {
 
 fn mend(cluster: &mut Cluster) {
     cluster.heal();
-    cluster.set_register_up(true);
     cluster.start_all();
     for server in 0..cluster.members.len() {
         cluster.resume(server);
@@ -102,11 +101,8 @@ struct Faults<'a> {
 impl Faults<'_> {
     async fn stop_cleanly(&mut self, cluster: &mut Cluster) {
         let server = self.random.random_range(0..cluster.members.len());
-        let [backs_up, reboots, is_register_up] =
-            [0.5, 0.5, 0.8].map(|p| self.random.random_bool(p));
-        println!(
-            "  stop, log-{server}: backup {backs_up}, reboot {reboots}, register {is_register_up}"
-        );
+        let [backs_up, reboots] = [0.5, 0.5].map(|p| self.random.random_bool(p));
+        println!("  stop, log-{server}: backup {backs_up}, reboot {reboots}");
         if cluster.pid(server).is_some() {
             cluster.resume(server);
             cluster.stop(server).await;
@@ -117,7 +113,6 @@ impl Faults<'_> {
         if reboots {
             cluster.lose_power(&[server]);
         }
-        cluster.set_register_up(is_register_up);
         cluster.start(server);
     }
 

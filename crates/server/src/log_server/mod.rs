@@ -4,7 +4,6 @@
 //! belongs to, and gives it probes, a status and metrics over HTTP.
 
 mod routes;
-mod tickets;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -21,7 +20,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::tickets::StoreTickets;
 use crate::http;
 
 /// A copy of the ledger's id, so that a log server can restart while the checkpoint store is down.
@@ -65,7 +63,6 @@ pub async fn run(
         () = &mut shutdown => return Ok(()),
     };
     known_ledger.get_or_init(|| ledger);
-    let tickets = StoreTickets { store: checkpoint_store.clone(), ledger, server: name.into() };
     let server = Server::start(ServerConfig {
         ledger,
         name: name.into(),
@@ -75,7 +72,6 @@ pub async fn run(
         tls: Tls { connector, acceptor },
         tuning: Default::default(),
         tmpfs: Some(config.order_log.tmpfs().to_owned()),
-        tickets: Some(Box::new(tickets)),
     });
     let server = server.await?;
     let _only_a_copy = std::fs::write(own.dir.join(LEDGER_ID_FILE), format!("{ledger}\n"));

@@ -1,7 +1,5 @@
 //! Log servers that prove their disks whole, so that the ledger waits for no witness.
 
-use std::fs;
-
 use ledgerline_checkpoints::Deposition;
 
 use crate::cluster::Cluster;
@@ -36,8 +34,8 @@ fn log_servers_restart_without_a_dead_node_a_dead_log_server_or_kafka() {
     cluster.transfer(node, "after-a-crash-of-another");
 
     cluster.stop(&LOGS[..2]);
-    cluster.reboot(&LOGS[..2]);
-    cluster.transfer(node, "after-a-clean-reboot-of-both");
+    cluster.launch(&LOGS[..2]);
+    cluster.transfer(node, "after-a-clean-restart-of-both");
     assert_eq!(cluster.balance(node), 5);
     cluster.signal_broker("-CONT");
 }
@@ -59,7 +57,6 @@ fn backups_of_a_clean_stop_wait_for_their_only_witness() {
     let (cluster, [wiped, witness]) = (Cluster::start(0), NODES);
     cluster.transfer(wiped, "first");
     cluster.stop(&LOGS);
-    assert!(LOGS.iter().all(|it| fs::exists(cluster.path(it).join("lanes/stopped")).unwrap()));
     cluster.back_up("old");
     cluster.launch(&LOGS);
     (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));

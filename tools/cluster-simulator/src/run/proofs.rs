@@ -17,7 +17,7 @@ pub const RESUMED: &str = "order logs resumed";
 const STOP_PATIENCE_MS: u64 = 15_000;
 
 /// Restarts some of the log servers that run, at once, and then expects `progress`. Each is killed,
-/// or is stopped cleanly and has its machine rebooted. No lane may be founded again for that.
+/// or is stopped cleanly. No lane may be founded again for that.
 pub async fn restart_log_servers(spared: &[usize], progress: impl AsyncFnOnce()) {
     reach("the log servers' counting", async || log_servers_left(spared).await).await;
     say("log servers restart with their proofs");
@@ -52,12 +52,9 @@ async fn restart(index: usize) {
         }
     }
     world(|world| {
-        world.note(if is_clean { "log servers rebooted cleanly" } else { "log servers killed" });
+        world.note(if is_clean { "log servers stopped cleanly" } else { "log servers killed" });
         world.machines[index].process.take().into_iter().for_each(|process| os::kill(process.id));
         world.machines[index].downs += 1;
-        if is_clean {
-            world.machines[index].lose_memory();
-        }
     });
     sleep(world(|world| world.dice.any_scale_up_to(millis(3_000)))).await;
     world(|world| {

@@ -47,7 +47,6 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("changing the membership", "log memberships changed"),
     ("all members run", super::proofs::RESUMED),
     ("and keeps its vote", "log copies proven"),
-    ("has been used already", "tickets refused"),
     ("this copy is damaged", "log copies damaged"),
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),

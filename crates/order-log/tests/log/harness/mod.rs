@@ -4,7 +4,6 @@ pub mod disk;
 mod load;
 mod network;
 mod process;
-mod tickets;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -116,16 +115,6 @@ impl Cluster {
     /// The file of the server's notes, which only a loss of power takes.
     pub fn notes(&self, server: usize) -> PathBuf {
         notes_path(self.tmpfs.path(), LEDGER, &self.members[server].name)
-    }
-
-    pub fn open_tickets(&self) -> Vec<PathBuf> {
-        let files = fs::read_dir(&self.dir).unwrap().map(|entry| entry.unwrap().path());
-        files.filter(|path| path.extension().is_some_and(|it| it == "ticket")).collect()
-    }
-
-    pub fn set_register_up(&self, is_up: bool) {
-        let outage = self.dir.path().join(tickets::OUTAGE);
-        _ = if is_up { fs::remove_file(outage) } else { fs::write(outage, "") };
     }
 
     /// All that the server has logged.

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
 
-use super::tickets::FolderTickets;
 use super::{LEDGER, disk, network};
 
 pub const VARIABLE: &str = "ORDER_LOG_TEST_SERVER";
@@ -30,7 +29,7 @@ pub struct Settings {
     pub names_fsyncs: bool,
     /// No proxies, and real fsyncs.
     pub is_bare: bool,
-    /// Whether servers have a tmpfs and a register of clean stops. Without them, each start is like
+    /// Whether servers have a tmpfs. Without them, each start is like
     /// one after a power cut.
     pub has_proofs: bool,
 }
@@ -111,11 +110,8 @@ fn server() {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(3).enable_all().build().unwrap().block_on(async {
         let (listener, tls) = (TcpListener::bind(listen).await.unwrap(), Tls::default());
-        let register = FolderTickets(dir.parent().unwrap().to_owned());
-        let tickets = settings.has_proofs.then(|| Box::new(register) as _);
         let (ledger, tmpfs) = (LEDGER, settings.has_proofs.then_some(tmpfs));
-        let config =
-            ServerConfig { ledger, name, dir, listener, servers, tls, tuning, tmpfs, tickets };
+        let config = ServerConfig { ledger, name, dir, listener, servers, tls, tuning, tmpfs };
         let server = Server::start(config).await.unwrap();
         tokio::select! {
             failure = server.failed() => panic!("{failure}"),

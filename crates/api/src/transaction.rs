@@ -122,6 +122,7 @@ impl<'a> Transaction<'a> {
         start: usize,
     ) -> Result<(), Rejection> {
         let current = self.writes.current(index, self.row);
+        let current = current.filter(|_| !planted!("an-old-handler-resets-a-column"));
         let whole = schema.widen((&self.writes.bytes[start..], count), current);
         self.writes.bytes.truncate(start);
         self.writes.bytes.extend(whole.ok_or_else(|| {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_api::erased::{Declaration, Effects, EventPayload, Outcome, StreamId};
 use ledgerline_api::erased::{MAX_KEYS, MAX_RESULT_BYTES};
 use ledgerline_api::{Application, ApplicationBuilder, Event, Harness, Keys, Rejection};
 use ledgerline_api::{Table, Transaction};
@@ -127,6 +128,26 @@ fn every_rejection_of_an_event_with_an_id_is_final_whatever_body_comes_under_tha
         let marked = json!({"id": "b", "status": "applied", "repeat": true, "body_differs": true});
         assert_eq!(send(&mut ledger, event), marked);
     }
+}
+
+#[test]
+fn a_copy_of_a_poison_event_gets_its_rejection_and_is_not_run_even_to_try_a_version() {
+    let application = streams(1).once_per_id("adds", MINUTE).build().unwrap();
+    let (stream, event) = (StreamId(0), br#"{"id":"a","fails":"undeclared"}"#);
+    let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
+    application.declare(stream, EventPayload::Value(event), &mut declaration);
+    let (packed, poison) = (declaration.packed(), Outcome::rejected("poison", b""));
+    application.reject(stream, packed, poison, &|_| None, &mut effects);
+    let [(1, Some(first))] = Vec::from_iter(effects.writes())[..] else {
+        panic!("only the id's outcome is written");
+    };
+    let first = first.to_vec();
+
+    application.apply(stream, packed, 2, &|index| (index == 1).then_some(&first), &mut effects);
+    assert_eq!(effects.outcome().read(), Some(Outcome { is_repeat: true, ..poison }));
+    let row = |key: &[u8]| Some(application.is_outcome(key).then_some(&first[..]));
+    assert_eq!(application.fault_in(stream, event, row), None);
+    assert!(application.fault_in(stream, event, |_| Some(None)).is_some());
 }
 
 #[test]

@@ -287,7 +287,9 @@ impl Outlet {
         };
         // A batch beyond the place may have moved the broker's sequence. If a release named that
         // sequence, and the batch were then deleted unread, it would pass for a foreign one.
-        let may_be_ahead = doubt == Doubt::Deleted && end.appended > reached.place.offset;
+        let may_be_ahead = doubt == Doubt::Deleted
+            && end.appended > reached.place.offset
+            && !planted!("a-release-names-a-later-sequence");
         let producer = end.producer.filter(|it| !may_be_ahead || it.epoch != reached.next.epoch);
         let resume = Mark { next: producer.unwrap_or(reached.next), ..reached };
         let most = most.min(self.made).max(least);

@@ -80,8 +80,9 @@ pub fn build_for(
     version: u32,
     partitions: &[u32],
     lifetime: Option<Duration>,
+    flaw: Option<Flaw>,
 ) -> Application {
-    let mut builder = tables_and_streams(version, partitions, lifetime, None);
+    let mut builder = tables_and_streams(version, partitions, lifetime, flaw);
     if let Some(Resends { window, .. }) = resends.filter(|it| it.from_version <= version) {
         for stream in 0..partitions.len() {
             builder = builder.once_per_id(&format!("stream-{stream}"), window / version);

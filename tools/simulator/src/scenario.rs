@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use ledgerline_api::erased::MAX_TRANSACTION_BYTES;
 use ledgerline_protocol::{Layout, Limits, Settings};
 use ledgerline_publisher as publisher;
 
@@ -329,9 +328,7 @@ impl Scenario {
         let window = millis(dice.pick(&[40, 400, 4_000, 70_000]));
         let upgrades = self.reconfigurations.iter().any(|it| it.upgrades);
         let from_version = 1 + u32::from(upgrades && dice.one_in(2));
-        // The model does not know the size of an outcome's row, which counts toward this limit.
-        let limits = Limits { transaction_bytes: MAX_TRANSACTION_BYTES, ..self.limits };
-        Scenario { resends: Some(Resends { from_version, window }), limits, ..self.with_expiry() }
+        Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
     }
 
     /// The same storm, which only one replica of each shard survives, and no flaw.

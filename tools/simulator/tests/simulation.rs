@@ -100,9 +100,27 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn an_id_keeps_its_outcome_though_the_engine_rejects_it_as_poison_or_too_large() {
+    let coverage = run_all((0..200).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_reconfigurations().with_resends();
+        scenario.has_verdicts = seed % 2 == 0;
+        scenario
+    }));
+    assert!(coverage.0["poison"] >= 200 && coverage.0["too_large"] >= 200);
+}
+
+#[test]
+fn each_id_runs_once_while_builds_are_deployed() {
+    let scenarios = (0..200).map(|seed| Scenario::from_seed(seed).with_builds().with_resends());
+    let coverage = run_all(scenarios);
+    assert!(coverage.0["repeats"] >= 200 && coverage.0["builds that exit alone"] >= 20);
+}
+
+#[test]
 fn each_id_runs_once_under_faults_and_while_layouts_and_versions_change() {
     let coverage = run_all((0..600).map(|seed| {
-        let scenario = Scenario::from_seed(seed);
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.limits.transaction_bytes = ledgerline_api::erased::MAX_TRANSACTION_BYTES;
         match seed % 3 {
             0 => scenario.with_resends(),
             1 => scenario.with_reconfigurations().with_resends(),

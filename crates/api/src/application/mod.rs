@@ -10,7 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::Table;
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, StreamId, StreamSchema, TableId, TableSchema,
+    Declaration, Effects, EventPayload, Generator, Outcome, StreamId, StreamSchema, TableId,
+    TableSchema,
 };
 
 /// Everything that the engine needs to run a ledger.
@@ -121,5 +122,23 @@ impl Application {
         out: &mut Effects,
     ) {
         self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, row, out);
+    }
+
+    /// As [`apply`](Self::apply), for an event that the engine rejects without calling the
+    /// application. The only row that it reads or writes is that of its id's outcome.
+    pub fn reject<'r>(
+        &self,
+        stream: StreamId,
+        packed: &[u8],
+        rejection: Outcome,
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+    ) {
+        self.streams[usize::from(stream.0)].reject(packed, rejection, row, out);
+    }
+
+    /// Whether a stored key is that of an id's outcome.
+    pub fn is_outcome(&self, key: &[u8]) -> bool {
+        key.first().and_then(|&id| self.tables.get(usize::from(id))).is_some_and(|it| it.is_system)
     }
 }

@@ -1,7 +1,7 @@
 //! Running an event on rows that were kept with it, to see whether the engine would reject it.
 
 use super::Application;
-use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Status, StreamId, table_of};
+use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Outcomes, Status, StreamId};
 use crate::{Rejection, panics};
 
 const FAULTS: [&str; 5] = [
@@ -27,9 +27,12 @@ impl Application {
         if let Some(fault) = self.declare_quietly(stream, value, &mut declaration) {
             return Some(fault);
         }
-        // An event that was a repeat is run all the same.
-        let is_outcome = |key| self.tables[usize::from(table_of(key).0)].is_system;
-        let known = |(key, _)| if is_outcome(key) { Some(None) } else { row(key) };
+        // An event that was a repeat is run all the same, unless it is known to hang or crash.
+        let first = declaration.keys().find(|(key, _)| self.is_outcome(key));
+        if first.and_then(|(key, _)| row(key)?).is_some_and(Outcomes::is_poison) {
+            return None;
+        }
+        let known = |(key, _)| if self.is_outcome(key) { Some(None) } else { row(key) };
         let rows = Vec::from_iter(declaration.keys().map(known));
         let row = |index: usize| rows[index].flatten();
         let apply = || self.apply(stream, declaration.packed(), rows.len(), &row, &mut effects);

@@ -101,6 +101,10 @@ impl Outcomes {
         Ok(())
     }
 
+    pub(crate) fn is_poison(row: &[u8]) -> bool {
+        Row::read(row).is_some_and(|row| row.reason == "poison")
+    }
+
     /// The result that an id's row stands for, without `offset`, `epoch` and `position`.
     pub fn to_json(self, id: &str, row: &[u8]) -> Option<String> {
         let members = Row::read(row)?.outcome().members();

@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::marker::PhantomData;
 
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, OutcomeFrame, Outcomes, TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
@@ -175,18 +175,45 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
+        self.settle(event, row, out, |out| self.run(tables, event, row, out));
+    }
+
+    pub(crate) fn reject<'r>(
+        &self,
+        packed: &[u8],
+        rejection: Outcome,
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+    ) {
+        out.writes.clear();
+        let reject = |out: &mut Effects| out.outcome = rejection.to_frame();
+        match out.keys.unpack(packed) {
+            Some(event) => self.settle(event, row, out, reject),
+            None => reject(out),
+        }
+    }
+
+    /// Gives an event the outcome that its id has, or else that of `decide`, which its id then keeps.
+    #[inline]
+    fn settle<'r>(
+        &self,
+        event: &[u8],
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+        decide: impl FnOnce(&mut Effects),
+    ) {
         let Some(index) = self.outcomes.and_then(|outcomes| out.keys.first_of(outcomes.0)) else {
-            return self.run(tables, event, row, out);
+            return decide(out);
         };
-        if let Some(first) = row(index) {
+        if let Some(first) = row(index).filter(|_| !planted!("a-repeat-runs-again")) {
             return once::write_repeat(event, first, &mut out.outcome);
         }
         match out.keys.access(index) {
             REJECTED => event.clone_into(&mut out.outcome),
-            _ => self.run(tables, event, row, out),
+            _ => decide(out),
         }
         let frame = OutcomeFrame(&out.outcome);
-        out.writes.put((index, keys), |row| once::append_row(event, frame, row));
+        out.writes.put((index, out.keys.len()), |row| once::append_row(event, frame, row));
     }
 
     #[inline]

@@ -21,7 +21,7 @@ use crate::planner::plan::Use;
 use crate::transaction::{Transaction, put_read_outcome};
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
-pub(crate) const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
+const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
     "too_large",
     br#""detail":"the rows that the event declares have more than 64 MiB in all""#,
 );
@@ -180,6 +180,8 @@ pub(crate) struct Runner {
     /// For each key of the next transaction, its row's number.
     pub declared: Vec<usize>,
     effects: Effects,
+    /// The next event's rows were found to be over the limit, and were not borrowed.
+    pub is_oversized: bool,
     /// What the reads that were answered have taken so far, in all slices of the epoch.
     pub read_bytes: usize,
     /// A digest of the rows that the last transaction changed, for the caller to take. It goes by
@@ -251,10 +253,8 @@ impl Runner {
         let most_bytes = setup.layout.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
         let most_declared = if planted!("a-size-depends-on-neighbours") { 0 } else { most_bytes };
-        if self.rows.bytes() > most_bytes && self.declared_bytes() > most_declared {
-            outcomes.put_bytes(&ROWS_TOO_LARGE.to_frame());
-            return Ok(());
-        }
+        let is_oversized = self.is_oversized
+            || self.rows.bytes() > most_bytes && self.declared_bytes() > most_declared;
         let (application, Runner { declared, effects, rows, writes, .. }) =
             (&setup.application, self);
         if usize::from(stream.0) >= application.streams().len() {
@@ -265,16 +265,21 @@ impl Runner {
         let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
         let id = origin.call_id((epoch, lane), CallKind::Apply);
         let (event, keys) = (parcel.0, declared.len());
-        match guard.enter(&Call { id, partition, offset, event, keys, row: &row }) {
-            Ruling::Run => application.apply(stream, event, keys, &row, effects),
-            Ruling::Reject => {
-                outcomes.put_bytes(&POISON.to_frame());
-                return Ok(());
+        let call = Call { id, partition, offset, event, keys, row: &row };
+        match (!is_oversized).then(|| guard.enter(&call)) {
+            Some(Ruling::Run) => {
+                application.apply(stream, event, keys, &row, effects);
+                if !guard.leave() {
+                    return Err(Unfinished::Held);
+                }
             }
-            Ruling::Hold => return Err(Unfinished::Held),
-        }
-        if !guard.leave() {
-            return Err(Unfinished::Held);
+            Some(Ruling::Hold) => return Err(Unfinished::Held),
+            _ if planted!("the-engine-rejects-a-paid-id") => {
+                let rejection = if is_oversized { ROWS_TOO_LARGE } else { POISON };
+                application.reject(stream, event, rejection, &|_| None, effects);
+            }
+            Some(Ruling::Reject) => application.reject(stream, event, POISON, &row, effects),
+            None => application.reject(stream, event, ROWS_TOO_LARGE, &row, effects),
         }
         for (key, value) in effects.writes() {
             if rows.get(declared[key]) != value {

@@ -17,7 +17,7 @@ use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Step};
 
 use crate::Setup;
-use crate::executor::run_loop::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran, Stretch};
+use crate::executor::run_loop::{Borrowing, Caller, Executor, Ran, Stretch};
 use crate::executor::worked::Worked;
 use crate::guard::{Guard, Unfinished};
 use crate::owner::lending::{Ask, Request};
@@ -33,6 +33,8 @@ pub(crate) struct Slices {
     pub(crate) number: u32,
     next: Slice,
     stage: Stage,
+    /// What the last [`Stage::Sizes`] found.
+    is_oversized: bool,
     remainder: Remainder,
     /// The last lane that was sent outcomes, and how many times.
     outcomes_sent: Option<(LaneId, u32)>,
@@ -48,6 +50,8 @@ enum Stage {
     Sizes,
     /// All the rows of one transaction.
     Whole,
+    /// Only the outcome of one event's id, since its rows are over the limit.
+    Oversized,
 }
 
 /// What a slice gave.
@@ -102,6 +106,7 @@ impl Slices {
             number: 0,
             next: planned.unwrap_or_default(),
             stage: Stage::Shares,
+            is_oversized: false,
             outcomes_sent: None,
             read_bytes: 0,
         })
@@ -119,11 +124,12 @@ impl Slices {
     ) -> Result<Executed, Unfinished> {
         let (slice, mut worked, mut all_ran) = (&self.next, Worked::default(), Vec::new());
         if self.stage == Stage::Sizes {
-            all_ran.extend(verdict_on_sizes(setup, borrowing)?);
+            self.is_oversized = sum_of_sizes(borrowing)? > setup.layout.limits.transaction_bytes;
         } else {
             let caller = Caller { setup, guard, epoch: self.epoch };
             let mut executor = Executor::new(caller, &slice.uses, borrowing)?;
             executor.runner.read_bytes = self.read_bytes;
+            executor.runner.is_oversized = self.stage == Stage::Oversized;
             if planted!("an-executor-forgets-its-reads") {
                 executor.runner.read_bytes *= usize::from(setup.node.replica);
             }
@@ -199,24 +205,29 @@ impl Slices {
         self.stage = match self.stage {
             _ if count > 0 || self.number == 0 => Stage::Shares,
             Stage::Shares if self.remainder.next_may_be_too_large()? => Stage::Sizes,
+            Stage::Sizes if self.is_oversized => Stage::Oversized,
             Stage::Shares | Stage::Sizes => Stage::Whole,
-            Stage::Whole => return Err(Malformed("rows are withheld that were all asked for")),
+            Stage::Whole | Stage::Oversized => {
+                return Err(Malformed("rows are withheld that were all asked for"));
+            }
         };
         // Naming rows that are then withheld is wasted, so the last slice sizes the next.
         let most = match self.stage {
             Stage::Shares if self.number == 0 => usize::MAX,
             Stage::Shares => 2 * count,
-            Stage::Sizes | Stage::Whole => 1,
+            Stage::Sizes | Stage::Whole | Stage::Oversized => 1,
         };
         let defers_reads = self.read_bytes >= setup.layout.limits.read_bytes;
-        let (slice, wanted) = self.remainder.cut(setup, &self.lenders, most, defers_reads)?;
+        let is_oversized = self.stage == Stage::Oversized;
+        let (slice, wanted) =
+            self.remainder.cut(setup, &self.lenders, most, defers_reads, is_oversized)?;
         self.next = slice;
         let (all_rows, lenders) = (wanted.iter().map(|it| it.0).sum(), wanted.len());
         let request = |(rows, keys): (usize, Vec<u8>)| {
             let ask = match self.stage {
                 Stage::Shares => Ask::Rows(setup.layout.limits.loan_bytes(rows, all_rows, lenders)),
                 Stage::Sizes => Ask::Size,
-                Stage::Whole => Ask::Rows(usize::MAX),
+                Stage::Whole | Stage::Oversized => Ask::Rows(usize::MAX),
             };
             Request { ask, keys: keys.into() }
         };
@@ -228,14 +239,11 @@ impl Slices {
     }
 }
 
-/// Rejects the event whose rows the owners have measured, if those are over the limit.
-fn verdict_on_sizes(setup: &Setup, borrowing: &Borrowing) -> Result<Option<Ran>, Malformed> {
+/// The bytes of the rows that the owners have measured.
+fn sum_of_sizes(borrowing: &Borrowing) -> Result<usize, Malformed> {
     let mut bytes = 0usize;
     for (_, size) in &borrowing.loans {
         bytes = bytes.saturating_add(Reader(size).number()?);
     }
-    let mut outcomes = Vec::new();
-    outcomes.put_bytes(&ROWS_TOO_LARGE.to_frame());
-    let ran = Ran { count: 1, weight: outcomes.len(), outcomes, writes: 0 };
-    Ok((bytes > setup.layout.limits.transaction_bytes).then_some(ran))
+    Ok(bytes)
 }

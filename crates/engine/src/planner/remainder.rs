@@ -75,13 +75,15 @@ impl Remainder {
     }
 
     /// Plans the next transactions, at least one and at most `most`, and leaves them in place.
-    /// With `defers_reads`, only reads of a single row get it.
+    /// With `defers_reads`, only reads of a single row get it. An event that `is_oversized` gets no row
+    /// but its id's outcome, which then stands for each of its keys.
     pub fn cut(
         &self,
         setup: &Setup,
         lenders: &[RangeId],
         mut most: usize,
         defers_reads: bool,
+        is_oversized: bool,
     ) -> Result<(Slice, Vec<Wanted>), Malformed> {
         let (mut cutting, mut stretches) = (Cutting::new(setup, lenders), Vec::new());
         let (mut declaration, mut parcel) = (Declaration::default(), Vec::new());
@@ -98,6 +100,10 @@ impl Remainder {
                 let mut keys = keys_of(transaction)?;
                 if matches!(transaction, Transaction::Read(_)) && defers_reads && keys.len() > 1 {
                     (transaction, keys) = (Transaction::DeferredRead, Vec::new());
+                }
+                if is_oversized {
+                    let outcome = keys.iter().find(|key| setup.application.is_outcome(key));
+                    keys = outcome.map_or(Vec::new(), |&key| vec![key; keys.len()]);
                 }
                 transaction.write(&mut transactions);
                 cutting.uses.put_count(keys.len());

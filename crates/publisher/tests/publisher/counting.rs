@@ -79,6 +79,17 @@ fn a_release_continues_the_sequence_even_if_the_broker_has_forgotten_it() {
 }
 
 #[test]
+fn a_batch_above_the_high_watermark_moves_neither_a_release_nor_the_likely_count() {
+    let mut story = Story::at(5, Settings::default());
+    story.wait();
+    story.publish(1, 5..9, true);
+    // One result was among the deleted records, and the next lies at offset 8.
+    story.finds(8..9, Found::OutOfRange { start: 8 }, Some(mark(7).next));
+    assert_eq!(story.hold().release(6).next, mark(6).next);
+    assert_eq!(story.hold().likely, None);
+}
+
+#[test]
 fn an_older_mark_stands_in_when_kafka_loses_the_only_results_that_it_still_had() {
     let mut story = Story::unread(7, Settings::default());
     let marks = Marks { newest: mark(7), settled: mark(5) };

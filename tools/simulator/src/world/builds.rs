@@ -42,7 +42,8 @@ impl World<'_> {
             return it.application.clone();
         };
         let (version, flaw) = (it.application.version(), Some(Flaw::Hotfix(one_in)));
-        Arc::new(application::build(version, &it.partitions, self.scenario.lifetime, flaw))
+        let (resends, lifetime) = (self.scenario.resends, self.scenario.lifetime);
+        Arc::new(application::build_for(resends, version, &it.partitions, lifetime, flaw))
     }
 
     /// Whatever supervises a node starts it again, after a while.

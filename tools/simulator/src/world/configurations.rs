@@ -40,6 +40,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             version,
             &partitions,
             scenario.lifetime,
+            None,
         ));
         let mut layout = Layout {
             events_per_executor: scenario.events_per_executor,

@@ -43,6 +43,9 @@
 //!
 //! The engine sees none of these types. It works on bytes, through [`erased`].
 
+#[macro_use]
+extern crate ledgerline_planted;
+
 mod application;
 mod columns;
 pub mod erased;

@@ -280,17 +280,17 @@ impl Outlet {
             Doubt::Deleted if !has_same_leader => (first, first + reached.place.offset),
             _ => (reached.count, reached.count + self.survey.unproven_records()),
         };
-        let likely = match doubt {
-            Doubt::Deleted => end.producer.and_then(|next| self.survey.count_if_all_own(next)),
-            Doubt::Impersonated | Doubt::Refused => Some(reached.count),
-            Doubt::Damaged | Doubt::Collected => None,
-        };
         // A batch beyond the place may have moved the broker's sequence. If a release named that
         // sequence, and the batch were then deleted unread, it would pass for a foreign one.
         let may_be_ahead = doubt == Doubt::Deleted
             && end.appended > reached.place.offset
             && !planted!("a-release-names-a-later-sequence");
         let producer = end.producer.filter(|it| !may_be_ahead || it.epoch != reached.next.epoch);
+        let likely = match doubt {
+            Doubt::Deleted => producer.and_then(|next| self.survey.count_if_all_own(next)),
+            Doubt::Impersonated | Doubt::Refused => Some(reached.count),
+            Doubt::Damaged | Doubt::Collected => None,
+        };
         let resume = Mark { next: producer.unwrap_or(reached.next), ..reached };
         let most = most.min(self.made).max(least);
         let likely = likely.filter(|it| (least..=most).contains(it));

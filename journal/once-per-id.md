@@ -26,4 +26,28 @@ So the table goes where the call is. The call names its stream, and does not fol
 | an empty id | `malformed` | Go writes an unset string so, and every such payment after the first would be told `applied`. |
 | no `id` method | `build` fails | The call would do nothing, in silence. The default now returns `Option<Infallible>`, whose size is zero. |
 
-Two rejections are made by the engine without calling the application: `poison`, and rows over 64 MiB. They neither read nor write the id's row, so a copy of such an event is judged anew.
+## The engine's own rejections
+
+The engine rejects two kinds of event without calling the application: `poison`, and rows over 64 MiB. At first those neither read nor wrote the id's row, which gave two wrong answers on a real ledger.
+A paid id was told `too_large` once its rows had grown. And an id that had been rejected either way paid at its next copy, when its sender may have paid again under a new id.
+The simulation missed both, because its resends ran with the usual limit and without verdicts. With drawn limits and verdicts, 16 of the first 27 seeds failed.
+
+| option | why not, or why |
+| --- | --- |
+| Borrow all the rows of an oversized event | The limit exists because they may be ten times as large. |
+| Pack the rejection in the event's place, as for a failed `declare` | The row would keep the rejection's digest, so an equal copy would be told `body_differs`. |
+| **One more slice, which borrows only the id's row** | Chosen. Every oversized event takes that round, with an id or not, so there is one path. |
+
+A copy of a poison event now returns, so it can be kept as a sample, and would hang the trial of a version. The trial only declares it.
+An event that is poison while it is parsed or declared has no known id, like one that is malformed.
+
+## Checked by a reader who had not written it
+
+On an embedded ledger, with an application outside the workspace:
+
+| promise | what was seen |
+| --- | --- |
+| any id can be looked up | 19 ids of up to 1,019 bytes, with `/`, `%`, `,`, quotes, `..`, a line feed, a zero byte or emoji, ran once and were found by both clients. Looking up an empty id, or one of 70,000 bytes, is an error and not "unknown". |
+| large results are kept | Those of up to 64,000 bytes came back whole. Larger ones were `too_large`, and so were their copies. |
+| the window ends, and no repeat renews it | Resent every 50 ms, an id with a window of 4 s ran again after 4.04 s. |
+| a version may change the window, or add the call | An id from before kept its hour. One that ran before the call was added ran once more, and then repeated. |

@@ -457,3 +457,20 @@ A reader who had not written these changes checked them. They came with [the wai
 
 The demands for no events still mean something. With `may_repeat` and `may_skip` switched off in `departs`, all three tests that make them failed there, having ordered 5, 4 and 2 events. With those guards on, the whole suite passed.
 One gap is older than this change. With the exception for a replica's own batches switched off in `Queue::handle_ordered`, this suite still passes, as it does with the earlier harness and no wait. Other suites were not tried with that.
+
+## Kept events, confirmations and ids that run once
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `an_older_ledger_refuses_another_form_once_it_has_run` | Its first start is confirmed. | Accepted. It also demands that a confirmation does not let another form in later. |
+| `an_older_ledger_refuses_its_first_start_…` | It replaces an expected failure. | Accepted. It demands the refusal, of exports too. |
+| `a_version_is_activated_only_if_it_reads_every_stored_row` | Its last activation waives one stream's samples. | Accepted. The refusal for a misread row is demanded as before, the waiver does not skip that comparison, and one more refusal is demanded. |
+| `every_route_in_the_openapi_document_answers` | The new route may answer 404. | Accepted. Only that route may, with the words for a stream that keeps no outcomes. The bank's test demands its 200. |
+| `tools/fuzz/fuzz.py` | It waives the samples of both streams. | Accepted. That check is new, and the judge's demands are the same. So the fuzzer does not test samples. |
+| the simulator's history | It finds a resend by its offset, and compares `repeat` and `body_differs`. | Accepted. A result must still have its event's id and offset. |
+| the simulator's check of checkpoints | It only counts the rows of outcomes. | Accepted. Other rows are compared as before, and without resends it demands that there are none. |
+| `with_resends` | It raised the limit on an event's rows. | That hid [two wrong answers](once-per-id.md#the-engines-own-rejections). The line has moved into its one test, whose runs are the same, and a new test has the drawn limits and verdicts. |
+
+With `a-repeat-runs-again` switched on by hand, 6 of the 8 tests of `once` failed. `an-old-handler-resets-a-column` and `a-release-names-a-later-sequence` each failed their test.

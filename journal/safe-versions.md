@@ -51,3 +51,17 @@ takes the setting of the crate that generates its code, and a function that is g
 | `release` with fat LTO, off | on | refused |
 
 The compiler does not promise this, so a test keeps one crate of the workspace compiled without checks. The refusal is in the node and the commands, and not in `build`, so that `cargo test --release` still runs.
+
+## Checked by a reader who had not written it
+
+| promise | what was seen on real processes |
+| --- | --- |
+| old handlers leave an added column alone | A blind `put` and a read with a `put` kept it. A delete, with a `put` in the same event or a later one, gave the default. |
+| a version that rejects one kind of event is refused | With that kind at about 1 in 1,000 of 20,000 events, 5 of 55 kept events failed, and nothing was activated. |
+| a build that wraps is refused | The tutorial of `cf65cf9` was refused without the checks, and left its ledger usable. With them it opened a ledger that `cf65cf9` had made. |
+| a ledger of `61cd04c` needs a confirmation | It was refused without one, opened with one, and needed none afterwards. |
+
+The faulty version was activated in a first try, where the node was killed just after the checkpoint that followed all its traffic. Samples are saved after a checkpoint, so those were lost, and the command said only how few it had tried.
+That kill also left a half-written file in `samples/` of the folder, which nothing sweeps. A rare kind whose events are as long as common ones is seldom kept.
+
+The samples cost each call two loads and comparisons, and take a lock only when one wins, at most a few hundred times in 2,048 epochs. That is from reading, and has not been timed.

@@ -51,3 +51,7 @@ On an embedded ledger, with an application outside the workspace:
 | large results are kept | Those of up to 64,000 bytes came back whole. Larger ones were `too_large`, and so were their copies. |
 | the window ends, and no repeat renews it | Resent every 50 ms, an id with a window of 4 s ran again after 4.04 s. |
 | a version may change the window, or add the call | An id from before kept its hour. One that ran before the call was added ran once more, and then repeated. |
+
+Then a cluster of 2 shards of 2 replicas took copies of each id through four Kafka partitions and three HTTP senders. Meanwhile one node was killed, one was paused, and all nodes and log servers were killed.
+It got another build replica by replica, grew to 3 shards, activated a version, and lost both disks of a shard. Its 492,350 results, for 107,916 ids, were those of a serial run in which each id runs once.
+135,816 repeats were in their first event's epoch, and 1,640 of those had come by the other transport. All 36,720 answers equalled the published results, and no lookup missed an id that had been answered.

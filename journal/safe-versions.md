@@ -58,7 +58,7 @@ The compiler does not promise this, so a test keeps one crate of the workspace c
 | --- | --- |
 | old handlers leave an added column alone | A blind `put` and a read with a `put` kept it. A delete, with a `put` in the same event or a later one, gave the default. |
 | a version that rejects one kind of event is refused | With that kind at about 1 in 1,000 of 20,000 events, 5 of 55 kept events failed, and nothing was activated. |
-| a build that wraps is refused | The tutorial of `cf65cf9` was refused without the checks, and left its ledger usable. With them it opened a ledger that `cf65cf9` had made. |
+| a build that wraps is refused | The tutorial of `cf65cf9` was refused without the checks, and left its ledger usable. With them it opened a ledger that `cf65cf9` had made. A crate with the checks for itself alone passed the check, and its overflow rejected the event in a `Harness`. |
 | a ledger of `61cd04c` needs a confirmation | It was refused without one, opened with one, and needed none afterwards. |
 
 The faulty version was activated in a first try, where the node was killed just after the checkpoint that followed all its traffic. Samples are saved after a checkpoint, so those were lost, and the command said only how few it had tried.

@@ -474,3 +474,15 @@ A reader who had not written these changes checked them.
 | `with_resends` | It raised the limit on an event's rows. | That hid [two wrong answers](once-per-id.md#the-engines-own-rejections). The line has moved into its one test, whose runs are the same, and a new test has the drawn limits and verdicts. |
 
 With `a-repeat-runs-again` switched on by hand, 6 of the 8 tests of `once` failed. `an-old-handler-resets-a-column` and `a-release-names-a-later-sequence` each failed their test.
+## Starting tables, requests and the ledger's format, after cf65cf9
+
+A separate review of the diffs up to e3c8ad65. No test became weaker.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `an_exports_positions_are_refused_if_their_records_or_their_topic_are_gone` (the bank's `starting_over.rs`) | It creates the source itself, which a refused `init` used to leave behind. | Stricter: both refusals stay, and the creation fails if `init` left the topic. |
+| `bad_folders` in `checks/independent/embedded.py` | A header in another order, which now loads, became one with a column twice and one missing. | As strict. `csv_loads_in_every_usual_dialect` checks the values of reordered columns. |
+| `a_wrong_header_or_a_stray_file_is_refused` | A reordered header became one that lacks a column, and `.csv.gz` became `.csv.xz`. | As strict: the same messages, for input that is still wrong. |
+| `every_route_in_the_openapi_document_answers` | `/frames` gets a frame. | As strict: the other routes' bodies and the assertion are the same. |
+| `forgery.rs` | The forged checksum is seeded with the document's version. | As strict. Without the seed, a forged identity would fail its checksum, and its content would never be used. |
+| `older_ledger` in `divergence/upgrades.rs` | The forged identity says version 2. | As strict: that is what the old release wrote, and what its checksum covers. |

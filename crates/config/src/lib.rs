@@ -12,7 +12,7 @@ mod zones;
 use std::path::PathBuf;
 
 use anyhow::Context;
-pub use budget::Budget;
+pub use budget::{Budget, ScaledDown};
 use ledgerline_api::Application;
 pub use ledgerline_kafka::Mechanism;
 use ledgerline_kafka::{Client, Login, Security};

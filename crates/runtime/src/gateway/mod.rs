@@ -23,7 +23,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{Input, Report};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket, spilled};
+use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
@@ -248,8 +248,6 @@ impl Gateway {
             }
             reply = self.ask(waits_ms, request).await?;
         }
-        // The rows are slices of the reply, and a slow client would read a spilled one much later.
-        let reply = spilled::in_memory(reply);
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }
@@ -325,6 +323,13 @@ impl Gateway {
                 return;
             }
             let _ = timeout(WANT_CHECKPOINT_INTERVAL, newest.changed()).await;
+        }
+    }
+
+    /// Returns once the ledger waits because no build runs in every shard.
+    pub(crate) async fn until_rollout_is_awaited(&self) {
+        while !self.status().await.engine.is_some_and(|report| report.awaits_rollout) {
+            sleep(WANT_CHECKPOINT_INTERVAL).await;
         }
     }
 

@@ -24,7 +24,8 @@ async fn set_quota(kafka: &TestCluster, name: &'static str, value: f64) {
     let (mut frame, key) = (Vec::new(), ApiKey::AlterClientQuotas as i16);
     RequestHeader::default().with_request_api_key(key).encode(&mut frame, 1).unwrap();
     AlterClientQuotasRequest::default().with_entries(vec![entry]).encode(&mut frame, 0).unwrap();
-    let mut socket = TcpStream::connect(kafka.bootstrap()).await.unwrap();
+    let bootstrap = kafka.bootstrap();
+    let mut socket = TcpStream::connect(bootstrap.split(',').next().unwrap()).await.unwrap();
     socket.write_u32(frame.len() as u32).await.unwrap();
     socket.write_all(&frame).await.unwrap();
     socket.read_u32().await.unwrap();
@@ -61,6 +62,22 @@ async fn a_quota_slows_writers_and_readers_and_fails_neither() {
         connections.insert(delivery.connection);
     }
     assert_eq!(connections.len(), 1, "a new connection would evade the throttle");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broker_that_is_fenced_during_a_long_throttle_is_given_up() {
+    let kafka = TestCluster::builder().brokers(2).session(Duration::from_secs(8)).start();
+    // One batch then earns a pause that outlasts the test's patience.
+    set_quota(&kafka, "producer_byte_rate", 10.0).await;
+    let client = Client::new([kafka.bootstrap()]);
+    let partition = create(&client, "rationed", 1, 1).await;
+    let leader = client.connect_to_leader(&partition).await.unwrap();
+    while !leader.is_throttled() {
+        leader.produce_one(&partition, large_batch()).await.unwrap();
+    }
+    kafka.pause_broker(leader.broker() as usize);
+    let next = tokio::time::timeout(PATIENCE, leader.produce_one(&partition, batch(&["next"])));
+    assert!(next.await.expect("it still waits").unwrap_err().is_retriable());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -113,6 +113,7 @@ fn lost_disk_names_each_right_that_it_lacks_and_needs_no_others() {
     assert!(refusal().contains("denies `Alter` on the cluster"));
     ledger.kafka.grant(Cluster, "Alter");
     assert!(refusal().contains("topic `ours."));
+    assert!(!ledger.denials().is_empty(), "the brokers' logs must show what they deny");
     ledger.kafka.grant(OURS, "Read");
     ledger.succeeds_undenied("kafka lost-disk 7");
 }

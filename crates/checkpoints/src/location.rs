@@ -165,11 +165,12 @@ fn open_s3(
             .with_allow_http(is_plain)
             .with_config(Client(NoSystemCertificates), is_plain.to_string());
     }
-    if let Some(credentials) = &config.credentials {
-        builder = builder.with_credentials(super::credentials::provider(credentials)?);
-    }
     if let Some(region) = &config.region {
         builder = builder.with_region(region);
+    }
+    if let Some(credentials) = &config.credentials {
+        let provider = super::credentials::provider(credentials, builder.clone(), prefix)?;
+        builder = builder.with_credentials(provider);
     }
     let endpoint = [S3Endpoint, Endpoint].iter().find_map(|key| builder.get_config_value(key));
     Ok((Arc::new(PrefixStore::new(builder.build()?, prefix)), endpoint))

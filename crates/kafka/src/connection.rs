@@ -19,6 +19,9 @@ const OVERDUE: Duration = Duration::from_millis(100);
 /// same work twice.
 const GIVE_UP: Duration = Duration::from_secs(10);
 
+/// How often a throttle's wait looks at the metadata. It asks for none, as that has a quota too.
+const THROTTLED_LOOK: Duration = Duration::from_millis(250);
+
 /// One TCP connection to one broker, from [`Client::connect`]. Clones share it.
 ///
 /// Requests leave in the order of the calls, without waiting for answers or for their futures to
@@ -51,9 +54,14 @@ impl Connection {
         self.transport.quiet_until().is_some_and(|end| Instant::now() < end)
     }
 
-    /// Returns once no quota keeps requests from leaving, or the connection is broken.
+    /// Returns once no quota keeps requests from leaving, or the connection is broken. It breaks
+    /// if the broker is fenced meanwhile.
     pub async fn unthrottled(&self) {
-        self.transport.unthrottled().await;
+        while timeout(THROTTLED_LOOK, self.transport.unthrottled()).await.is_err() {
+            if !self.client.metadata().is_alive(self.broker) {
+                self.transport.close(FENCED);
+            }
+        }
     }
 
     /// Sends a request that the broker may rightly hold for `wait`, after any throttle.

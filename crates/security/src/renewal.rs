@@ -118,6 +118,11 @@ impl<T> Renewed<T> {
         self.0.current.read().clone()
     }
 
+    /// The last value that the other end has accepted.
+    pub fn accepted(&self) -> Option<Arc<T>> {
+        self.0.state.lock().proven.clone()
+    }
+
     /// Notes that the other end has accepted this value.
     pub fn note_accepted(&self, value: &Arc<T>) {
         let mut state = self.0.state.lock();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustls::client::verify_server_name;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -131,7 +131,10 @@ impl TlsFiles {
         let server = ServerConfig::builder_with_provider(provider());
         let server = match part {
             Part::Client => return Ok((ends, validities)),
-            Part::Server => server.with_safe_default_protocol_versions()?.with_no_client_auth(),
+            Part::Server => {
+                in_use.map(|_| self.check_trusted(&chain)).transpose()?;
+                server.with_safe_default_protocol_versions()?.with_no_client_auth()
+            }
             Part::Peer => {
                 let peers = WebPkiClientVerifier::builder_with_provider(authorities, provider());
                 let peers = peers.build()?;
@@ -147,6 +150,20 @@ impl TlsFiles {
         ends.hosts = Facts::of(&chain[0])?.hosts;
         ends.server = Some(Arc::new(server.with_single_cert(chain, key).context(MISMATCH)?));
         Ok((ends, validities))
+    }
+
+    /// Fails if clients that go by `ca` would refuse this server. Its machine need not have that file.
+    fn check_trusted(&self, chain: &Chain) -> Result<()> {
+        let authorities = self.ca.as_ref().and_then(|_| self.authorities(&mut Vec::new()).ok());
+        let Some(authorities) = authorities else { return Ok(()) };
+        verify_server_cert_signed_by_trust_anchor(
+            &ParsedCertificate::try_from(&chain[0])?,
+            &authorities,
+            &chain[1..],
+            UnixTime::now(),
+            provider().signature_verification_algorithms.all,
+        )
+        .context("a client with this `ca` would refuse `certificate`")
     }
 
     fn authorities(&self, validities: &mut Vec<Validity>) -> Result<RootCertStore> {

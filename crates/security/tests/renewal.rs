@@ -147,6 +147,26 @@ async fn a_server_and_a_client_follow_files_that_are_written_over() {
 }
 
 #[tokio::test]
+async fn a_server_waits_with_a_renewed_certificate_until_its_ca_has_the_authority() {
+    let (old, new) = (authority(), authority());
+    let (first, second) = (sound(&old), sound(&new));
+    let (mut server, client) =
+        (Mount::new(&old.pem(), &first), Mount::new(&(old.pem() + &new.pem()), &first));
+    let acceptor = server.files().acceptor().unwrap();
+    let connector = TlsFiles::trusting(client.files().ca).connector().unwrap();
+    let shows = async |it: &Issued| {
+        shown(&connector, &acceptor).await == Some([Some(it.certificate.der().to_vec()), None])
+    };
+    let (certificate, key) = (second.certificate.pem(), second.key.serialize_pem());
+    server.swap(&old.pem(), &certificate, &key);
+    eventually("it is seen", async || server.refusal().is_some() || shows(&second).await).await;
+    assert!(shows(&first).await);
+    server.swap(&(old.pem() + &new.pem()), &certificate, &key);
+    eventually("it is renewed", async || shows(&second).await).await;
+    assert_eq!(server.refusal(), None);
+}
+
+#[tokio::test]
 async fn a_bad_renewal_is_named_and_leaves_the_old_certificate_in_use() {
     let ours = authority();
     let (ca, old, new) = (ours.pem(), sound(&ours), sound(&ours));

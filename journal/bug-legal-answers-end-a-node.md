@@ -23,3 +23,10 @@ earlier partition of that fetch got records. A probe that finds nothing raises a
 a results topic that a broker could not describe for a moment was left out of the witnesses of the order log.
 
 The simulated brokers now throttle, refuse for a moment, say -1 and fill their responses, in the storm of every third seed. A run fails if a node then raises either alert.
+
+**A check by a reader who had not written this.** On real nodes, 200,000 events got through `consumer_byte_rate=1048576` in 82 s and `producer_byte_rate=100000` in 42 s, with no hold.
+The backlog raised no alert. An earlier run with the producer's quota had nodes that were not ready in 60 s. That did not recur, and its cause is unknown.
+With the repeated fetch and the rule for full responses each undone, their two tests failed.
+
+A request sat out a whole throttle, of up to 300 s, though its broker had been fenced meanwhile. The wait now looks at the metadata that the client has anyway. Before that, the new test gave up after 120 s.
+A probe still takes one empty answer for a gap, which a slow read from tiered storage may also give. No broker here has such storage, so the runbook only warns of it.

@@ -457,3 +457,16 @@ A reader who had not written these changes checked them. They came with [the wai
 
 The demands for no events still mean something. With `may_repeat` and `may_skip` switched off in `departs`, all three tests that make them failed there, having ordered 5, 4 and 2 events. With those guards on, the whole suite passed.
 One gap is older than this change. With the exception for a replica's own batches switched off in `Queue::handle_ordered`, this suite still passes, as it does with the earlier harness and no wait. Other suites were not tried with that.
+
+## The deletion of sidelining
+
+A reader who had not written [these changes](deleting-sidelining.md) checked them. The verdicts come from reading, except where a run is named.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the four in `lost_disks` | A broker falls behind by a pause, in place of a sideline. Their rig no longer watches for sidelining's rules. | Accepted. That broker misses acknowledged events, and wakes only when no leader is left. Every demand on events and on the order of replicas is the same, and the last test still demands the loss without the command. The rules were about throttles and settings that nothing changes any more. They now share the machine with other suites. |
+| `every_promise_holds_while_a_broker_is_slow_and_others_fail` | `wipe-broker` takes the place of two faults that sidelined. | Accepted. The load, the patience and the checks of the record are the same. It no longer wipes a broker while another is out of sync, which only `lost_disks` now does. |
+| `rights` in `deployment` | The parts about sidelining went, and a test of `kafka lost-disk` came. | That was a little looser. With them went the only demand that the brokers' logs show a denial at all, without which "nothing was denied" proves nothing. It is back. The new test names a broker that holds nothing, so it does not prove that the listed rights suffice for an election. |
+| `stragglers.py` | The second fault comes 0 to 5 s after the slowness. Three times in four it had first waited up to 30 s for a sideline. | Accepted. No sideline can come, and the pause still falls on both sides of Kafka's lag time of 2 s. The deleted checks looked for sidelining's traces. |
+| `a_broker_with_a_slow_disk_loses_the_lead_…`, `a_sideline_that_is_refused_…` | Deleted. | Accepted. Each demanded a sideline. `naming` still slows a disk. |
+| `no_deployment_file_lets_the_nodes_sideline_…` | Deleted. | Accepted. A file with that setting is now refused. |

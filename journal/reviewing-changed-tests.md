@@ -470,6 +470,32 @@ A reader who had not written [these changes](deleting-sidelining.md) checked the
 | `stragglers.py` | The second fault comes 0 to 5 s after the slowness. Three times in four it had first waited up to 30 s for a sideline. | Accepted. No sideline can come, and the pause still falls on both sides of Kafka's lag time of 2 s. The deleted checks looked for sidelining's traces. |
 | `a_broker_with_a_slow_disk_loses_the_lead_…`, `a_sideline_that_is_refused_…` | Deleted. | Accepted. Each demanded a sideline. `naming` still slows a disk. |
 | `no_deployment_file_lets_the_nodes_sideline_…` | Deleted. | Accepted. A file with that setting is now refused. |
+## Kept events, confirmations and ids that run once
+## The named build, kept samples and resends
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `an_older_ledger_refuses_another_form_once_it_has_run` | Its first start is confirmed. | Accepted. It also demands that a confirmation does not let another form in later. |
+| `an_older_ledger_refuses_its_first_start_…` | It replaces an expected failure. | Accepted. It demands the refusal, of exports too. |
+| `a_version_is_activated_only_if_it_reads_every_stored_row` | Its last activation waives one stream's samples. | Accepted. The refusal for a misread row is demanded as before, the waiver does not skip that comparison, and one more refusal is demanded. |
+| `every_route_in_the_openapi_document_answers` | The new route may answer 404. | Accepted. Only that route may, with the words for a stream that keeps no outcomes. The bank's test demands its 200. |
+| `tools/fuzz/fuzz.py` | It waives the samples of both streams. | Accepted. That check is new, and the judge's demands are the same. So the fuzzer does not test samples. |
+| the simulator's history | It finds a resend by its offset, and compares `repeat` and `body_differs`. | Accepted. A result must still have its event's id and offset. |
+| the simulator's check of checkpoints | It only counts the rows of outcomes. | Accepted. Other rows are compared as before, and without resends it demands that there are none. |
+| `with_resends` | It raised the limit on an event's rows. | That hid [two wrong answers](once-per-id.md#the-engines-own-rejections). The line has moved into its one test, whose runs are the same, and a new test has the drawn limits and verdicts. |
+
+With `a-repeat-runs-again` switched on by hand, 6 of the 8 tests of `once` failed. `an-old-handler-resets-a-column` and `a-release-names-a-later-sequence` each failed their test.
+| the engine's `placements.rs`, and `a_node_stops_at_a_key_that_another_shards_build_places_elsewhere` | They were deleted with the list of placed keys. | Their guard is gone, and two builds no longer answer together. But nothing was left to show that a receipt tells a row's slot by itself. `a_hotfix_on_every_node_of_a_killed_cluster_…` now also starts the moving build, on one event whose result and row are the same. Keys that are only read, and 4 or 16 shards, have no such case any more. |
+| the harness of `outages` | It takes `Disagrees` as well as `Changed`. | That was looser, since a hotfix that halts the ledger passed. Both tests of hotfixes now demand `Disagrees`. |
+| `a_hotfix_that_one_lane_refuses_…` | It is no longer an expected failure. | Stricter. |
+| both tests of `divergence/lost_disks.rs` | A changed rebuild must exit alone, where it had to halt. | Accepted, as the promise has changed. They demand the same words and answers, and now also that there is no `HALTED`. Code that changes within one file must still halt. |
+| `held_calls.rs` | Its event returns a short text. | Accepted. That keeps the size at which its slices end, and no assertion changed. |
+| `replaced_topics.rs`, `backpressure.rs` | They follow changed signatures. | No assertion changed. |
+| `an_older_ledger_refuses_…`, `a_version_is_activated_only_if_it_reads_every_stored_row` | They pass the new flags. | Stricter. Each also demands the refusal without its flag. |
+| the simulation | Receipts and parts may differ, and a node may exit alone. | Accepted. Each excuse needs a hotfix among the scenario's builds, which no older scenario has. The serial run uses the logic of the build whose receipt counted. |
+| the simulation's model | It knows repeats, and only counts the rows of stored outcomes. | Accepted. Without resends it demands no such row and no repeat, so older seeds are checked as before. |
 ## Starting tables, requests and the ledger's format, after cf65cf9
 
 A separate review of the diffs up to e3c8ad65. No test became weaker.

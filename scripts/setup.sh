@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what building and testing Ledgerline needs, or says exactly how.
 #
-#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and curl, kcat, strace and unzip
+#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and the tools of the checks
 #
 # checks/operations/run.sh installs its own tools, such as Chromium.
 set -euo pipefail
@@ -32,6 +32,7 @@ if [ "${1:-}" != --build-only ]; then
   command -v mvn >/dev/null || missing+=(maven)
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)
+  command -v shellcheck >/dev/null || missing+=(shellcheck)
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
 
@@ -47,6 +48,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl kcat strace unzip
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl kcat strace unzip ShellCheck python3
 TEXT
 exit 1

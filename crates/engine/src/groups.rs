@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::{Epoch, LaneId, Name, Step};
+use ledgerline_protocol::{Epoch, LaneId, Name, Spillable, Step};
 
 use crate::context::Urgency;
 use crate::exchange::Gather;
@@ -110,11 +110,13 @@ impl Groups {
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
             shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                planner::plan(setup, epoch, &declarations).map(Product::Planned)
+                let planned =
+                    Spillable::read_all(&declarations, |all| planner::plan(setup, epoch, all));
+                planned.map(Product::Planned)
             });
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
-            let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
+            let mut plan = Plan::decode(&bodies[0].open(), &shard.context.setup)?;
             if plan.boundary == Boundary::Configuration {
                 shard.context.last = Some(epoch);
             }

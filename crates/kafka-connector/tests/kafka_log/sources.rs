@@ -60,7 +60,9 @@ async fn a_record_arrives_with_its_key_time_and_headers() {
     use rdkafka::message::{Header, OwnedHeaders};
 
     let ledger = Ledger::new().await;
-    let (producer, time_ms) = (ledger.producer(&[]), 4_000_000_000_000);
+    // Kafka refuses a time that is far ahead, and deletes a record that is too old.
+    let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 - 60_000;
+    let producer = ledger.producer(&[]);
     let headers = OwnedHeaders::new().insert(Header { key: "trace", value: Some("7") });
     let record = rdkafka::producer::BaseRecord::to(ledger.source()).partition(0).payload("event");
     producer.inner.send(record.key("account").timestamp(time_ms).headers(headers)).unwrap();

@@ -107,6 +107,12 @@ impl Builds {
         self.candidacy.claim.build == self.own.build
     }
 
+    /// Whether this build held the claim in the checkpoint that the replica started from, and still
+    /// does. No other build has then had a part in what it replays.
+    pub fn resumes_own_work(&self) -> bool {
+        self.holds_claim() && self.claimed_at.is_none() && !self.is_shadowing()
+    }
+
     /// The last epoch up to which this build is known to match every lane's receipts.
     pub fn agreed_through(&self) -> Epoch {
         self.candidacy.agreed.1

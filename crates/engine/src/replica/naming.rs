@@ -111,10 +111,11 @@ impl Replica {
 
     /// Only the named build's replicas halt the ledger when they differ. Others stop alone.
     pub(super) fn blame(&self, stop: Stop) -> Stop {
+        let builds = &self.shard.context.builds;
         match stop {
-            Stop::Diverged(reason) | Stop::Changed(reason)
-                if !self.shard.context.builds.is_named() =>
-            {
+            // A replica that has restarted meets its build's receipts before it is named again.
+            Stop::Changed(_) if builds.resumes_own_work() => stop,
+            Stop::Diverged(reason) | Stop::Changed(reason) if !builds.is_named() => {
                 Stop::Disagrees(reason)
             }
             other => other,

@@ -18,7 +18,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// pandas and R write their row labels first, without a name. pandas reads that back as this.
 const INDEX_NAME: &str = "Unnamed: 0";
 const CUT_SHORT: &str = "the file ends without a line end, so its last value may be cut short. \
-    Copy it again or, if it is whole, add a line end: `echo >> FILE`";
+    Copy it again or, if it is whole, add a line end: `echo >> FILE`, or `echo | gzip >> FILE.gz`";
 
 /// A file whose header fits its table.
 pub(super) struct CsvFile<'a> {
@@ -129,12 +129,12 @@ impl<'a> CsvFile<'a> {
 
     #[inline]
     fn cell<'c>(&self, column: &Column, source: &Source<'c>, fields: &'c [Field]) -> Cell<'c> {
-        let text = match *source {
+        let place = match *source {
             Source::Folder(cell) => return cell,
-            Source::File(place) => fields[place].as_deref(),
+            Source::File(place) => place,
         };
-        let text = match text {
-            Some(text) if self.is_padded && text.starts_with(' ') => {
+        let text = match fields[place].as_deref() {
+            Some(text) if self.is_padded && place > 0 && text.starts_with(' ') => {
                 Some(&text[1..]).filter(|it| !it.is_empty())
             }
             text => text,
@@ -160,7 +160,9 @@ impl<'a> CsvFile<'a> {
             return Err((place, format!("the header has no name for value {}", place + 1)));
         }
         if !is_export && fields.iter().zip(&self.header).all(|(it, name)| text_of(it) == name) {
-            return Err((width, "the header is repeated; delete this line".into()));
+            let problem = "the header is repeated; delete this line or, if it is a row, write the \
+                header in another letter case";
+            return Err((width, problem.into()));
         }
         if self.separator == b'\t' {
             let is_doubtful = |&place: &usize| {
@@ -183,13 +185,12 @@ impl<'a> CsvFile<'a> {
         }
     }
 
-    /// Whether a last row without a line end cannot be the beginning of another one.
+    /// Whether a last row without a line end cannot be the beginning of another one. Gzip's
+    /// checksum proves nothing here: `dump | gzip` writes a good one also when `dump` dies.
     fn is_surely_whole(&self, fields: &[Field]) -> bool {
         let last = fields.len() - 1;
         let is_bool = self.column_at(last).is_some_and(|it| it.kind == ColumnKind::Bool);
-        self.part.encoding == Encoding::GzippedCsv
-            || self.unnamed.contains(&last)
-            || (is_bool && !text_of(&fields[last]).trim_ascii().is_empty())
+        self.unnamed.contains(&last) || (is_bool && !text_of(&fields[last]).trim_ascii().is_empty())
     }
 
     fn column_at(&self, place: usize) -> Option<&Column> {

@@ -36,7 +36,7 @@ so a disk that holds the noted entry holds everything that the id acknowledged.
 - *A kill during a truncation or a snapshot* leaves a disk without the noted entry. That is safe, but loses the proof just when leaders change. So the note announces both.
 - *A restored store* has open tickets again. What a clean stop leaves in tmpfs refuses an earlier stop, until the next reboot.
 
-**What defeats it.** A snapshot of a machine's memory. Or one backup of the stopped log servers and of the store, restored on rebooted machines. The lane then stays in its timeline, so nodes check it as they start but wait for
+**What defeats it.** A snapshot of a machine's memory. Or one backup of the stopped log servers and of the store's very files, such as a volume's snapshot, restored on rebooted machines. The lane then stays in its timeline, so nodes check it as they start but wait for
 no dead one, and a leader may repeat a term of the lost history, which hides the loss from a witness that returns after the lane has grown.
 
 **Results.** In the two scripts, results resumed after 0.3 s and 0.2 s, on a busy machine with an unoptimised build. The four steps passed with seed 4201.
@@ -46,6 +46,35 @@ The cluster simulator's operator now helps only after a proof may have been lost
 One new test was wrong. It expected a lane to stall as soon as a disk was told to fill, but the order takes a moment, and half a failed write can hold whole records. It now waits for the failures.
 
 The existing tests of foundings killed their servers, which no longer leads to one. Those of `crates/order-log` run without proofs, as before. Those on whole clusters now delete the notes as well, as a power cut does.
+
+## An independent check
+
+A reader who had not written the proofs staged these on three log servers and two replicas, without Kafka. Two clients posted throughout, and each answered id was then looked up.
+The promises were that no old or empty disk votes, that one bad disk loses nothing, and that a loss halts the ledger.
+
+| staged | at first | with the fixes below |
+| --- | --- | --- |
+| one folder from a running server, or two from a clean stop | nothing lost | the same |
+| all three folders from running servers, or from a clean stop | halted | the same |
+| a folder from just before the last answers, beside a server that is behind | waited for the third, and lost nothing | the same |
+| damaged notes, and another server's | founded again, and lost nothing | the same |
+| copies of the stopped servers, the store and one node, after a reboot | **went on without 16 answered events, and never halted** | waits for the other node if that had crashed, and halts when it returns |
+| notes that one run could not open, then backups from before that run | **went on without the witness,** and halted when it returned | waits for it, and halts |
+| the store's very files, as from a snapshot | not run | **still goes on without 14 answered events, and never halts.** With `lanes/stopped` deleted, it waits and halts. |
+| a full tmpfs, and an empty one that is read-only | not run | a warning, and a founding |
+| a read-only tmpfs that holds notes | not run | the server refuses to start |
+| a copied folder, started beside the original | not run | the copy stops, and the original keeps its proof |
+
+- **A copied ticket is void.** A second object records when the store made the first: S3's `LastModified`, or a file's birth. Modification times survive `cp -a`, an inode's number may be used again, and an ETag is only a hash.
+  It costs two more requests at a stop, and one at a start. A store that is moved while the log servers are stopped costs a founding.
+- **Notes that a run cannot open are deleted,** as the module's rule always said.
+
+**The loss goes unnoticed** because the restored servers elect the same leader in the same term, so the lost records' origin matches that of their successors. Before proofs, each start began a timeline. Two cures were weighed and not built.
+Skipping a random number of terms at a start would depose a sound leader whenever a returning server hears from nobody in time. Hashing a leader's first record into its name would rename the records that nodes have noted, and halt an upgrade.
+A random salt in each leader's first entry would do, with a new format of the log's folders.
+
+Notes outlast a deleted ledger until the next reboot, at one page each. Another user who takes the file's name first only denies the proofs after a crash, and only the server's log says so.
+`cluster.py` passed the three `reboot-logs-*` steps, `kill-logs` and `hide-the-only-good-copy` with seed 4217.
 
 ## Not built: dropping a dead voter
 

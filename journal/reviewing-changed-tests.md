@@ -470,3 +470,18 @@ A separate review of the diffs up to e3c8ad65. No test became weaker.
 | `every_route_in_the_openapi_document_answers` | `/frames` gets a frame. | As strict: the other routes' bodies and the assertion are the same. |
 | `forgery.rs` | The forged checksum is seeded with the document's version. | As strict. Without the seed, a forged identity would fail its checksum, and its content would never be used. |
 | `older_ledger` in `divergence/upgrades.rs` | The forged identity says version 2. | As strict: that is what the old release wrote, and what its checksum covers. |
+
+## Proofs and zones
+
+A reader who had not written these changes checked them, by reading. A killed log server now comes back with [a proof](order-log-proofs.md), so a test that wants a founding must take its notes too.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `witnesses`, `log_server_changes`, `powered.py` | Their kills and restarts of log servers also delete the notes. | Accepted. That stages the same founding, and no demand or limit changed. The kills that stayed are followed by a restore or a wipe of a majority, or need no founding. |
+| `chaos`: `kill-log-majority`, `kill-logs-and-wipe-one`, `power-loss`, and going on without a server | The same. | Accepted. None of them now restarts a majority with proofs, which `cluster.py` and the cluster simulator do. |
+| the suite `log` | Its servers have no proofs unless a test asks. The seeded test runs both ways. | Accepted. Without proofs it draws the same faults as before. |
+| `cluster.py`: `kill-logs-wipe-one`, `-age-one` and `-corrupt-one` | None. | **They had become weaker,** as two servers now have proofs and nothing is founded. Three steps `reboot-logs-*` stage the founding again, and `run.sh` runs one. Their author is this reader. |
+| the cluster simulator's liveness | The operator helps after a doubt about a proof, and no longer after any start or full disk. Log servers restart once more at the end. | Accepted as stricter. Added lanes raise doubts too, but no run with `--liveness` adds any. A single doubt excuses every founding of a run, so that new check is loose. |
+| `a_disk_that_was_full_counts_again_while_another_server_is_dead` | It waits for two failed writes, in place of a stall. | Accepted. The stall was only its set-up, and the progress that it demands afterwards is the same. |
+| `a_clean_stop_leaves_no_note_in_tmpfs` | It was replaced by `the_machine_that_a_server_has_left_proves_no_backup_of_its_clean_stop`. | Accepted. That stages the fault which the file's absence stood for. |
+| the tests that zones touched | Only additions. | Accepted. |

@@ -34,3 +34,14 @@ stable under repetition with four zones, so it is applied only when the nodes or
 
 A StatefulSet for each zone would renumber the pods, and an update would then restart a log server in every zone at once. So there are still two
 StatefulSets, and each pod is held in its zone by a disk that is claimed there. This has not run on a real Kubernetes.
+
+## An independent check
+
+A reader who had not written the zones checked the rules of [the manual](../docs/zones.md) on real processes, and found none broken.
+
+- `init` judged 17 files rightly, with one to six log servers in one to five zones. So did `order-log apply`, `layout apply` and `zones apply` with files that named no zones, and `zones replace` refused a zone that ran.
+- With six log servers in zones of 3, 1, 1 and 1, each zone was killed in turn under posted load. Results flowed, `status` called the loss of each other zone unborne, and `doctor` failed. Without three zones' servers, it said that results do not flow.
+- That ledger went to five copies in three zones, lost one zone, replaced it and lost another. `zones apply` was killed once, and `zones replace` three times. All 637 answered events were there.
+  One interruption left a lane with two copies of three in a zone, since the file had renamed its servers' zones, and `status` said so.
+- Idle nodes stopped 1.2 to 2.1 s after a halt, with their lookout running, frozen or dead, and followed a move to three new log servers. The machine was overloaded, so the times of that move and of a proposal say nothing.
+- `chaos` passed `kill-zone`, `isolate-zone`, `old-log-disk` and `kill-log-majority` with seed 4218, on one shard.

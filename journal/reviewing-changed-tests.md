@@ -458,6 +458,44 @@ A reader who had not written these changes checked them. They came with [the wai
 The demands for no events still mean something. With `may_repeat` and `may_skip` switched off in `departs`, all three tests that make them failed there, having ordered 5, 4 and 2 events. With those guards on, the whole suite passed.
 One gap is older than this change. With the exception for a replica's own batches switched off in `Queue::handle_ordered`, this suite still passes, as it does with the earlier harness and no wait. Other suites were not tried with that.
 
+## The deletion of sidelining
+
+A reader who had not written [these changes](deleting-sidelining.md) checked them. The verdicts come from reading, except where a run is named.
+
+| test | change | verdict |
+| --- | --- | --- |
+| the four in `lost_disks` | A broker falls behind by a pause, in place of a sideline. Their rig no longer watches for sidelining's rules. | Accepted. That broker misses acknowledged events, and wakes only when no leader is left. Every demand on events and on the order of replicas is the same, and the last test still demands the loss without the command. The rules were about throttles and settings that nothing changes any more. They now share the machine with other suites. |
+| `every_promise_holds_while_a_broker_is_slow_and_others_fail` | `wipe-broker` takes the place of two faults that sidelined. | Accepted. The load, the patience and the checks of the record are the same. It no longer wipes a broker while another is out of sync, which only `lost_disks` now does. |
+| `rights` in `deployment` | The parts about sidelining went, and a test of `kafka lost-disk` came. | That was a little looser. With them went the only demand that the brokers' logs show a denial at all, without which "nothing was denied" proves nothing. It is back. The new test names a broker that holds nothing, so it does not prove that the listed rights suffice for an election. |
+| `stragglers.py` | The second fault comes 0 to 5 s after the slowness. Three times in four it had first waited up to 30 s for a sideline. | Accepted. No sideline can come, and the pause still falls on both sides of Kafka's lag time of 2 s. The deleted checks looked for sidelining's traces. |
+| `a_broker_with_a_slow_disk_loses_the_lead_…`, `a_sideline_that_is_refused_…` | Deleted. | Accepted. Each demanded a sideline. `naming` still slows a disk. |
+| `no_deployment_file_lets_the_nodes_sideline_…` | Deleted. | Accepted. A file with that setting is now refused. |
+## Kept events, confirmations and ids that run once
+## The named build, kept samples and resends
+
+A reader who had not written these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `an_older_ledger_refuses_another_form_once_it_has_run` | Its first start is confirmed. | Accepted. It also demands that a confirmation does not let another form in later. |
+| `an_older_ledger_refuses_its_first_start_…` | It replaces an expected failure. | Accepted. It demands the refusal, of exports too. |
+| `a_version_is_activated_only_if_it_reads_every_stored_row` | Its last activation waives one stream's samples. | Accepted. The refusal for a misread row is demanded as before, the waiver does not skip that comparison, and one more refusal is demanded. |
+| `every_route_in_the_openapi_document_answers` | The new route may answer 404. | Accepted. Only that route may, with the words for a stream that keeps no outcomes. The bank's test demands its 200. |
+| `tools/fuzz/fuzz.py` | It waives the samples of both streams. | Accepted. That check is new, and the judge's demands are the same. So the fuzzer does not test samples. |
+| the simulator's history | It finds a resend by its offset, and compares `repeat` and `body_differs`. | Accepted. A result must still have its event's id and offset. |
+| the simulator's check of checkpoints | It only counts the rows of outcomes. | Accepted. Other rows are compared as before, and without resends it demands that there are none. |
+| `with_resends` | It raised the limit on an event's rows. | That hid [two wrong answers](once-per-id.md#the-engines-own-rejections). The line has moved into its one test, whose runs are the same, and a new test has the drawn limits and verdicts. |
+
+With `a-repeat-runs-again` switched on by hand, 6 of the 8 tests of `once` failed. `an-old-handler-resets-a-column` and `a-release-names-a-later-sequence` each failed their test.
+| the engine's `placements.rs`, and `a_node_stops_at_a_key_that_another_shards_build_places_elsewhere` | They were deleted with the list of placed keys. | Their guard is gone, and two builds no longer answer together. But nothing was left to show that a receipt tells a row's slot by itself. `a_hotfix_on_every_node_of_a_killed_cluster_…` now also starts the moving build, on one event whose result and row are the same. Keys that are only read, and 4 or 16 shards, have no such case any more. |
+| the harness of `outages` | It takes `Disagrees` as well as `Changed`. | That was looser, since a hotfix that halts the ledger passed. Both tests of hotfixes now demand `Disagrees`. |
+| `a_hotfix_that_one_lane_refuses_…` | It is no longer an expected failure. | Stricter. |
+| both tests of `divergence/lost_disks.rs` | A changed rebuild must exit alone, where it had to halt. | Accepted, as the promise has changed. They demand the same words and answers, and now also that there is no `HALTED`. Code that changes within one file must still halt. |
+| `held_calls.rs` | Its event returns a short text. | Accepted. That keeps the size at which its slices end, and no assertion changed. |
+| `replaced_topics.rs`, `backpressure.rs` | They follow changed signatures. | No assertion changed. |
+| `an_older_ledger_refuses_…`, `a_version_is_activated_only_if_it_reads_every_stored_row` | They pass the new flags. | Stricter. Each also demands the refusal without its flag. |
+| the simulation | Receipts and parts may differ, and a node may exit alone. | Accepted. Each excuse needs a hotfix among the scenario's builds, which no older scenario has. The serial run uses the logic of the build whose receipt counted. |
+| the simulation's model | It knows repeats, and only counts the rows of stored outcomes. | Accepted. Without resends it demands no such row and no repeat, so older seeds are checked as before. |
 ## Starting tables, requests and the ledger's format, after cf65cf9
 
 A separate review of the diffs up to e3c8ad65. No test became weaker.
@@ -470,3 +508,18 @@ A separate review of the diffs up to e3c8ad65. No test became weaker.
 | `every_route_in_the_openapi_document_answers` | `/frames` gets a frame. | As strict: the other routes' bodies and the assertion are the same. |
 | `forgery.rs` | The forged checksum is seeded with the document's version. | As strict. Without the seed, a forged identity would fail its checksum, and its content would never be used. |
 | `older_ledger` in `divergence/upgrades.rs` | The forged identity says version 2. | As strict: that is what the old release wrote, and what its checksum covers. |
+
+## Proofs and zones
+
+A reader who had not written these changes checked them, by reading. A killed log server now comes back with [a proof](order-log-proofs.md), so a test that wants a founding must take its notes too.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `witnesses`, `log_server_changes`, `powered.py` | Their kills and restarts of log servers also delete the notes. | Accepted. That stages the same founding, and no demand or limit changed. The kills that stayed are followed by a restore or a wipe of a majority, or need no founding. |
+| `chaos`: `kill-log-majority`, `kill-logs-and-wipe-one`, `power-loss`, and going on without a server | The same. | Accepted. None of them now restarts a majority with proofs, which `cluster.py` and the cluster simulator do. |
+| the suite `log` | Its servers have no proofs unless a test asks. The seeded test runs both ways. | Accepted. Without proofs it draws the same faults as before. |
+| `cluster.py`: `kill-logs-wipe-one`, `-age-one` and `-corrupt-one` | None. | **They had become weaker,** as two servers now have proofs and nothing is founded. Three steps `reboot-logs-*` stage the founding again, and `run.sh` runs one. Their author is this reader. |
+| the cluster simulator's liveness | The operator helps after a doubt about a proof, and no longer after any start or full disk. Log servers restart once more at the end. | Accepted as stricter. Added lanes raise doubts too, but no run with `--liveness` adds any. A single doubt excuses every founding of a run, so that new check is loose. |
+| `a_disk_that_was_full_counts_again_while_another_server_is_dead` | It waits for two failed writes, in place of a stall. | Accepted. The stall was only its set-up, and the progress that it demands afterwards is the same. |
+| `a_clean_stop_leaves_no_note_in_tmpfs` | It was replaced by `the_machine_that_a_server_has_left_proves_no_backup_of_its_clean_stop`. | Accepted. That stages the fault which the file's absence stood for. |
+| the tests that zones touched | Only additions. | Accepted. |

@@ -8,9 +8,10 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use ledgerline_kafka::{BatchWriter, Client, Compression, OffsetOf, Partition, TopicPartition};
-use ledgerline_local::{Ports, Reaper, Server, Servers, Service, Size, find, port_is_free};
+use ledgerline_local::{
+    Ports, Reaper, Server, Servers, Service, Size, TempDir, find, port_is_free,
+};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 /// One broker, its controller, the S3 server, and two each for two nodes and three log servers.
@@ -147,6 +148,31 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
     fs::rename(elsewhere, controller).unwrap();
     assert_succeeds(folder.create());
     assert_eq!(folder.transfer("node-0-1", "c"), 700);
+}
+
+#[test]
+fn up_from_a_rebuilt_file_brings_back_a_cluster_that_has_lost_a_shard() {
+    let folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    let shape = "--shards 2 --replicas 1 --brokers 1 --from tables";
+    assert_succeeds(folder.local("up", &format!("{shape} --port-base {}", folder.ports.base())));
+    assert_eq!(folder.transfer("node-0-0", "a"), 900);
+    let other = folder.process("node-1-0");
+    let kill = || {
+        let address = folder.process("node-0-0")["http"].as_str().unwrap().to_owned();
+        folder.signal("node-0-0", "KILL");
+        while TcpStream::connect(&address).is_ok() {}
+    };
+    kill();
+    assert_succeeds(folder.local("up", ""));
+    assert_eq!(folder.process("node-1-0")["pid"], other["pid"]);
+
+    kill();
+    let script = r#"cp "$0" rebuilt && echo >>rebuilt && ./rebuilt local up --dir cluster"#;
+    let mut up = Command::new("sh");
+    assert_succeeds(
+        up.current_dir(&folder.root).args(["-c", script, LEDGERLINE]).output().unwrap(),
+    );
+    assert_eq!(folder.transfer("node-0-0", "b"), 800);
 }
 
 #[test]

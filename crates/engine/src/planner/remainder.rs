@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
-use ledgerline_protocol::{LaneId, RangeId};
+use ledgerline_protocol::{LaneId, RangeId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Setup;
@@ -75,13 +75,15 @@ impl Remainder {
     }
 
     /// Plans the next transactions, at least one and at most `most`, and leaves them in place.
-    /// With `defers_reads`, only reads of a single row get it.
+    /// With `defers_reads`, only reads of a single row get it. An event that `is_oversized` gets no row
+    /// but its id's outcome, which then stands for each of its keys.
     pub fn cut(
         &self,
         setup: &Setup,
         lenders: &[RangeId],
         mut most: usize,
         defers_reads: bool,
+        is_oversized: bool,
     ) -> Result<(Slice, Vec<Wanted>), Malformed> {
         let (mut cutting, mut stretches) = (Cutting::new(setup, lenders), Vec::new());
         let (mut declaration, mut parcel) = (Declaration::default(), Vec::new());
@@ -99,6 +101,10 @@ impl Remainder {
                 if matches!(transaction, Transaction::Read(_)) && defers_reads && keys.len() > 1 {
                     (transaction, keys) = (Transaction::DeferredRead, Vec::new());
                 }
+                if is_oversized {
+                    let outcome = keys.iter().find(|key| setup.application.is_outcome(key));
+                    keys = outcome.map_or(Vec::new(), |&key| vec![key; keys.len()]);
+                }
                 transaction.write(&mut transactions);
                 cutting.uses.put_count(keys.len());
                 keys.into_iter().try_for_each(|key| cutting.add(key))?;
@@ -106,7 +112,10 @@ impl Remainder {
                     || cutting.keys >= KEYS_PER_SLICE;
                 (count, most) = (count + 1, if is_full { 0 } else { most - 1 });
             }
-            let transactions = transactions.into();
+            // The slice runs a copy, which no later check would reach.
+            let copied = &lane.transactions[..lane.transactions.len() - reader.0.len()];
+            lane.transactions.slice_ref(copied).check_again();
+            let transactions = Spillable::from(transactions).open();
             stretches.extend((count > 0).then_some(Stretch { count, transactions, ..*lane }));
         }
         Ok((Slice { stretches, uses: cutting.uses.into() }, cutting.wanted))

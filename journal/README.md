@@ -23,6 +23,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## The engine
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.
+- [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.

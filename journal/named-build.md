@@ -56,13 +56,15 @@ Someone who had not written it rolled builds over three log servers and one to f
 accounts' counts and balances. Afterwards every key was sent again and had to get its first answer, each account's answers had to form one chain, and its row had to end that chain.
 
 The orders were: a replica of each shard first, a whole shard first, one replica for each shard, embedded, all killed and started mixed, and old nodes paused and woken. The builds agreed, differed on
-every event, or differed only on later ones. No answer changed, and nothing halted. Four things were wrong:
+every event, or differed only on later ones. No answer changed, and nothing halted. Six things were wrong:
 
 | what happened | cause | afterwards |
 | --- | --- | --- |
 | With one replica for each shard, or a whole shard first, events waited 7.0 to 7.3 s. | The last old node spent 3 s on its requests and 3 s on a checkpoint. Neither could end until it had been replaced. | It stops at once while the ledger awaits a rollout. The waits were 1.6 and 1.9 s. |
 | A node that disagreed in its replay held its requests for 5 s. | They waited for it to catch up, and it waited for them. | They get 503 as it stops. It still took 2 s to find its peers and disagree. |
 | After a rebuild, `local up` called a cluster up that answered nothing. | It gave the new file only to the shard that was down. | It restarts the other nodes too in that case. |
+| `layout apply` stalled the ledger, if a new shard's nodes ran another file. | Nothing compared their builds. | It refuses that layout. |
+| `status` said "Results flow" while no build ran in every shard. | It went by the nodes, which stay ready. | It says that they do not. |
 | An old build that exited told its operator to start "the earlier build". | A hotfix had taken the name, as it differed on nothing that it was shown. | The message asks for the build that answered last. |
 
 The last case is easy to reach. A clean stop takes a checkpoint, so a hotfix that is forced onto every shard may have nothing to be compared on, even after it has exited on other nodes.
@@ -70,3 +72,5 @@ Rolling the old build back under load then failed, since it disagreed with what 
 
 The machine had a load of 100 and more on 32 cores, so the times are rough. In the deployment files' order, four rollouts had longest waits of 0.50, 0.57, 0.77 and 1.30 s.
 With no deploy the longest was 0.23 s, and with restarts of one build 0.36 s. So the bound of a second still needs a quiet machine, and large tables, to be shown.
+
+One cause is known. Nodes that start again together keep the requests that they hold, so those wait for as long as that start takes. On a starved machine that was 7 s.

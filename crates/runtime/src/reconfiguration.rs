@@ -17,7 +17,7 @@ use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::Input;
 use ledgerline_mesh as mesh;
-use ledgerline_protocol::{Epoch, NodeId};
+use ledgerline_protocol::{Build, Epoch, NodeId};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::sync::watch;
@@ -162,7 +162,7 @@ impl Watch<'_> {
                     "cannot get ready for configuration {}: {error:#}",
                     next.configuration.number
                 );
-                self.note(next, Stage::Failing(format!("{error:#}")));
+                self.note(next, Stage::Failing(format!("{error:#}"))).await;
                 sleep(RETRY_INTERVAL).await;
             }
         }
@@ -185,7 +185,7 @@ impl Watch<'_> {
         }
         self.check_newcomers(next).await?;
         if self.identity.slots_of(self.name) == next.slots_of(self.name) {
-            self.note(next, Stage::Ready(None));
+            self.note(next, Stage::Ready(None)).await;
             return Ok(());
         }
         let followed = self.follow_checkpoints(next, id, newest).await;
@@ -234,7 +234,7 @@ impl Watch<'_> {
             never = self.tell_of_loading(next, &state_store) => match never {},
         };
         while let Some(epoch) = loaded {
-            self.note(next, Stage::Ready(Some(epoch)));
+            self.note(next, Stage::Ready(Some(epoch))).await;
             newest.wait_for(|&newest| newest > epoch).await?;
             loaded = self.preload(&state_store).await?;
         }
@@ -260,15 +260,18 @@ impl Watch<'_> {
         loop {
             let report = state_store.report();
             let bytes = report.tables.iter().map(|table| table.disk_bytes).sum();
-            self.note(next, if report.warming { Stage::Warming } else { Stage::Loading { bytes } });
+            self.note(next, if report.warming { Stage::Warming } else { Stage::Loading { bytes } })
+                .await;
             sleep(OPEN_POLL).await;
         }
     }
 
-    fn note(&self, next: &Identity, stage: Stage) {
+    async fn note(&self, next: &Identity, stage: Stage) {
+        let build = crate::poison::build().await.ok().map(|it| Build(it).to_string());
         self.gateway.note_preparation(Some(Preparation {
             configuration: next.configuration.number,
             stage,
+            build,
         }));
     }
 

@@ -8,6 +8,7 @@ mod layout;
 mod rows;
 mod samples;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -315,6 +316,9 @@ impl<'a> Reconfiguration<'a> {
         }
         progress(&format!("changing from {} to {}", describe(&self.running), describe(next)));
         self.prepare(next, &mut progress).await?;
+        if self.checkpoint_store.verdict(proposal.configuration()).await?.is_none() {
+            self.check_builds(next).await?;
+        }
         ensure!(
             self.checkpoint_store.decide(proposal.configuration(), Verdict::Approved).await?
                 == Verdict::Approved,
@@ -339,6 +343,27 @@ impl<'a> Reconfiguration<'a> {
             progress(&waits);
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Refuses a configuration in which no one build would run in every shard.
+    async fn check_builds(&self, next: &Identity) -> Result<()> {
+        let mut shards_of = BTreeMap::<String, BTreeSet<_>>::new();
+        for (name, status) in self.survey(next).await {
+            // A node that has gone since it was ready may return with any build.
+            let Some(build) = status.ok().and_then(|it| it.preparation?.build) else {
+                return Ok(());
+            };
+            shards_of
+                .entry(build)
+                .or_default()
+                .extend(next.configuration.id_of(&name).map(|it| it.shard));
+        }
+        ensure!(
+            shards_of.values().any(|shards| shards.len() == usize::from(next.layout.shards)),
+            "no one build would run in every shard, so events would wait. The ledger stays as it was. \
+             Start every node from the same file, and run this command again"
+        );
+        Ok(())
     }
 
     async fn has_approved_successor(&self, identity: &Identity) -> Result<bool> {

@@ -101,6 +101,8 @@ fn main() -> ExitCode {
     rollouts::a_build_that_disagrees_exits_alone_while_the_ledger_goes_on();
     rollouts::a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_to_go_on();
     rollouts::a_build_that_agrees_is_rolled_out_under_load_in_any_order();
+    rollouts::status_says_that_results_wait_while_no_build_runs_in_every_shard();
+    rollouts::a_layout_in_which_no_build_has_every_shard_is_refused();
     println!("test no deploy changes an answer ... ok");
     upgrades::a_build_that_stores_a_column_in_another_form_is_refused();
     upgrades::an_older_ledger_refuses_another_form_once_it_has_run();

@@ -144,3 +144,32 @@ pub fn a_hotfix_on_every_node_of_a_killed_cluster_leaves_the_earlier_build_free_
         assert_eq!([1, 2].map(|number| cluster.add(number)), [1, 2], "{name}");
     }
 }
+
+pub fn status_says_that_results_wait_while_no_build_runs_in_every_shard() {
+    let cluster = Cluster::start(2, 1);
+    assert_eq!(cluster.add(1), 1);
+    let _new = cluster.deploy(0, "agreeing-build");
+    wait_until("status says so", || {
+        let (Ok(text) | Err(text)) = cluster.ledger.run(&["status"]);
+        text.contains("Results do not flow: no build runs in every shard")
+    });
+}
+
+pub fn a_layout_in_which_no_build_has_every_shard_is_refused() {
+    let cluster = Cluster::start(1, 2);
+    assert_eq!(cluster.add(1), 1);
+    let _second = cluster.deploy(1, "agreeing-build");
+    cluster.wait_until_all_are_ready();
+    let file = cluster.path("ledgerline.toml");
+    let text = fs::read_to_string(&file).unwrap();
+    let (before, after) = text.rsplit_once("shard = 0").unwrap();
+    fs::write(file, format!("{before}shard = 1{after}")).unwrap();
+    let refusal = cluster.ledger.run(&["layout", "apply"]).unwrap_err();
+    assert!(refusal.contains("no one build would run in every shard"), "{refusal}");
+    assert_eq!(cluster.add(2), 2);
+
+    let _first = cluster.deploy(0, "agreeing-build");
+    cluster.wait_until_all_are_ready();
+    cluster.ledger.succeeds(&["layout", "apply"]);
+    assert_eq!(cluster.add(3), 3);
+}

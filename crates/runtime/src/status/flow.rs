@@ -59,6 +59,10 @@ impl Flow {
         if let Some(shard) = shard_where_all(&|_| false) {
             return Flow::Stopped(format!("shard {shard} has no ready node"));
         }
+        let awaits_rollout = |it: &Status| it.engine.as_ref().is_some_and(|it| it.awaits_rollout);
+        if shard_where_all(&awaits_rollout).is_some() {
+            return Flow::Stopped("no build runs in every shard".into());
+        }
         let holds_back = |it: &Status| it.engine.as_ref().is_some_and(|it| it.backpressure);
         if let Some(shard) = shard_where_all(&holds_back) {
             return Flow::Partial(format!(

@@ -137,6 +137,8 @@ pub struct Preparation {
     pub configuration: u32,
     /// How far it is.
     pub stage: Stage,
+    /// The node's build, unless it cannot read its own file.
+    pub build: Option<String>,
 }
 
 /// A step in getting ready for a configuration.

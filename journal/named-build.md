@@ -71,6 +71,9 @@ The last case is easy to reach. A clean stop takes a checkpoint, so a hotfix tha
 Rolling the old build back under load then failed, since it disagreed with what the hotfix had answered. Starting the hotfix again, stopping the clients and taking a checkpoint made the way back work.
 
 The machine had a load of 100 and more on 32 cores, so the times are rough. In the deployment files' order, four rollouts had longest waits of 0.50, 0.57, 0.77 and 1.30 s.
-With no deploy the longest was 0.23 s, and with restarts of one build 0.36 s. So the bound of a second still needs a quiet machine, and large tables, to be shown.
+With no deploy the longest was 0.23 s, and with restarts of one build 0.36 s.
+At a load of several hundred, rollouts waited up to 14.7 s, and restarts of one build up to 2.2 s.
+At a load of about 35, with clients that avoid a node until its replacement is ready, six rollouts had longest waits of 0.21 to 0.49 s. Between them, restarts of one build had at most 0.10 s, and no deploy 0.06 s.
+Large tables and results in Kafka were not timed.
 
 One cause is known. Nodes that start again together keep the requests that they hold, so those wait for as long as that start takes. On a starved machine that was 7 s.

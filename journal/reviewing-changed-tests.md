@@ -523,3 +523,24 @@ A reader who had not written these changes checked them, by reading. A killed lo
 | `a_disk_that_was_full_counts_again_while_another_server_is_dead` | It waits for two failed writes, in place of a stall. | Accepted. The stall was only its set-up, and the progress that it demands afterwards is the same. |
 | `a_clean_stop_leaves_no_note_in_tmpfs` | It was replaced by `the_machine_that_a_server_has_left_proves_no_backup_of_its_clean_stop`. | Accepted. That stages the fault which the file's absence stood for. |
 | the tests that zones touched | Only additions. | Accepted. |
+
+## Without tickets, and the last changes to the rigs
+
+A reader who had not written these changes checked them at b8f9bd55. Nothing was run.
+
+| test | change | verdict |
+| --- | --- | --- |
+| four tests of tickets, and their two planted bugs | Deleted with [the tickets](order-log-proofs.md#tickets-were-removed-again). | Accepted. Only a note in tmpfs now gives a copy its old id, and a reboot or an empty disk gives none. |
+| `a_clean_stop_outlasts_a_reboot_…`, `log_servers_restart_without_a_dead_node_…`, the cluster simulator's last restart | No reboot follows the clean stop. | Accepted, as that promise was withdrawn. The rounds and the demands are the same. |
+| `a_backup_of_a_clean_stop_begins_a_new_timeline_with_or_without_a_reboot` | It replaces the test of a reopened ticket. | Stricter: it also runs with a reboot. |
+| `the_machine_that_a_server_has_left_proves_no_backup_of_its_clean_stop` | Deleted. | **A guard was lost.** A clean stop now leaves a usable note, as a kill always did. If the server moves and its old folder is started on the old machine, that old disk votes under its old id, which it could not at cf65cf9. By reasoning, one such server is harmless, as Raft has removed that id. A majority that finds no newer voter goes on in the old timeline, and waits for no witness. The docs say to delete the notes, and no test stages it. |
+| the seeded test of the suite `log` | A clean stop draws two choices in place of three. | Accepted. Seeds with proofs draw other faults than before, from the same kinds less the register's outage. |
+| `reboot-logs-*`, and `lose_notes` | New. `powered.py` shares the function. | Accepted. The notes go after the kill and before the wipe, which would take the ledger's id. But both the Python and the Rust function spell the file's name themselves and ignore its absence, so a renamed file would quietly stop the staging. |
+| `each_id_runs_once_under_faults_…` | It raises `transaction_bytes` itself, in place of `with_resends`. | As strict, on the same seeds. Two new tests and `--resends` now keep small limits. |
+| `an_open_store_signs_with_a_renewed_key` | It runs on a rig that it shares with the test of a refused key. | As strict: the old key first, the new one within 120 s, and no other. It looks only at each call's last request, so a wrong one that a good one follows at once would pass. |
+| `tools/fuzz` | The simulators' model judges it. | Every limit, and every check of results, reads, exports and time, is still there. **It is less independent:** that model takes rows' stored sizes and tables' lifetimes from `ledgerline-api`, and a mistake in it now blinds three rigs. |
+| `--small-limits` | A new mode and test of the cluster simulator. | Stricter. It has its own dice, so other runs draw as before. `a-restore-crosses-configurations`, which seeds missed, has a direct test. |
+| messages' derived encodings | Readers by hand became `Message::check`. | No check that matters was lost: counts of lines, a post's records, counts within `i64`, decisions and trailing bytes are all still checked. |
+| `silent_strangers_hold_few_sockets_…` | It allows 24 open sockets for 8 seats. | Accepted, but loose. Without the bound all 100 would stay, but a bound of twice the seats would pass. |
+| `writes_each_record_once_…` | It goes on when the mishaps are over, or when all records are acknowledged. | Accepted. Each record is checked either way. A starved client may meet few of the mishaps, and stop its node only after the last record, and the test does not say so. |
+| `a_disk_that_was_full_counts_again_…` | It waits for two failed writes, in place of a stall. | Accepted, as above. |

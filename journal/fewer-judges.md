@@ -27,3 +27,6 @@ With real limits, no seed reached a slice, a spill, a flush or backpressure in t
 
 The first 24 seeds flushed only 3 generations, so a smaller share of memory was added to the draw. Then 100 seeds ran 14,289 epochs in slices and 9,386 without a plan,
 spilled 23,257 pieces, flushed 114 generations, and held events back 7,767 times for a checkpoint and 169 times for the publisher. They found no bug.
+
+After other changes had redrawn the seeds, seed 47 failed with "epochs keep running with no traffic". The check was wrong for this mode. It allows 12 s for queued requests to drain,
+and a node with 1,000 bytes for unsaved state runs about six epochs a second. That run came to rest after 17.5 s. In this mode the 12 s now begin with the last epoch that has events.

@@ -166,15 +166,18 @@ async fn expect_halt() {
 }
 
 /// Requests that were sent again may still be queued, and a checkpoint may still be due. After that
-/// no more epochs may begin.
+/// no more epochs may begin. Under small limits the queue drains slowly, so the patience begins with
+/// its last event. An event that ran again would fail the other checks.
 async fn expect_rest() {
     let newest = || world(|world| world.witness.newest_epoch());
-    for _ in 0..8 {
-        let before = newest();
+    let (with_events, mut waits) = (|| world(|world| world.witness.epochs_with_events()), 0);
+    while waits < 8 {
+        let (before, events_before) = (newest(), with_events());
         sleep(REST).await;
         if newest() == before {
             return;
         }
+        waits = if with_events() > events_before { 0 } else { waits + 1 };
     }
     world(|world| world.fail(Promise::Conduct, "epochs keep running with no traffic".into()));
 }

@@ -57,7 +57,8 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("not taking results fast enough", "backpressure for the publisher"),
 ];
 /// What an epoch's line says unless it took a rare path, and the name that this is counted under.
-const USUAL_EPOCH: [(&str, &str); 3] = [
+const USUAL_EPOCH: [(&str, &str); 4] = [
+    (", events: 0,", "epochs with events"),
     ("later_slices: 0,", "epochs in slices"),
     ("unplanned: false", "epochs without a plan"),
     ("held_back: 0ns", "backpressure for a checkpoint"),
@@ -116,6 +117,11 @@ impl Witness {
 
     pub fn add(&self, coverage: &Coverage) {
         self.seen().coverage.add(coverage);
+    }
+
+    /// How often a node has done an epoch with events. It is 0 unless it studies epochs.
+    pub fn epochs_with_events(&self) -> u64 {
+        self.seen().coverage.0.get("epochs with events").copied().unwrap_or(0)
     }
 
     pub fn has_noted(&self, what: &str) -> bool {

@@ -301,11 +301,12 @@ fn without_kafka_a_copy_holds_every_acknowledged_event_unless_a_flag_names_the_r
     assert!(entries(&["--last-checkpoint"]).unwrap_err().contains("--accept-missing-events"));
     assert!(entries(&["--accept-missing-events"]).unwrap() < 100);
     find(&ledger.log_servers[0]).unwrap().kill();
+    ledgerline_local::lose_notes(&dir.join("log"), "log");
     assert!(entries(&[]).unwrap_err().contains("Start the log servers"));
 
     let lifetime = ledgerline_local::Lifetime::TiedTo(ledger.kafka.reaper());
     ledgerline_local::bring_up(&ledger.log_servers, lifetime, PATIENCE).unwrap();
-    // The log server has restarted, and only Kafka may know that its disk is old.
+    // The log server's machine has rebooted, and only Kafka may know that its disk is old.
     assert!(entries(&[]).unwrap_err().contains("with --accept-missing-results"));
     assert_eq!(entries(&["--accept-missing-results"]), Ok(100));
     // The copy has no Kafka, and is never started.

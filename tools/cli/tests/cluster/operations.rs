@@ -72,8 +72,11 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let event = r#"{"id":"t","time":0,"from":1,"to":2,"amount":1,"currency":"USD"}"#;
     eventually("a key is hot", || {
         ledger.nodes[0].post("/v1/streams/transfers/batch", &[event; 500].join("\n"));
-        metrics().contains(r#"{table="wallets",key="1"}"#)
+        let status = ledger.nodes[0].request("GET", "/v1/status", "").unwrap().1;
+        status.contains(r#""table":"wallets","key":"1""#)
+            && metrics().contains(r#"ledgerline_hot_key_share{table="wallets",rank="#)
     });
+    assert!(!metrics().contains("key=\""), "a metric shows a key");
     let of_log_server = ledger.log_servers[0].request("GET", "/metrics", "").unwrap().1;
     let (metrics, texts) = (metrics() + &of_log_server, [ALERTS, GUIDE].concat());
     let words = texts.split(|c: char| !c.is_ascii_lowercase() && c != '_');

@@ -276,7 +276,9 @@ impl Sequencer {
             return None;
         }
         if epoch <= context.begun {
-            return (epoch <= context.window_end()).then_some(context.now);
+            // A replica this far behind publishes late. It falls silent, so that a sibling steps in.
+            let last = context.done.plus(2 * context.settings().epochs_in_flight);
+            return (epoch <= last.min(context.window_end())).then_some(context.now);
         }
         if epoch > context.done.plus(context.settings().epochs_in_flight) {
             return None;

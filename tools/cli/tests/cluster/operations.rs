@@ -1,5 +1,6 @@
 //! What operators and their tools see of a cluster that stalls, and recovers.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use ledgerline_local::{TestLedger, find};
@@ -80,7 +81,8 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let of_log_server = ledger.log_servers[0].request("GET", "/metrics", "").unwrap().1;
     let (metrics, texts) = (metrics() + &of_log_server, [ALERTS, GUIDE].concat());
     let words = texts.split(|c: char| !c.is_ascii_lowercase() && c != '_');
-    for name in words.filter(|word| word.starts_with("ledgerline_") && !word.ends_with('_')) {
-        assert!(metrics.contains(&format!("\n{name}")), "no node or log server exports {name}");
-    }
+    let names = words.filter(|word| word.starts_with("ledgerline_") && !word.ends_with('_'));
+    let missing = BTreeSet::from_iter(names.filter(|it| !metrics.contains(&format!("\n{it}"))));
+    // This ledger has no certificate. The suite `secured` looks for that metric.
+    assert_eq!(missing, ["ledgerline_certificate_expiry_timestamp_seconds"].into());
 }

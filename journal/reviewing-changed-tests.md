@@ -544,3 +544,26 @@ A reader who had not written these changes checked them at b8f9bd55. Nothing was
 | `silent_strangers_hold_few_sockets_…` | It allows 24 open sockets for 8 seats. | Accepted, but loose. Without the bound all 100 would stay, but a bound of twice the seats would pass. |
 | `writes_each_record_once_…` | It goes on when the mishaps are over, or when all records are acknowledged. | Accepted. Each record is checked either way. A starved client may meet few of the mishaps, and stop its node only after the last record, and the test does not say so. |
 | `a_disk_that_was_full_counts_again_…` | It waits for two failed writes, in place of a stall. | Accepted, as above. |
+
+## Rest under small limits, and `Spillable`
+
+A reader who had written neither change checked them. Nothing was run, and the trace of seed 47 was not seen, so its 17.5 s are [the author's figure](fewer-judges.md#small-limits-for-simulated-real-nodes).
+
+**`expect_rest` (13bfda3f) is accepted, but the drain now has no bound of its own.**
+
+| question | verdict |
+| --- | --- |
+| Was the check wrong for `--small-limits`? | Yes. `work_left` does not count a posted request whose client has given up, so new events may still be queued when the check begins. With 1,000 bytes for unsaved state, they wait for one checkpoint after another, as designed. A copy of a logged request adds no events, so it earns no time. |
+| Can it hide a fault? | Not a wrong result: the audit follows, and fails at an event that ran twice. Epochs without events still get 12 s. A drain that is needlessly slow would now pass. |
+| Are the other modes as strict? | Exactly. They never count epochs with events, so they wait eight times for 1.5 s, and draw the same dice. |
+| Can the loop run for ever? | Only if events run again without end, and that run still fails. With Kafka, the second result fails it when it is published. Without Kafka, only the audit would see that result, and it is never reached. The limit of 300 CPU-seconds then kills the run, which is reported as a broken `Agreement`. So the comment's "would fail the other checks" holds only in part. |
+
+A bound would cure both gaps: no node may run more events during the wait than there are posted events without a known result, and each must come within a set time.
+
+**`Spillable` (2272542a) leaves no read unchecked, but one check comes earlier than it did.** Every check of its parent has a successor.
+The one in `Exchange::collect` moved to all six callers. Planning, forwarding and the copy for a later slice gained a check after the read.
+
+`sequencer/answer.rs` used to check each body of outcomes just before reading it, and all of them at the end. It now checks all at the start and at the end.
+Lasting damage still gives no wrong answer. But a later body may be read from the disk again long after its first check. If damage in that time breaks its framing,
+`answer` returns `Malformed` before the last check, and the node reports a divergence in place of its bad disk. A misread that does not recur also has more time to pass unseen.
+The parent had both gaps, for the time that one body takes. `*body = Reader(next)` should call `next.check_again()` first. That is not done yet.

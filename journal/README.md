@@ -152,6 +152,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 Each file says how one bug showed, its cause, the fix, what that costs, and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
 [Three comparisons](cost-of-the-fixes.md) measure what the fixes cost together. [A fresh review](reviewing-the-fixes.md) read them again, and [a second](reviewing-the-last-fixes.md) read the last ones.
+[Another](cost-of-the-seams.md) times posted events before and after the outcome frame, the second digest and the log servers' notes.
 
 ### In Kafka, and in our use of it
 

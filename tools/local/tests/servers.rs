@@ -238,9 +238,10 @@ fn of_racing_conditional_creates_in_s3_one_wins() {
 }
 
 #[test]
-fn a_panicking_test_leaves_no_process_and_no_folder() {
+fn a_panicking_test_leaves_its_logs_and_no_process_or_data() {
     let cluster = TestCluster::s3();
     let (process, dir) = (cluster.s3_process(), cluster.dir().to_owned());
+    std::fs::write(dir.join("s3/data/object"), "rows").unwrap();
     process.pause();
     let test = std::thread::spawn(move || {
         let _cluster = cluster;
@@ -248,7 +249,9 @@ fn a_panicking_test_leaves_no_process_and_no_folder() {
     });
     assert!(test.join().is_err());
     assert!(!process.is_alive());
-    assert!(!dir.exists());
+    assert!(dir.join("s3/output.log").exists());
+    assert!(!dir.join("s3/data").exists());
+    std::fs::remove_dir_all(dir).unwrap();
 }
 
 #[test]

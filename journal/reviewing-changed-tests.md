@@ -567,3 +567,29 @@ The one in `Exchange::collect` moved to all six callers. Planning, forwarding an
 Lasting damage still gives no wrong answer. But a later body may be read from the disk again long after its first check. If damage in that time breaks its framing,
 `answer` returns `Malformed` before the last check, and the node reports a divergence in place of its bad disk. A misread that does not recur also has more time to pass unseen.
 The parent had both gaps, for the time that one body takes. `*body = Reader(next)` should call `next.check_again()` first. That is not done yet.
+
+## Two cluster tests, and the replica that gives up its lanes
+
+A reader who had written none of these changes checked them at 60124e24. Nothing was run, so the timings in [the bug's entry](bug-lagging-replica-keeps-its-lanes.md) are its author's.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `without_kafka_a_copy_holds_every_acknowledged_event_…` (6cd9b183) | The killed log server loses its notes too. | Outdated, and as strict. With a proof the lane does not resume, so the refusal was no longer staged. Every demand is the same, and the test fails if the notes stay. It does not show that an export after a plain kill needs no flag. |
+| `a_stall_shows_as_lag_…`, the hot key (6cd9b183) | It looks for the key in `/v1/status`, and for a rank in the metric. | Outdated, as the changelog and the guide say that the label is gone. As strict, and it now also forbids a `key` label. |
+| the same test, the documented metrics (d333b9ec) | Exactly the certificates' metric must be missing. | Outdated, and as strict. That metric has one series for each certificate, and this ledger has none. Any other missing name still fails, and `secured` demands this one. |
+
+**fc47778e is accepted: no stall was found.** The new limit is never below two epochs after the last done one. That is the smallest window that the engine allows, and the simulator draws it already.
+Finishing an epoch waits for no later batch, and each finished epoch makes the lanes look again, so the limit needs no timer.
+
+| case | verdict |
+| --- | --- |
+| One replica for a shard | It always supplies the batch that its own next epoch needs. If it is slow, it holds the others back sooner than it did. |
+| Both replicas lag | Neither may append for a while, but each has that lane's batches up to the head. The leader goes on when it is back within the limit, or its sibling steps in once it is within `epochs_in_flight`. |
+| The sibling that should step in | The limit never hides a due batch from it. It watches only while the next batch is at most `epochs_in_flight` + 1 ahead, which is within twice that, even for 1. |
+| A replay after a restart | Reading still goes by the window, and receipts are appended whoever leads. The shortest lane is filled step by step as epochs are done. |
+| The end of a configuration | That check comes first and is unchanged. The last epoch needs only batches up to itself. |
+| A change of build | Claims and receipts do not pass through this limit. A leader whose sibling only shadows is like a single replica. |
+| Different `epochs_in_flight` | Each node compares with its own progress, so the argument holds for each. A node with 1 falls silent only 2 epochs behind, though others may begin 16 ahead. It may then lose its lanes, or set the pace. |
+
+Three things are left open. At `epochs_in_flight = 16` the limit equals the window of 32, so the change does nothing there, and the late result can recur.
+Only a seed of the quarter-second test guards the rule, and a redrawing of seeds could lose that. And throughput with a slow replica under overload has not been timed.

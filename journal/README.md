@@ -209,7 +209,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [Starting over from a halted ledger gave up events that the order log still held](bug-halted-log-is-not-replayed.md)
 - [A balance that raced a cancel ruined the ledger](bug-impossible-layout-approved.md)
 - [A lane of five copies committed on two disks](bug-lane-commits-on-two-of-five.md)
-- [lagging-replica-keeps-its-lanes](bug-lagging-replica-keeps-its-lanes.md): a replica that was cut off from its peers went on leading, and results waited for it.
+- [A replica that lagged kept its lanes](bug-lagging-replica-keeps-its-lanes.md)
 - [A lane that was founded twice never resumed](bug-lane-created-twice.md)
 - [A lane waited for a node that was running](bug-lane-waits-for-a-running-node.md)
 - [Lanes were added on log servers that were being removed](bug-lanes-on-leaving-servers.md)

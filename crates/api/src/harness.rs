@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::captured::Captured;
 use crate::erased::{
     Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, StreamId, TableSchema, table_of,
 };
-use crate::{Application, Record, Table, columns, panics};
+use crate::{Application, Change, Emitted, Output, Record, Table, columns, panics};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
@@ -28,6 +29,7 @@ pub struct Harness {
     time: LedgerTime,
     declaration: Declaration,
     effects: Effects,
+    captured: Captured,
 }
 
 /// All that replicas must agree on about one event.
@@ -36,6 +38,7 @@ struct Run {
     keys: Vec<(Vec<u8>, bool)>,
     packed: Vec<u8>,
     outcome: String,
+    emitted: Vec<u8>,
     /// Each changed row, by its index in `keys`.
     writes: Vec<(usize, Option<Vec<u8>>)>,
 }
@@ -52,6 +55,8 @@ impl Run {
             "were packed into different bytes by their codec".into()
         } else if self.writes != other.writes {
             "wrote different rows".into()
+        } else if self.emitted != other.emitted {
+            "emitted different records".into()
         } else {
             return None;
         })
@@ -61,15 +66,23 @@ impl Run {
 impl Harness {
     /// A ledger with empty tables.
     pub fn new(application: Application) -> Self {
-        let (rows, deadlines, declaration, effects) = Default::default();
-        Self { application, rows, deadlines, time: LedgerTime::START, declaration, effects }
+        let (rows, deadlines, declaration, effects, captured) = Default::default();
+        Self {
+            application,
+            rows,
+            deadlines,
+            time: LedgerTime::START,
+            declaration,
+            effects,
+            captured,
+        }
     }
 
     /// Lets time pass, so that rows [expire](Table::expires_after). Nothing else moves it.
     pub fn pass_time(&mut self, span: Duration) {
         self.time = self.time.plus(span);
         for (key, _) in self.deadlines.extract_if(.., |_, deadline| *deadline <= self.time) {
-            self.rows.remove(&key);
+            self.captured.note_write(&key, self.rows.remove(&key).as_ref(), None);
         }
     }
 
@@ -98,8 +111,28 @@ impl Harness {
         if let Some(id) = run.id {
             result["id"] = id.into();
         }
-        run.writes.into_iter().for_each(|(index, row)| self.write(run.keys[index].0.clone(), row));
+        self.captured.note_emitted(&run.emitted);
+        for (index, row) in run.writes {
+            let key = &run.keys[index].0;
+            self.captured.note_write(key, self.rows.get(key), row.as_ref());
+            self.write(key.clone(), row);
+        }
         result
+    }
+
+    /// The records that events have emitted to an output since the last call, in order.
+    #[track_caller]
+    pub fn take_emitted<V>(&mut self, output: Output<V>) -> Vec<Emitted> {
+        match self.application.outputs().iter().position(|it| it.name == output.name) {
+            Some(index) => self.captured.take_emitted(index),
+            None => panic!("the application has no output {}", output.name),
+        }
+    }
+
+    /// What a table's change feed would have shown since the last call, in order.
+    #[track_caller]
+    pub fn take_changes<K: Record, R: Record>(&mut self, table: Table<K, R>) -> Vec<Change<K, R>> {
+        self.captured.take_changes(schema(&self.application, table.name))
     }
 
     /// The first result of an id, if a stream that runs each id
@@ -132,8 +165,15 @@ impl Harness {
             effects.outcome()
         });
         let (id, packed) = (declaration.id().map(String::from), declaration.packed().to_vec());
-        let outcome = outcome.read().expect("it was just written").members();
-        Run { id, keys, packed, outcome, writes }
+        let outcome = outcome.read().expect("it was just written");
+        Run {
+            id,
+            keys,
+            packed,
+            outcome: outcome.members(),
+            emitted: outcome.emitted.into(),
+            writes,
+        }
     }
 
     /// Reads a row.

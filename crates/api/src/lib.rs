@@ -47,6 +47,7 @@
 extern crate ledgerline_planted;
 
 mod application;
+mod captured;
 mod columns;
 pub mod erased;
 mod event;
@@ -54,6 +55,7 @@ mod harness;
 mod key_set;
 mod keys;
 mod outcome;
+mod output;
 mod overflow;
 mod panics;
 mod rejection;
@@ -62,9 +64,11 @@ mod table;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
+pub use captured::{Change, Emitted};
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;
+pub use output::Output;
 pub use rejection::Rejection;
 pub use table::{Placement, Record, Table};
 pub use transaction::Transaction;

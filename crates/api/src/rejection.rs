@@ -18,11 +18,12 @@ pub struct Rejection {
 impl Rejection {
     /// The record has no value, or its value is not an event of this stream.
     pub const MALFORMED: &'static str = "malformed";
-    /// The transaction read or wrote a key that the event did not declare for that use.
+    /// The transaction read or wrote a key that the event did not declare for that use, or emitted
+    /// to an output that the application lacks.
     pub const UNDECLARED_ACCESS: &'static str = "undeclared_access";
     /// The application panicked.
     pub const PANICKED: &'static str = "panicked";
-    /// The event, its id, a key, a row, all of its rows or the result is over its size limit.
+    /// The event, its id, a key, a row, all of its rows, what it emits or the result is over its limit.
     pub const TOO_LARGE: &'static str = "too_large";
     /// The event declared more than [`MAX_KEYS`](crate::erased::MAX_KEYS) distinct keys.
     pub const TOO_MANY_KEYS: &'static str = "too_many_keys";
@@ -40,8 +41,8 @@ impl Rejection {
         self
     }
 
-    /// Commits what the transaction wrote although the event is rejected, for instance to record
-    /// the attempt.
+    /// Commits what the transaction wrote and emitted although the event is rejected, for instance
+    /// to record the attempt.
     pub fn keeping_writes(mut self) -> Self {
         self.keeps_writes = true;
         self

@@ -3,11 +3,12 @@
 //! The declared rows are already in memory, and writes are buffered until the event has its result.
 //! So no method does I/O, and an abort has nothing to undo.
 
+use std::fmt::Display;
 use std::ops::Range;
 
-use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
+use crate::erased::{Emits, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
 use crate::key_set::KeySet;
-use crate::{Record, Rejection, Table, columns};
+use crate::{Output, Record, Rejection, Table, columns};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
 ///
@@ -69,6 +70,25 @@ impl<'a> Transaction<'a> {
         match self.find_writable(table, key) {
             Ok(index) => self.writes.changes[index] = Change::Deleted,
             Err(fault) => fault.note_in(self.fault),
+        }
+    }
+
+    /// Publishes a record if the transaction's writes take effect, and then exactly once. Records
+    /// with the same key keep the order of their transactions.
+    pub fn emit<V>(&mut self, output: Output<V>, key: impl Display, value: &V) {
+        self.emit_with_headers(output, key, value, &[]);
+    }
+
+    /// As [`emit`](Self::emit), with each header's name and value.
+    pub fn emit_with_headers<V>(
+        &mut self,
+        output: Output<V>,
+        key: impl Display,
+        value: &V,
+        headers: &[(&str, &[u8])],
+    ) {
+        if let Err(fault) = self.writes.emits.push(output, (key, value), headers) {
+            fault.note_in(self.fault);
         }
     }
 
@@ -198,6 +218,7 @@ fn undeclared(verb: &str, table: &str, key: &impl Record) -> Rejection {
 pub(crate) struct Writes {
     changes: Vec<Change>,
     bytes: Vec<u8>,
+    pub emits: Emits,
 }
 
 #[derive(Clone)]
@@ -212,6 +233,7 @@ impl Writes {
     pub fn clear(&mut self) {
         self.changes.clear();
         self.bytes.clear();
+        self.emits.clear();
     }
 
     /// A declared key's row as the transaction sees it, given the rows that it began with.

@@ -115,11 +115,12 @@ impl CheckpointStore {
             return reads.buffered(REQUESTS_AT_ONCE).try_concat().await;
         }
         let (url, stream, index) = (self.url(), partition.stream.0, partition.index);
-        let kind = match partition.output {
-            OutputKind::Results => "result",
-            OutputKind::Posted => "posted result",
+        let (kind, topic) = match partition.output {
+            OutputKind::Results => ("result", "stream"),
+            OutputKind::Posted => ("posted result", "stream"),
+            OutputKind::Emitted => ("record", "output"),
         };
-        let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
+        let what = format!("{kind} {count} of {topic} {stream}, partition {index}, in {url}");
         Err(corrupt.unwrap_or(CheckpointStoreError::Missing { what }))
     }
 

@@ -21,6 +21,7 @@ impl Config {
         let is_flat = self.checkpoints.more.iter().all(|location| location.more.is_empty());
         require(is_flat, "more", 0, || "list every location as [[checkpoints.more]]".into())?;
         self.tuning.check()?;
+        self.change_feed.check()?;
         self.check_order_log()?;
         self.find_zone_mistake()?;
         let Some(kafka) = &self.kafka else { return Ok(()) };

@@ -1,6 +1,7 @@
 //! `ledgerline.toml`: one file that describes a whole ledger, and is the same on every machine.
 
 mod budget;
+mod change_feed;
 mod check;
 mod file;
 pub mod identity;
@@ -13,6 +14,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 pub use budget::{Budget, ScaledDown};
+pub use change_feed::ChangeFeedConfig;
 use ledgerline_api::Application;
 pub use ledgerline_kafka::Mechanism;
 use ledgerline_kafka::{Client, Login, Security};
@@ -34,6 +36,9 @@ pub struct Config {
     pub checkpoints: CheckpointsConfig,
     /// Left out for an embedded ledger, and for a cluster that only takes posted events.
     pub kafka: Option<KafkaConfig>,
+    /// The tables whose changes are published.
+    #[serde(default, skip_serializing_if = "ChangeFeedConfig::is_default")]
+    pub change_feed: ChangeFeedConfig,
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
     pub order_log: OrderLogConfig,
@@ -191,6 +196,7 @@ impl Config {
         let shards = self.shards();
         let replicas = (self.nodes.len() / usize::from(shards)) as u8;
         let usual = Layout::new(application, shards, replicas, self.lanes());
+        let usual = self.change_feed.add_to(usual, application);
         let Tuning { events_per_executor, relay_above_shards, .. } = self.tuning;
         Layout {
             events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),

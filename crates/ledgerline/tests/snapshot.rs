@@ -34,6 +34,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
         order_log: Default::default(),
         log_servers: Vec::new(),
         kafka: None,
+        change_feed: Default::default(),
         security: Default::default(),
         tuning: Default::default(),
         nodes: nodes.collect(),

@@ -95,7 +95,10 @@ pub struct LaneState {
     /// How many events have been posted to each stream through this lane.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub posted: BTreeMap<StreamId, u64>,
-    /// Which of their requests' keys it remembers.
+    /// How many records those of its [outputs'](crate::outputs) partitions have that have any, sorted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub emitted: Vec<(Partition, u64)>,
+    /// Which of the posted requests' keys it remembers.
     #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
     pub keys: KeyWindow,
     /// The retired lanes whose results its sequencer publishes, and whose records it trims.
@@ -126,14 +129,16 @@ impl LaneState {
         self.replacements.iter().find(|it| it.topic == topic).map_or(0, |it| it.after + 1)
     }
 
-    /// How many results each of the lane's partitions has, those of posted events included.
+    /// How many results each of the lane's partitions has, those of posted events and outputs included.
     pub fn result_counts(&self) -> impl Iterator<Item = (Partition, u64)> + Clone {
         let sources = self.sources.iter().map(|source| (source.partition, source.results));
         let retired = self.retired.iter().map(|it| (it.lane, &it.posted));
         let posted = [(self.lane, &self.posted)].into_iter().chain(retired);
-        sources.chain(posted.flat_map(|(lane, counts)| {
-            counts.iter().map(move |(&stream, &count)| (Partition::posted(stream, lane), count))
-        }))
+        sources
+            .chain(posted.flat_map(|(lane, counts)| {
+                counts.iter().map(move |(&stream, &count)| (Partition::posted(stream, lane), count))
+            }))
+            .chain(self.emitted.iter().copied())
     }
 
     /// A partition's state, which is added if it is missing.

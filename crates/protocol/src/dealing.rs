@@ -44,6 +44,10 @@ impl Checkpoint {
             let sources = old.iter().flat_map(|it| &it.sources).filter(|it| is_its(it.partition));
             let mut sources: Vec<_> = sources.copied().collect();
             sources.sort_by_key(|source| source.partition);
+            let emitted = old.iter().flat_map(|it| &it.emitted).filter(|it| is_its(it.0));
+            let mut emitted: Vec<_> = emitted.copied().collect();
+            emitted.sort();
+            emitted.retain(|_| !planted!("a-deal-forgets-the-outputs-counts"));
             let decisions = old.iter().flat_map(|it| &it.decisions);
             let windows = old.iter().map(|it| (it, before.key_slots_of(it.lane)));
             self.lanes.push(LaneState {
@@ -57,6 +61,7 @@ impl Checkpoint {
                 decisions: decisions.filter(|it| is_its(it.partition())).cloned().collect(),
                 replacements: replacements_among(&old, is_its),
                 posted,
+                emitted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),
                 retired: Vec::new(),
             });
@@ -83,7 +88,8 @@ fn replacements_among(lanes: &[LaneState], is_its: impl Fn(Partition) -> bool) -
 impl Layout {
     /// This layout as the successor of `running`. It keeps the lanes that it has no use for as retired
     /// ones, and with the same number of lanes it leaves every partition where it is.
-    pub fn after(self, running: &Layout) -> Layout {
+    pub fn after(mut self, running: &Layout) -> Layout {
+        self.keep_outputs_of(running);
         let moved = if self.lanes == running.lanes { running.moved.clone() } else { Vec::new() };
         Layout { retired_lanes: running.lanes_ever().saturating_sub(self.lanes), moved, ..self }
     }

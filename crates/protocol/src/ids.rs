@@ -5,6 +5,8 @@ use std::fmt;
 use ledgerline_api::erased::StreamId;
 use serde::{Deserialize, Serialize};
 
+use crate::OutputId;
+
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
         $(#[$doc])*
@@ -77,7 +79,7 @@ impl fmt::Display for NodeId {
     }
 }
 
-/// Which of a stream's sequences of records a partition belongs to.
+/// Which kind of topic a partition belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum OutputKind {
     /// The results of the events from its source. Each partition is routed with the source's
@@ -85,6 +87,8 @@ pub enum OutputKind {
     Results,
     /// The answers to the events that were posted to it. Each partition belongs to one lane.
     Posted,
+    /// The records of an [output](crate::outputs), which belong to no stream. They are routed by key.
+    Emitted,
 }
 
 /// One partition of an output. One of [`OutputKind::Results`] also names the source partition that
@@ -92,9 +96,9 @@ pub enum OutputKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "StoredPartition", into = "StoredPartition")]
 pub struct Partition {
-    /// The stream.
+    /// The stream, or else the number of its [`OutputId`].
     pub stream: StreamId,
-    /// Which of the stream's outputs.
+    /// The kind of its topic.
     pub output: OutputKind,
     /// The partition's number in its topic.
     pub index: u32,
@@ -117,25 +121,34 @@ impl Partition {
         self.output == OutputKind::Posted
     }
 
+    /// Its output, unless it belongs to a stream.
+    pub fn output_id(self) -> Option<OutputId> {
+        (self.output == OutputKind::Emitted).then_some(OutputId(self.stream.0))
+    }
+
     /// Its output and its index as one number, which is how they are stored and signed.
     pub fn code(self) -> u32 {
         match self.output {
             OutputKind::Results => self.index,
             OutputKind::Posted => FIRST_POSTED_CODE + self.index,
+            OutputKind::Emitted => FIRST_EMITTED_CODE + self.index,
         }
     }
 
     /// The inverse of [`Partition::code`].
     pub fn from_code(stream: StreamId, code: u32) -> Partition {
-        match code.checked_sub(FIRST_POSTED_CODE) {
-            None => Partition::of_source(stream, code),
-            Some(index) => Partition { stream, output: OutputKind::Posted, index },
-        }
+        let (output, first) = match code {
+            ..FIRST_POSTED_CODE => (OutputKind::Results, 0),
+            FIRST_POSTED_CODE..FIRST_EMITTED_CODE => (OutputKind::Posted, FIRST_POSTED_CODE),
+            FIRST_EMITTED_CODE.. => (OutputKind::Emitted, FIRST_EMITTED_CODE),
+        };
+        Partition { stream, output, index: code - first }
     }
 }
 
 /// Kafka's partition numbers are below this.
 const FIRST_POSTED_CODE: u32 = 1 << 31;
+const FIRST_EMITTED_CODE: u32 = 3 << 30;
 
 #[derive(Serialize, Deserialize)]
 struct StoredPartition {

@@ -7,7 +7,8 @@ use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, ExecutorId, LaneId, Limits, NodeId, OutputKind, Partition, RangeId, RequestKey, ShardId,
+    Epoch, ExecutorId, LaneId, Limits, NodeId, OutputId, OutputKind, OutputTopic, Partition,
+    RangeId, RequestKey, ShardId,
 };
 
 /// A ledger with fewer shards than this has several executors on each. With so many, running an
@@ -31,6 +32,9 @@ pub struct Layout {
     /// How many more lanes earlier layouts had. They still exist, but get no batches.
     #[serde(default)]
     pub retired_lanes: u16,
+    /// Every output that the ledger has had, sorted by id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outputs: Vec<OutputTopic>,
     /// An epoch gets one executor for about this many events.
     pub events_per_executor: u32,
     /// With more shards than this, payloads for or from most of them go through relays.
@@ -50,6 +54,7 @@ impl Default for Layout {
             first_lanes: vec![0],
             moved: Vec::new(),
             retired_lanes: 0,
+            outputs: Vec::new(),
             events_per_executor: 1500,
             relay_above_shards: 48,
             limits: Limits::default(),
@@ -68,6 +73,7 @@ impl Layout {
             first as u16
         });
         Layout { shards, replicas, lanes, first_lanes: first_lanes.collect(), ..Layout::default() }
+            .with_outputs_of(application)
     }
 
     /// Every shard, in order.
@@ -102,7 +108,10 @@ impl Layout {
 
     /// Whether the layout has a lane for such a partition.
     pub fn knows(&self, partition: Partition) -> bool {
-        usize::from(partition.stream.0) < self.first_lanes.len()
+        match partition.output_id() {
+            Some(id) => self.output(id).is_some_and(|it| partition.index < it.partitions),
+            None => usize::from(partition.stream.0) < self.first_lanes.len(),
+        }
     }
 
     /// Whether its numbers are in range. A layout that was read must be, before it is used.
@@ -110,8 +119,12 @@ impl Layout {
         (1..=SLOTS).contains(&self.shards)
             && self.replicas > 0
             && (1..=SLOTS).contains(&self.lanes)
-            && self.moved.iter().all(|(it, lane)| !it.is_posted() && lane.0 < self.lanes)
+            && self
+                .moved
+                .iter()
+                .all(|(it, lane)| it.output == OutputKind::Results && lane.0 < self.lanes)
             && self.events_per_executor > 0
+            && self.has_sound_outputs()
     }
 
     /// The slots that a shard owns.
@@ -167,6 +180,9 @@ impl Layout {
         }
         let first = match partition.output {
             OutputKind::Posted => 0,
+            // Only lane 0 knows which epochs end in a checkpoint.
+            OutputKind::Emitted if partition.output_id() == Some(OutputId::MARKERS) => 0,
+            OutputKind::Emitted => partition.stream.0,
             OutputKind::Results => self.first_lanes[usize::from(partition.stream.0)],
         };
         LaneId(((u64::from(first) + u64::from(partition.index)) % u64::from(self.lanes)) as u16)

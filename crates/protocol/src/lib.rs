@@ -22,6 +22,7 @@ pub mod limits;
 pub mod mark;
 pub mod message;
 pub mod metadata;
+pub mod outputs;
 pub mod posted;
 pub mod receipt;
 pub mod replacement;
@@ -43,13 +44,14 @@ pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
 pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
 pub use metadata::Metadata;
+pub use outputs::{OutputId, OutputTopic};
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,
 };
 pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
-pub use results::Results;
+pub use results::{OutputRecord, Results};
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
 pub use spilled::Spillable;

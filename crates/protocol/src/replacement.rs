@@ -7,9 +7,9 @@
 use ledgerline_api::erased::StreamId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, OutputKind, Partition};
+use crate::{Mark, OutputId, OutputKind, Partition};
 
-/// One of a stream's three topics.
+/// One of a stream's three topics, or that of an output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StreamTopic {
@@ -19,13 +19,17 @@ pub enum StreamTopic {
     Results(StreamId),
     /// Where its posted events go.
     Posted(StreamId),
+    /// Where an output's records go.
+    Output(OutputId),
 }
 
 impl StreamTopic {
-    /// Its stream.
-    pub fn stream(self) -> StreamId {
-        let (Self::Source(stream) | Self::Results(stream) | Self::Posted(stream)) = self;
-        stream
+    /// Its stream, unless it is an output's.
+    pub fn stream(self) -> Option<StreamId> {
+        match self {
+            Self::Source(stream) | Self::Results(stream) | Self::Posted(stream) => Some(stream),
+            Self::Output(_) => None,
+        }
     }
 
     /// The topic that takes a partition's results.
@@ -33,6 +37,7 @@ impl StreamTopic {
         match partition.output {
             OutputKind::Posted => StreamTopic::Posted(partition.stream),
             OutputKind::Results => StreamTopic::Results(partition.stream),
+            OutputKind::Emitted => StreamTopic::Output(OutputId(partition.stream.0)),
         }
     }
 }

@@ -5,12 +5,71 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, Partition, Spillable};
+use crate::{Epoch, Metadata, Partition, Spillable};
 
 /// How a posted event's record, `{"event":TEXT,"result":{...}}`, begins.
 pub const EVENT: &[u8] = br#"{"event":"#;
 /// A string's quotes are escaped, so the first of these in a record is the record's own.
 pub const RESULT: &[u8] = br#","result":"#;
+
+/// One record of a partition that the ledger writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutputRecord<'a> {
+    /// Its key, unless that is null.
+    pub key: Option<&'a [u8]>,
+    /// Its value, unless that is null.
+    pub value: Option<&'a [u8]>,
+    /// As [`Metadata::raw_headers`]. [`OutputRecord::put_headers`] makes them.
+    pub raw_headers: &'a [u8],
+}
+
+impl<'a> OutputRecord<'a> {
+    /// Appends it to [`Results::records`]. Most records are a key and a value. For the others, an
+    /// empty value says that the real one and the headers follow.
+    #[inline]
+    pub fn write(self, out: &mut Vec<u8>) {
+        out.put_optional(self.key);
+        match self.value {
+            Some(value @ [_, ..]) if self.raw_headers.is_empty() => out.put_bytes(value),
+            value => {
+                out.put_bytes(&[]);
+                out.put_optional(value);
+                out.put_bytes(self.raw_headers);
+            }
+        }
+    }
+
+    /// The inverse of [`OutputRecord::write`].
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<OutputRecord<'a>, Malformed> {
+        let key = reader.optional()?;
+        Ok(match reader.bytes()? {
+            [] => OutputRecord { key, value: reader.optional()?, raw_headers: reader.bytes()? },
+            value => OutputRecord { key, value: Some(value), raw_headers: &[] },
+        })
+    }
+
+    /// Each header's name and value, in order.
+    pub fn headers(&self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
+        Metadata { raw_headers: self.raw_headers, ..Metadata::default() }.headers()
+    }
+
+    /// Appends headers as a Kafka record has them, or nothing if there are none.
+    pub fn put_headers<'h>(
+        headers: impl Iterator<Item = (&'h [u8], Option<&'h [u8]>)> + Clone,
+        out: &mut Vec<u8>,
+    ) {
+        // Kafka's numbers are zigzag-encoded, so 1 stands for null.
+        match headers.clone().count() {
+            0 => return,
+            count => out.put_count(count << 1),
+        }
+        for string in headers.flat_map(|(name, value)| [Some(name), value]) {
+            out.put_count(string.map_or(1, |it| it.len() << 1));
+            out.extend_from_slice(string.unwrap_or_default());
+        }
+    }
+}
 
 /// The results of one partition's events in one epoch, in input order, or a piece of them if they
 /// are large. Never empty.
@@ -24,7 +83,7 @@ pub struct Results {
     pub first: u64,
     /// How many results there are.
     pub count: u32,
-    /// Each result's key and value, as [`Results::iter`] reads them.
+    /// Each result, as an [`OutputRecord`].
     pub records: Spillable,
 }
 
@@ -57,9 +116,14 @@ impl Results {
 
     /// Each result's key, which is its event's id, and its JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
+        self.entries().map(|it| (it.key, it.value.unwrap_or_default()))
+    }
+
+    /// Each record, whole.
+    pub fn entries(&self) -> impl Iterator<Item = OutputRecord<'_>> {
         self.records.items(|records| {
             let mut reader = Reader(records);
-            std::iter::from_fn(move || Some((reader.optional().ok()?, reader.bytes().ok()?)))
+            std::iter::from_fn(move || OutputRecord::read(&mut reader).ok())
         })
     }
 

@@ -125,7 +125,7 @@ impl Publisher {
                 for results in results {
                     match results.partition.output {
                         OutputKind::Posted => self.lingering.push((results, leading)),
-                        OutputKind::Results => {
+                        OutputKind::Results | OutputKind::Emitted => {
                             self.outlet(results.partition).keep(results, leading, now)
                         }
                     }

@@ -492,8 +492,9 @@ impl Outlet {
                 bytes += whole_bytes;
                 continue;
             }
-            for (key, value) in results.iter().skip(first.saturating_sub(results.first) as usize) {
-                bytes += key.map_or(0, <[u8]>::len) + value.len() + RECORD_OVERHEAD_BYTES;
+            for it in results.entries().skip(first.saturating_sub(results.first) as usize) {
+                let [key, value] = [it.key, it.value].map(|it| it.map_or(0, <[u8]>::len));
+                bytes += key + value + it.raw_headers.len() + RECORD_OVERHEAD_BYTES;
                 if bytes > limit_bytes && batch.count > 0 {
                     return batch;
                 }

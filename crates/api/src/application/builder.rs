@@ -7,12 +7,13 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 
 use super::Application;
-use crate::erased::{Outcomes, StreamSchema, TableId, TableSchema};
+use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableId, TableSchema};
 use crate::event::Json;
-use crate::{Codec, Event, Record, Table, panics};
+use crate::{Codec, Event, Output, Record, Table, panics};
 
 /// The longest name of an application, table, column or stream.
 const MAX_NAME_BYTES: usize = 100;
+const MAX_OUTPUT_PARTITIONS: u32 = 4096;
 
 /// An application's definition is unusable. The message says what to change.
 #[derive(thiserror::Error)]
@@ -34,8 +35,9 @@ impl Application {
     /// result, so that old and new code never run the same events.
     pub fn builder(name: &str, version: u32) -> ApplicationBuilder {
         panics::thin_reports();
-        let (tables, streams) = Default::default();
-        let application = Self { name: name.to_owned(), version, tables, streams, earlier: None };
+        let (tables, streams, outputs) = Default::default();
+        let application =
+            Self { name: name.to_owned(), version, tables, streams, outputs, earlier: None };
         ApplicationBuilder { application, problem: None }
     }
 
@@ -106,6 +108,13 @@ impl ApplicationBuilder {
         self
     }
 
+    /// Adds an output, to which every stream may [emit](crate::Transaction::emit). It is a topic
+    /// with that many partitions.
+    pub fn output<V>(mut self, output: Output<V>, partitions: u32) -> Self {
+        self.application.outputs.push(OutputSchema { name: output.name, partitions });
+        self
+    }
+
     /// Runs each [`Event::id`] of a stream, which has been added, only once within `window`.
     ///
     /// A later event with that id has no effect, on whichever partition it comes, or over HTTP. It
@@ -133,8 +142,8 @@ impl ApplicationBuilder {
     /// Keeps the version before this one in the binary. A ledger of that version then goes on
     /// running it, until `version activate` switches to this one. New ledgers start with this one.
     ///
-    /// This version may change any logic, and add tables, streams and columns after the existing
-    /// ones. An added column needs `#[serde(default)]`. A handler that still uses the table with its
+    /// This version may change any logic, and add tables, streams, outputs and columns after the
+    /// existing ones. An added column needs `#[serde(default)]`. A handler that still uses the table with its
     /// earlier row type goes on working, and leaves that column as it is. Existing keys and columns
     /// must keep their types and their placement, though an enum may gain variants at its end.
     pub fn upgrades(mut self, earlier: Application) -> Self {
@@ -144,7 +153,8 @@ impl ApplicationBuilder {
 
     /// Checks the definition.
     pub fn build(self) -> Result<Application, BuildError> {
-        let Self { application, problem } = self;
+        let Self { mut application, problem } = self;
+        application.streams.iter_mut().for_each(|it| it.outputs.clone_from(&application.outputs));
         if let Some(problem) = problem.or_else(|| check(&application).err()) {
             return Err(BuildError { application: application.name, problem });
         }
@@ -166,12 +176,33 @@ fn check(application: &Application) -> Result<(), String> {
     if let Some(stream) = application.streams.iter().find(|stream| stream.partitions == 0) {
         return Err(format!("stream {} needs at least one partition", stream.name));
     }
+    check_outputs(application)?;
     let Some(earlier) = &application.earlier else { return Ok(()) };
     check_follows(application, earlier)
         .map_err(|problem| format!("to upgrade version {}, {problem}", earlier.version))
 }
 
-/// Tables and streams are stored by their numbers, so each must stay in its place.
+fn check_outputs(application: &Application) -> Result<(), String> {
+    check_names("output", application.outputs.iter().map(|output| output.name))?;
+    if application.outputs.len() > 256 {
+        return Err("an application has at most 256 outputs".into());
+    }
+    for OutputSchema { name, partitions } in &application.outputs {
+        if application.stream_named(name).is_some() {
+            return Err(format!(
+                "output {name} has the name of a stream, and each needs its own topic"
+            ));
+        }
+        if !(1..=MAX_OUTPUT_PARTITIONS).contains(partitions) {
+            return Err(format!(
+                "output {name} needs from 1 to {MAX_OUTPUT_PARTITIONS} partitions"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Tables, streams and outputs are stored by their numbers, so each must stay in its place.
 fn check_follows(later: &Application, earlier: &Application) -> Result<(), String> {
     if later.name != earlier.name || later.version <= earlier.version {
         return Err("it needs the same name and a higher version".into());
@@ -190,6 +221,12 @@ fn check_follows(later: &Application, earlier: &Application) -> Result<(), Strin
         kept.filter(|kept| kept.name == *name && kept.partitions == *partitions).ok_or(format!(
             "stream {name} must keep its place and its partitions; add streams only at the end"
         ))?;
+    }
+    if !later.outputs.starts_with(&earlier.outputs) {
+        return Err(
+            "each output must keep its place and its partitions; add outputs only at the end"
+                .into(),
+        );
     }
     Ok(())
 }

@@ -10,8 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::Table;
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Outcome, StreamId, StreamSchema, TableId,
-    TableSchema,
+    Declaration, Effects, EventPayload, Generator, Outcome, OutputSchema, StreamId, StreamSchema,
+    TableId, TableSchema,
 };
 
 /// Everything that the engine needs to run a ledger.
@@ -20,6 +20,7 @@ pub struct Application {
     version: u32,
     tables: Vec<TableSchema>,
     streams: Vec<StreamSchema>,
+    outputs: Vec<OutputSchema>,
     earlier: Option<Arc<Application>>,
 }
 
@@ -44,14 +45,17 @@ impl Application {
         self.earlier.as_deref()
     }
 
-    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes
-    /// and placements.
+    /// A hash of the name, the version, the streams, the outputs, and the tables with their columns,
+    /// lifetimes and placements.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
         }));
         let streams = Vec::from_iter(self.streams.iter().map(|it| (&it.name, it.partitions)));
         let definition = postcard::to_stdvec(&(&self.name, self.version, tables, streams));
+        let definition = definition.and_then(|bytes| {
+            self.outputs.iter().try_fold(bytes, |bytes, it| postcard::to_extend(it, bytes))
+        });
         xxh3_64(&definition.expect("names and numbers can be serialized"))
     }
 
@@ -74,6 +78,11 @@ impl Application {
     /// The streams, indexed by [`StreamId`].
     pub fn streams(&self) -> &[StreamSchema] {
         &self.streams
+    }
+
+    /// The outputs, in the order in which they were added.
+    pub fn outputs(&self) -> &[OutputSchema] {
+        &self.outputs
     }
 
     /// The table with this name.

@@ -3,6 +3,7 @@
 //! A stored key is `[table: u8][slot: u16, big-endian][the key's own bytes]`. The slot depends on
 //! the key's [`Placement`](crate::Placement) alone, and not on its table.
 
+mod emits;
 mod expiry;
 mod generated;
 mod once;
@@ -11,6 +12,8 @@ mod table;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::emits::Emits;
+pub use self::emits::{Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::once::Outcomes;

@@ -7,7 +7,8 @@ use std::fmt::Write;
 use std::marker::PhantomData;
 
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, OutputSchema,
+    TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
@@ -103,6 +104,8 @@ pub struct StreamSchema {
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
     pub(crate) outcomes: Option<Outcomes>,
+    /// Those of its application.
+    pub(crate) outputs: Vec<OutputSchema>,
     logic: Box<dyn Logic>,
 }
 
@@ -115,6 +118,7 @@ impl StreamSchema {
             catches_overflow: overflow::is_caught::<E>(),
             can_have_ids: event::can_have_id(E::id),
             outcomes: None,
+            outputs: Vec::new(),
             logic,
         }
     }
@@ -226,13 +230,18 @@ impl StreamSchema {
     ) {
         let (schema, mut fault) = ((tables, self.outcomes), None);
         let applied = panics::contain(|| self.logic.apply(schema, event, row, out, &mut fault));
+        out.writes.emits.resolve(&self.outputs, &mut fault);
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
+            outcome::write_rejected(&rejection, &mut out.outcome);
+            if planted!("an-abort-emits") && rejection.reason != Rejection::UNDECLARED_ACCESS {
+                out.writes.emits.attach_to(&mut out.outcome);
+            }
             if !rejection.keeps_writes {
                 out.writes.clear();
             }
-            outcome::write_rejected(&rejection, &mut out.outcome);
         }
+        out.writes.emits.attach_to(&mut out.outcome);
     }
 }
 

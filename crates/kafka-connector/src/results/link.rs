@@ -330,8 +330,8 @@ impl Link {
                 (EPOCH_HEADER, epoch.as_bytes()),
             ];
             let mut headers = if self.writer.is_empty() { &all[..] } else { &all[2..] };
-            for (key, value) in results {
-                self.writer.push(key, Some(value), std::mem::take(&mut headers));
+            for record in results {
+                self.writer.push(record.key, record.value, std::mem::take(&mut headers));
             }
         }
         let sequence = ProducerSequence {

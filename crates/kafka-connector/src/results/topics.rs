@@ -74,7 +74,7 @@ impl ResultsTopics {
     fn topic(&self, partition: Partition) -> &(Arc<str>, TopicId) {
         let topics = match partition.output {
             OutputKind::Results => &self.topics,
-            OutputKind::Posted => &self.posted,
+            OutputKind::Posted | OutputKind::Emitted => &self.posted,
         };
         &topics[usize::from(partition.stream.0)]
     }

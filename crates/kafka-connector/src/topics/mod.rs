@@ -29,7 +29,7 @@ use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_kafka::{
     Client, ErrorCode, Metadata, NewTopic, Settings, Topic, TopicId, TopicPartition,
 };
-use ledgerline_protocol::{LaneId, Layout, Partition, Position, StreamTopic};
+use ledgerline_protocol::{LaneId, Layout, OutputId, Partition, Position, StreamTopic};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -61,6 +61,7 @@ pub struct TopicNames {
     sources: Vec<String>,
     results: Vec<String>,
     posted: Vec<String>,
+    outputs: BTreeMap<OutputId, String>,
     group: String,
 }
 
@@ -73,6 +74,7 @@ impl TopicNames {
             results: sources.clone().map(|source| format!("{source}.results")).collect(),
             posted: sources.clone().map(|source| format!("{source}{POSTED}")).collect(),
             sources: sources.collect(),
+            outputs: BTreeMap::new(),
             group: format!("{prefix}{}.ledgerline", application.name()),
         }
     }
@@ -98,6 +100,7 @@ impl TopicNames {
             StreamTopic::Source(stream) => self.source(stream),
             StreamTopic::Results(stream) => self.results(stream),
             StreamTopic::Posted(stream) => self.posted(stream),
+            StreamTopic::Output(id) => &self.outputs[&id],
         }
     }
 
@@ -222,7 +225,9 @@ pub async fn prepare_version(
     let layout = Layout::new(application, 1, 1, running.layout.lanes).after(&running.layout);
     let starts =
         create_streams(&client, config, (application, &layout), known_streams, mark).await?;
-    for name in names.topics().filter(|it| usize::from(it.stream().0) >= known_streams) {
+    for name in
+        names.topics().filter(|it| it.stream().is_some_and(|it| usize::from(it.0) >= known_streams))
+    {
         let name = names.of(name);
         identity.topic_ids.insert(name.to_owned(), find(&client, name).await?.id.to_string());
     }

@@ -46,7 +46,11 @@ impl NewTopics {
         let former_ids = former_topic_ids(checkpoint_store, running).await?;
         let (mut replacements, mut strays) = (Vec::new(), Vec::new());
         for &topic in wanted {
-            let (name, role, stream) = (names.of(topic), Role::of(topic), topic.stream());
+            let (name, role, stream) = (
+                names.of(topic),
+                Role::of(topic),
+                topic.stream().context("an output has no stream")?,
+            );
             let recorded = recorded_id(&kafka, name)?;
             let partition = |index| match role {
                 Role::Posted => Partition::posted(stream, LaneId(index as u16)),

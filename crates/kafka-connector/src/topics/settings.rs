@@ -32,7 +32,7 @@ impl Role {
         match topic {
             StreamTopic::Source(_) => Role::Source,
             StreamTopic::Results(_) => Role::Results,
-            StreamTopic::Posted(_) => Role::Posted,
+            StreamTopic::Posted(_) | StreamTopic::Output(_) => Role::Posted,
         }
     }
 }

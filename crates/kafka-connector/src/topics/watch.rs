@@ -73,7 +73,7 @@ fn note_losses(
         let (since, views) = missing_since.entry(topic).or_insert((Instant::now(), 0));
         *views = views.saturating_add(1);
         if *views >= 4 && since.elapsed() >= MISSING_PATIENCE {
-            posted.extend(matches!(topic, StreamTopic::Posted(_)).then(|| topic.stream()));
+            posted.extend(topic.stream().filter(|_| matches!(topic, StreamTopic::Posted(_))));
             lost.insert(alert.subject.clone(), alert);
         }
     }

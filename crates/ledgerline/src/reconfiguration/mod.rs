@@ -90,7 +90,7 @@ pub async fn activate_version(
     let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
     let identity = Identity {
         fingerprint: next.fingerprint(),
-        layout: Layout { first_lanes, ..running.layout.clone() },
+        layout: Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next),
         configuration: Configuration { rows_compared, ..running.configuration.with_version(next) },
         ..running.clone()
     };

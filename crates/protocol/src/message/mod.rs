@@ -39,6 +39,8 @@ pub enum Step {
     Return,
     /// Executor to lane: the events' outcomes.
     Outcomes,
+    /// Lane to shard, after the lane's receipt: the batch's records for that shard's outputs.
+    Emit,
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
@@ -61,7 +63,7 @@ impl Name {
     /// The shard whose replicas send it.
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
+            Step::Declare | Step::Events | Step::Emit => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
             Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
             Step::Plan => ShardId(self.from),
@@ -73,7 +75,7 @@ impl Name {
         match self.step {
             Step::Outcomes => layout.sequencer_of(LaneId(self.to)),
             Step::Return => layout.owner_of_range(RangeId(self.to)),
-            Step::Declare | Step::Plan => ShardId(self.to),
+            Step::Declare | Step::Plan | Step::Emit => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
                 layout.shard_of(ExecutorId(self.to))
             }

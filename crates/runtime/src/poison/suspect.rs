@@ -140,7 +140,9 @@ impl fmt::Display for Suspect<'_> {
             CallKind::Apply => " applying",
         })?;
         match partition.output {
-            OutputKind::Posted => write!(f, " event {call} ({stream}, posted). ")?,
+            OutputKind::Posted | OutputKind::Emitted => {
+                write!(f, " event {call} ({stream}, posted). ")?
+            }
             OutputKind::Results => write!(
                 f,
                 " event {call} ({stream}, partition {}, offset {offset}). ",

@@ -169,6 +169,7 @@ fn first_config() -> Config {
         kafka: None,
         order_log: Default::default(),
         log_servers: Vec::new(),
+        change_feed: Default::default(),
         security: SecurityConfig::default(),
         tuning: Tuning::default(),
         nodes: vec![NodeConfig { name, shard: 0, zone: None, dir, mesh: None, http }],

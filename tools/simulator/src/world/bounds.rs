@@ -98,7 +98,7 @@ impl World<'_> {
                 let lent_bytes = slice_bytes * (5 + shards) / 4 + keys * (small_row_bytes + 3);
                 (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
             }
-            Step::Outcomes => (body.len(), slice_bytes + RESULT_BYTES, 1),
+            Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Plan | Step::Events | Step::Redirect => return Ok(()),
         };
         let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);

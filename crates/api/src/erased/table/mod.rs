@@ -236,7 +236,7 @@ impl TableSchema {
         Ok(key)
     }
 
-    fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
+    pub(crate) fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
         let key = match key {
             [table, _, _, key @ ..] if *table == self.id.0 => stored::read(key),
             _ => None,

@@ -242,6 +242,7 @@ impl Cluster {
             }),
             order_log: OrderLogConfig { lanes: Some(self.shape.lanes), ..Default::default() },
             log_servers: self.log_servers.iter().map(LogServer::config).collect(),
+            change_feed: Default::default(),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
             nodes: self.nodes.iter().map(Node::config).collect(),

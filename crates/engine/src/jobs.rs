@@ -7,6 +7,7 @@ use ledgerline_protocol::{Epoch, LaneId, Malformed};
 
 use crate::executor::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
+use crate::outputs::Merged;
 use crate::planner::Planned;
 use crate::sequencer::answer::Answers;
 use crate::sequencer::declare::{Declared, Split};
@@ -34,6 +35,7 @@ pub(crate) enum Product {
     /// Of the jobs that run an executor's tracks, only one has what they came to.
     Executed(Option<Executed>),
     Answers(LaneId, Answers),
+    Merged(Merged),
 }
 
 impl Finished {
@@ -46,6 +48,7 @@ impl Finished {
             Ok(Product::Scheduled) => "schedule",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
+            Ok(Product::Merged(_)) => "merge",
             Err(_) => "failed",
         }
     }

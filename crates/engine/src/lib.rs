@@ -11,6 +11,7 @@
 //! 4. An `executor` runs the event's group, and returns the rows.
 //! 5. The `sequencer` makes its result, which waits until the lane holds a receipt for it. The
 //!    `ledgerline-publisher` crate then writes it exactly once.
+//! 6. What it has emitted and changed goes to the shards that hold those `outputs`.
 //!
 //! `groups` follows one epoch through those roles, the `exchange` moves their payloads between
 //! shards, and `saving` hands the changed rows to a checkpoint. `builds` decides which executable
@@ -29,6 +30,7 @@ mod groups;
 mod guard;
 mod io;
 mod jobs;
+mod outputs;
 mod owner;
 mod part;
 mod planner;
@@ -47,6 +49,7 @@ pub use executor::schedule::MOST_TRACKS;
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
+pub use outputs::ExpiringRows;
 pub use owner::rows::{
     Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
     MOST_RESIDENT_SLOT_BYTES, ResidentTable, packed,

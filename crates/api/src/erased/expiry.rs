@@ -29,7 +29,13 @@ impl LedgerTime {
     /// Whether a stored row of an expiring table has expired by this time.
     #[inline]
     pub fn has_expired(self, stored: &[u8]) -> bool {
-        stored.last_chunk().is_none_or(|&deadline| u64::from_le_bytes(deadline) <= self.0)
+        LedgerTime::deadline_of(stored) <= self
+    }
+
+    /// When a stored row of an expiring table expires.
+    #[inline]
+    pub fn deadline_of(stored: &[u8]) -> LedgerTime {
+        LedgerTime(stored.last_chunk().map_or(0, |&deadline| u64::from_le_bytes(deadline)))
     }
 }
 

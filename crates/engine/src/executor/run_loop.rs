@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Setup;
 use crate::executor::worked::{NOT_LENT, Worked};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
+use crate::outputs::capture::Capture;
 use crate::owner::lending::{Lent, LoanReader};
 use crate::planner::plan::Use;
 use crate::transaction::{Transaction, put_read_outcome};
@@ -185,6 +186,7 @@ pub(crate) struct Runner {
     /// For each key of the next transaction, its row's number.
     pub declared: Vec<usize>,
     effects: Effects,
+    capture: Capture,
     /// The next event's rows were found to be over the limit, and were not borrowed.
     pub is_oversized: bool,
     /// What the reads that were answered have taken so far, in all slices of the epoch.
@@ -260,7 +262,7 @@ impl Runner {
         let most_declared = if planted!("a-size-depends-on-neighbours") { 0 } else { most_bytes };
         let is_oversized = self.is_oversized
             || self.rows.bytes() > most_bytes && self.declared_bytes() > most_declared;
-        let (application, Runner { declared, effects, rows, writes, .. }) =
+        let (application, Runner { declared, effects, capture, rows, writes, .. }) =
             (&setup.application, self);
         if usize::from(stream.0) >= application.streams().len() {
             return Err(Malformed("an event is of an unknown stream").into());
@@ -286,6 +288,7 @@ impl Runner {
             Some(Ruling::Reject) => application.reject(stream, event, POISON, &row, effects),
             None => application.reject(stream, event, ROWS_TOO_LARGE, &row, effects),
         }
+        capture.note(setup, effects, row);
         for (key, value) in effects.writes() {
             if rows.get(declared[key]) != value {
                 let seed = id.position << 1 | u64::from(value.is_some());
@@ -295,7 +298,7 @@ impl Runner {
             }
             rows.set(declared[key], value);
         }
-        outcomes.put_bytes(effects.outcome().0);
+        capture.put_outcome(effects.outcome().0, outcomes);
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ use crate::builds::Builds;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
 use crate::groups::Groups;
+use crate::outputs::{ExpiringRows, Outputs};
 use crate::owner::rows::Rows;
 use crate::owner::rows::packed::PackedRows;
 use crate::posted::gateway::Courier;
@@ -42,6 +43,8 @@ pub struct Replica {
     lanes: Vec<Lane>,
     gateway: Courier,
     groups: Groups,
+    /// `None` unless the shard holds a partition of an output.
+    outputs: Option<Outputs>,
     saving: Saving,
     cadence: Cadence,
     /// A client, or a node that is out of room, wants a checkpoint at or after this epoch.
@@ -97,6 +100,7 @@ impl Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect(),
             gateway: Courier::default(),
             groups: Groups::new(done),
+            outputs: None,
             cadence: Cadence::default(),
             saving: Saving::new(done),
             checkpoint_wanted: done,
@@ -117,8 +121,20 @@ impl Replica {
                 context,
             },
         };
+        replica.outputs = Outputs::new(checkpoint, &replica.shard);
         replica.review_build();
         replica
+    }
+
+    /// Gives a new replica its checkpoint's rows of any [tables](ExpiringRows::tables) whose expiries
+    /// it publishes.
+    #[must_use]
+    pub fn with_expiring(mut self, rows: ExpiringRows) -> Replica {
+        if let Some(outputs) = &mut self.outputs {
+            let forgets = planted!("a-restart-forgets-the-feeds-deadlines");
+            outputs.expiring = Some(if forgets { ExpiringRows::default() } else { rows });
+        }
+        self
     }
 
     /// Takes in something that happened.
@@ -195,6 +211,9 @@ impl Replica {
         self.lanes.iter().for_each(|lane| batches.declare(lane.id(), context));
         if let Some(epoch) = self.shard.exchange.next_news() {
             self.groups.handle_payloads(epoch, &mut self.shard)?;
+            self.outputs
+                .iter_mut()
+                .try_for_each(|it| it.handle_payloads(epoch, &mut self.shard))?;
             return Ok(true);
         }
         if self.close_epoch() {
@@ -232,6 +251,7 @@ impl Replica {
             let trace = Trace { epoch, begun: Some(context.now), ..Trace::default() };
             context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0, moved_at: context.now });
             self.groups.open(epoch, shard);
+            self.outputs.iter_mut().for_each(|outputs| outputs.open(epoch, shard));
         }
     }
 
@@ -246,6 +266,7 @@ impl Replica {
         let epoch = *oldest.key();
         if oldest.get().running_jobs > 0
             || !batches.is_done_with(epoch)
+            || self.outputs.as_ref().is_some_and(|outputs| !outputs.is_done_with(epoch))
             || !self.groups.close(epoch)
         {
             return false;
@@ -253,7 +274,10 @@ impl Replica {
         let mut trace = oldest.remove().trace;
         let time = trace.time;
         trace.held_back = std::mem::take(&mut self.held_back);
-        let (lanes, results) = batches.close(epoch);
+        let (mut lanes, mut results) = batches.close(epoch);
+        if let Some(outputs) = &mut self.outputs {
+            results.extend(outputs.close(epoch, &mut lanes, context.layout()));
+        }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);

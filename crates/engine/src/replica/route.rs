@@ -30,7 +30,12 @@ impl Replica {
                 let lane =
                     find(&mut self.lanes, lane).expect("only this sequencer's lanes are read");
                 lane.handle_records(records, at_end, &mut self.shard.batches, context)?;
-                self.shard.batches.release(lane.id(), &mut lane.receipts, context)?;
+                self.shard.batches.release(
+                    lane.id(),
+                    &mut lane.receipts,
+                    &mut self.shard.exchange,
+                    context,
+                )?;
                 self.answer_posts();
                 self.review_build();
             }
@@ -178,10 +183,15 @@ impl Replica {
                 let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
                 lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
                 shard.batches.handle_answers(epoch, lane.id(), answers, &mut shard.context);
-                shard.batches.release(lane.id(), &mut lane.receipts, &mut shard.context)?;
+                let Shard { batches, exchange, context, .. } = shard;
+                batches.release(lane.id(), &mut lane.receipts, exchange, context)?;
                 self.answer_posts();
                 self.review_build();
                 Ok(())
+            }
+            Product::Merged(merged) => {
+                let outputs = self.outputs.as_mut().expect("only a holder of outputs merges");
+                outputs.handle_merged(epoch, merged, shard)
             }
         }
     }

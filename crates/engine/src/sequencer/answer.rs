@@ -7,10 +7,14 @@ use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::source::Record;
-use ledgerline_protocol::{Digest, Epoch, LaneId, NodeId, Reply, Results, Spillable, Ticket};
+use ledgerline_protocol::{
+    Digest, Epoch, LaneId, NodeId, Payload, Reply, Results, Spillable, Ticket,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Setup;
+use crate::outputs::capture;
+use crate::outputs::parcels::Parcels;
 use crate::posted::lines::{Lines, Passage};
 use crate::sequencer::declare::{Declared, Envelope};
 
@@ -36,6 +40,8 @@ pub(crate) struct Answers {
     pub results: Vec<Results>,
     /// The answers to posted requests, in the order of their pieces.
     pub posted: Vec<Passage>,
+    /// What it owes to the shards that hold outputs.
+    pub parcels: Vec<Payload>,
     pub replies: BTreeMap<NodeId, Vec<Reply>>,
     pub rejections: BTreeMap<Vec<u8>, u32>,
 }
@@ -68,6 +74,7 @@ pub(crate) fn answer(
     let mut envelopes = Reader(&declared.envelopes);
     let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
     let (mut lines, publishes) = (Lines::new(&declared.pieces), setup.settings.publishes);
+    let mut parcels = Parcels::new(setup, (epoch, lane));
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
         let posted = partition.is_posted().then(|| posted_runs.next()).flatten();
@@ -82,6 +89,7 @@ pub(crate) fn answer(
             {
                 let envelope = Envelope::read(&mut envelopes)?;
                 let frame = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+                let (writes, frame) = capture::split(frame)?;
                 let outcome =
                     OutcomeFrame(frame).read().ok_or(Malformed("an outcome is damaged"))?;
                 if let Status::Rejected { reason } = outcome.status {
@@ -94,6 +102,9 @@ pub(crate) fn answer(
                 names = xxh3_64_with_seed(envelope.id.unwrap_or_default(), names);
                 if !outcome.emitted.is_empty() {
                     digest = xxh3_64_with_seed(outcome.emitted, digest);
+                }
+                if !(outcome.emitted.is_empty() && writes.is_empty()) {
+                    parcels.add(outcome.emitted, writes, position)?;
                 }
                 (position, count) = (position + 1, count + 1);
                 if let Some(events) = &mut events {
@@ -134,6 +145,7 @@ pub(crate) fn answer(
         answers.reply(ticket, setup.spill_if_huge(body));
     }
     opened.iter().flatten().for_each(|body| body.check_again());
+    answers.parcels = parcels.finish();
     let digest = Digest { values: digest, names: Some(names) };
     answers.digest = (declared.events() + declared.reads.len() > 0).then_some(digest);
     Ok(answers)

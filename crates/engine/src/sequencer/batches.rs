@@ -43,6 +43,7 @@ struct Cursors {
 struct Stay {
     /// Whether this replica appended the batch.
     ours: bool,
+    is_checkpoint: bool,
     /// For each run, how many results its partition had before it.
     first_results: Vec<u64>,
     state_after: LaneState,
@@ -83,6 +84,7 @@ impl Batches {
         self.cursors(batch.header.lane).waiting_bytes += batch.bytes;
         let stay = self.batches.entry((batch.header.epoch, batch.header.lane)).or_default();
         (stay.first_results, stay.state_after) = (first_results, state_after);
+        stay.is_checkpoint = batch.header.boundary.is_checkpoint();
         stay.stage = Stage::Waiting(batch);
     }
 
@@ -207,6 +209,7 @@ impl Batches {
         &mut self,
         lane: LaneId,
         receipts: &mut ReceiptBook,
+        exchange: &mut Exchange,
         context: &mut Context,
     ) -> Result<(), Stop> {
         let released =
@@ -217,9 +220,13 @@ impl Batches {
             && !context.is_beyond_configuration(epoch)
         {
             let covered = answers.digest.map(|digest| receipts.cover(epoch, digest, context));
+            if planted!("emits-leave-before-their-receipt") {
+                exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
+            }
             if covered.unwrap_or(Ok(true))? && epoch == released.next() {
                 *released = epoch;
                 context.trace(epoch).answered = Some(context.now);
+                exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
                 stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
@@ -231,6 +238,16 @@ impl Batches {
 
     pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {
         self.lanes.iter().map(|(&lane, cursors)| (lane, cursors.released))
+    }
+
+    /// Whether this replica appended a batch of an open epoch.
+    pub fn is_ours(&self, batch: (Epoch, LaneId)) -> bool {
+        self.batches[&batch].ours
+    }
+
+    /// Whether an open epoch ends in a checkpoint. Only lane 0's sequencer may ask.
+    pub fn ends_in_checkpoint(&self, epoch: Epoch) -> bool {
+        self.batches[&(epoch, LaneId(0))].is_checkpoint
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {
@@ -264,8 +281,13 @@ fn send(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> 
     for (node, replies) in answers.replies {
         context.reply(node, replies);
     }
-    if context.settings().publishes && !answers.results.is_empty() {
-        context.log(LogCommand::Publish { results: answers.results.clone(), leading });
-    }
+    publish(&answers.results, leading, context);
     answers.results
+}
+
+/// Hands one lane's records of one epoch to their topics.
+pub(crate) fn publish(results: &[Results], leading: bool, context: &mut Context) {
+    if context.settings().publishes && !results.is_empty() {
+        context.log(LogCommand::Publish { results: results.to_vec(), leading });
+    }
 }

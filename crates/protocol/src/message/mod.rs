@@ -41,6 +41,8 @@ pub enum Step {
     Outcomes,
     /// Lane to shard, after the lane's receipt: the batch's records for that shard's outputs.
     Emit,
+    /// That shard to lane 0's sequencer: how many changes each of its partitions got.
+    Count,
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
@@ -66,7 +68,7 @@ impl Name {
             Step::Declare | Step::Events | Step::Emit => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
             Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
-            Step::Plan => ShardId(self.from),
+            Step::Plan | Step::Count => ShardId(self.from),
         }
     }
 
@@ -75,7 +77,7 @@ impl Name {
         match self.step {
             Step::Outcomes => layout.sequencer_of(LaneId(self.to)),
             Step::Return => layout.owner_of_range(RangeId(self.to)),
-            Step::Declare | Step::Plan | Step::Emit => ShardId(self.to),
+            Step::Declare | Step::Plan | Step::Emit | Step::Count => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
                 layout.shard_of(ExecutorId(self.to))
             }

@@ -9,6 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
+mod expiring;
 mod placements;
 mod start;
 mod upgrade;

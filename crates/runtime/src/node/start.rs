@@ -18,7 +18,7 @@ use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
 use crate::checkpoint;
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
@@ -61,6 +61,8 @@ impl Node {
         let versions = (&self.application, application.version());
         placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
             .await?;
+        let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch);
+        let Some(expiring) = expiring.await? else { return Ok(None) };
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {
@@ -155,7 +157,8 @@ impl Node {
             checkpoint_store: checkpoint_store.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
+        let replica =
+            Replica::resume(setup, &checkpoint, keys, Duration::ZERO).with_expiring(expiring);
         Ok(Some((
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,

@@ -99,7 +99,7 @@ impl World<'_> {
                 (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
             }
             Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
-            Step::Plan | Step::Events | Step::Redirect => return Ok(()),
+            Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };
         let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);
         check!(is_bounded, Bounded, "{name} has {bytes} bytes");

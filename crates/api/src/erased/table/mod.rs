@@ -5,6 +5,7 @@
 
 mod export;
 mod narrower;
+mod show;
 mod upgrade;
 
 use std::any::{Any, TypeId};

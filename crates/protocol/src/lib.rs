@@ -49,7 +49,7 @@ pub use posted::{
 };
 pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
-pub use results::Results;
+pub use results::{OutputRecord, Results};
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
 pub use spilled::Spillable;

@@ -20,7 +20,7 @@ pub struct Metadata<'a> {
 
 impl<'a> Metadata<'a> {
     /// Each header's name and value, in order.
-    pub fn headers(&self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
+    pub fn headers(&self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone + use<'a> {
         // Kafka's lengths are zigzag-encoded, so an odd one is negative and stands for null.
         let string = |reader: &mut Reader<'a>| match reader.number::<usize>()? {
             bits if bits & 1 == 1 => Ok(None),
@@ -51,5 +51,20 @@ impl<'a> Metadata<'a> {
             raw_headers: headers.unwrap_or_default(),
             is_cut: headers.is_none(),
         })
+    }
+}
+
+/// Appends headers as a Kafka record has them, or nothing if there are none.
+pub fn write_headers<'a>(
+    headers: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone,
+    out: &mut Vec<u8>,
+) {
+    let count = headers.clone().count();
+    if count > 0 {
+        out.put_count(count << 1);
+    }
+    for string in headers.flat_map(|(name, value)| [Some(name), value]) {
+        out.put_count(string.map_or(1, |bytes| bytes.len() << 1));
+        out.extend_from_slice(string.unwrap_or_default());
     }
 }

@@ -12,6 +12,51 @@ pub const EVENT: &[u8] = br#"{"event":"#;
 /// A string's quotes are escaped, so the first of these in a record is the record's own.
 pub const RESULT: &[u8] = br#","result":"#;
 
+/// No key and an empty value. In place of a record, they announce one in the long form.
+const LONG_FORM: [u8; 2] = [0, 0];
+
+/// One record of an output partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutputRecord<'a> {
+    /// Its key, unless that is null.
+    pub key: Option<&'a [u8]>,
+    /// Its value, unless that is null.
+    pub value: Option<&'a [u8]>,
+    /// Its headers as a Kafka record has them, beginning with their count. Empty for none.
+    pub raw_headers: &'a [u8],
+}
+
+impl<'a> OutputRecord<'a> {
+    /// Appends it to [`Results::records`].
+    #[inline]
+    pub fn write(self, records: &mut Vec<u8>) {
+        match self.value {
+            Some(value) if !value.is_empty() && self.raw_headers.is_empty() => {
+                records.put_optional(self.key);
+                records.put_bytes(value);
+            }
+            value => {
+                records.extend_from_slice(&LONG_FORM);
+                records.put_optional(self.key);
+                records.put_optional(value);
+                records.put_bytes(self.raw_headers);
+            }
+        }
+    }
+
+    /// Undoes [`OutputRecord::write`].
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<OutputRecord<'a>, Malformed> {
+        let Some(rest) = reader.0.strip_prefix(&LONG_FORM) else {
+            let (key, value) = (reader.optional()?, Some(reader.bytes()?));
+            return Ok(OutputRecord { key, value, raw_headers: &[] });
+        };
+        reader.0 = rest;
+        let (key, value) = (reader.optional()?, reader.optional()?);
+        Ok(OutputRecord { key, value, raw_headers: reader.bytes()? })
+    }
+}
+
 /// The results of one partition's events in one epoch, in input order, or a piece of them if they
 /// are large. Never empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +69,7 @@ pub struct Results {
     pub first: u64,
     /// How many results there are.
     pub count: u32,
-    /// Each result's key and value, as [`Results::iter`] reads them.
+    /// Each [`OutputRecord`].
     pub records: Spillable,
 }
 
@@ -39,8 +84,7 @@ impl Results {
         let (mut count, mut records) = (0, Vec::new());
         for (key, value) in results {
             count += 1;
-            records.put_optional(key);
-            records.put_bytes(value);
+            OutputRecord { key, value: Some(value), raw_headers: &[] }.write(&mut records);
         }
         Results { partition, epoch, first, count, records: records.into() }
     }
@@ -57,9 +101,14 @@ impl Results {
 
     /// Each result's key, which is its event's id, and its JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
+        self.whole_records().map(|record| (record.key, record.value.unwrap_or_default()))
+    }
+
+    /// The records, with their headers.
+    pub fn whole_records(&self) -> impl Iterator<Item = OutputRecord<'_>> {
         self.records.items(|records| {
             let mut reader = Reader(records);
-            std::iter::from_fn(move || Some((reader.optional().ok()?, reader.bytes().ok()?)))
+            std::iter::from_fn(move || OutputRecord::read(&mut reader).ok())
         })
     }
 

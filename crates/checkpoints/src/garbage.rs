@@ -23,7 +23,7 @@ use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
 use super::pin::Pin;
-use super::{CheckpointStore, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result};
+use super::{CheckpointStore, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result, TAILS};
 
 /// How much the checkpoint store keeps.
 #[derive(Clone, Copy, Debug)]
@@ -97,7 +97,9 @@ impl CheckpointStore {
         }
         let (files, bytes) = (garbage.len(), garbage.iter().map(|file| file.bytes).sum());
         self.objects.delete(garbage.into_iter().map(|file| file.path).collect()).await?;
-        for folder in folders.iter().map(String::as_str).chain([MANIFESTS, PARTS, LAYERS, PINS]) {
+        for folder in
+            folders.iter().map(String::as_str).chain([MANIFESTS, PARTS, LAYERS, PINS, TAILS])
+        {
             self.objects.sweep(folder, survey.stale_before).await?;
         }
         Ok(Collected { oldest: survey.oldest, files, bytes })
@@ -159,16 +161,21 @@ impl CheckpointStore {
         slots: &Range<u16>,
         survey: &Survey,
     ) -> Result<()> {
-        let mut deleted = Vec::new();
+        let (mut deleted, mut moved) = (Vec::new(), Vec::new());
         for name in catalog.layers.iter().chain(&catalog.abandoned) {
-            if slots.contains(&name.slots.start)
-                && survey.is_superseded(name, catalog)
-                && (name.table.is_some()
-                    || !survey.remembers_keys_of(name) && self.has_released_results(name).await?)
+            if !slots.contains(&name.slots.start) || !survey.is_superseded(name, catalog) {
+                continue;
+            }
+            if name.table.is_some() {
+                deleted.push(name.clone());
+            } else if !survey.remembers_keys_of(name)
+                && let Some(segments) = self.results_to_move(name).await?
             {
+                moved.extend(segments);
                 deleted.push(name.clone());
             }
         }
+        self.move_to_tails(moved).await?;
         self.objects.delete(deleted.iter().map(LayerName::index_path).collect()).await?;
         catalog.layers.retain(|name| !deleted.contains(name));
         self.awaited.lock().retain(|part, _| catalog.layers.contains(part));

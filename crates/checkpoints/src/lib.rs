@@ -25,6 +25,7 @@
 //! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
 //! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
+//! tails/         each partition's last results, once their parts are gone
 //! poison/        verdicts on events that hang or crash the application
 //! answers/       how often an operator has let a replay change results
 //! placements/    which build is known to find the rows of tables that the application places
@@ -82,6 +83,7 @@ mod patrol;
 mod pin;
 mod placements;
 mod plan;
+mod released;
 mod results;
 mod row_file;
 mod rows;
@@ -132,6 +134,7 @@ pub use self::part::SortedPart;
 pub use self::patrol::Patrol;
 pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
+use self::released::Released;
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
@@ -156,6 +159,7 @@ const PINS: &str = "pins";
 const STAGED: &str = "staged";
 const CONFIGURATIONS: &str = "configurations";
 const RELEASED: &str = "released";
+const TAILS: &str = "tails";
 const POISON: &str = "poison";
 const BUILDS: &str = "builds";
 const MARKS: &str = "marks";
@@ -166,7 +170,7 @@ const GENESIS: &str = "genesis";
 pub struct CheckpointStore {
     objects: Objects,
     /// How many of each partition's results may be collected.
-    released: Arc<Mutex<BTreeMap<Partition, u64>>>,
+    released: Arc<Mutex<BTreeMap<Partition, Released>>>,
     /// For each part that is kept only for its results: the result count that must be released
     /// before the part can be deleted.
     awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,

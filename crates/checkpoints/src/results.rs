@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{Epoch, LaneState, OutputKind, Partition, Results, ShardId};
+use ledgerline_protocol::{Epoch, LaneState, OutputKind, Partition, Results};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -20,22 +20,22 @@ use super::layer::LayerName;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::part::PartRecord;
 use super::uploads::Uploads;
-use super::{CheckpointStore, CheckpointStoreError, PARTS, RELEASED, Result, document};
+use super::{CheckpointStore, CheckpointStoreError, PARTS, Result};
 
-const SEGMENT_BYTES: usize = 4 << 20;
+pub(super) const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
 /// How many later parts a publisher that catches up looks into for more results.
 const PARTS_AHEAD: usize = 32;
 
 /// Consecutive results of one partition.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ResultsSegment {
-    partition: Partition,
-    counts: Range<u64>,
-    path: String,
-    range: Range<u64>,
-    raw_bytes: usize,
-    checksum: u64,
+    pub partition: Partition,
+    pub counts: Range<u64>,
+    pub path: String,
+    pub range: Range<u64>,
+    pub raw_bytes: usize,
+    pub checksum: u64,
 }
 
 impl CheckpointStore {
@@ -64,6 +64,20 @@ impl CheckpointStore {
     /// As [`CheckpointStore::results_after`], with the earlier results that were read along with
     /// those.
     pub async fn results_around(
+        &self,
+        partition: Partition,
+        count: u64,
+        epoch: Option<Epoch>,
+    ) -> Result<Vec<Results>> {
+        match self.results_in_parts(partition, count, epoch).await {
+            Err(error) if error.is_damage() => {
+                self.tail_around(partition, count).await?.ok_or(error)
+            }
+            found => found,
+        }
+    }
+
+    async fn results_in_parts(
         &self,
         partition: Partition,
         count: u64,
@@ -133,65 +147,14 @@ impl CheckpointStore {
             .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await });
         let parts: Vec<_> = parts.buffered(REQUESTS_AT_ONCE).try_collect().await?;
         let mut segments: Vec<_> = parts.into_iter().flatten().flat_map(|it| it.results).collect();
-        segments.sort_by_key(|segment| Reverse(segment.counts.start));
+        segments.extend(self.tails().await?);
+        segments.sort_by_key(|segment| Reverse(segment.counts.end));
         for ResultsSegment { partition, counts, .. } in segments {
             if let Some(first) = oldest.get_mut(&partition).filter(|it| **it <= counts.end) {
                 *first = counts.start.min(*first);
             }
         }
         Ok(oldest)
-    }
-
-    /// Lets collections through this checkpoint store and its clones delete a partition's first
-    /// `count` results. Until then they are kept, however old they are.
-    pub fn release_results(&self, partition: Partition, count: u64) {
-        self.released.lock().insert(partition, count);
-    }
-
-    /// Shares how many results each sequencer has released. After a reconfiguration, one old part
-    /// can hold results that now belong to several sequencers, and only each of them knows which of
-    /// its own may be deleted. So every sequencer writes its counts, and a collector of such parts,
-    /// which `listens`, reads them.
-    pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
-        let own = Vec::from_iter(self.released.lock().clone());
-        self.objects.put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
-        if !listens {
-            return Ok(());
-        }
-        for object in self.objects.list(RELEASED).await? {
-            let theirs: Vec<(Partition, u64)> =
-                self.objects.find_whole(&object.path).await?.unwrap_or_default();
-            let mut released = self.released.lock();
-            for (partition, count) in theirs {
-                let known = released.entry(partition).or_default();
-                *known = count.max(*known);
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether all of a part's results have been released. Hundreds of parts may be waiting, and
-    /// each is checked after every checkpoint. So the count that a part waits for is cached, and
-    /// the part is read again only once that count has been released.
-    pub(super) async fn has_released_results(&self, part: &LayerName) -> Result<bool> {
-        let is_held = |&(partition, end): &(Partition, u64)| {
-            self.released.lock().get(&partition).is_none_or(|&count| count < end)
-        };
-        if self.awaited.lock().get(part).is_some_and(is_held) {
-            return Ok(false);
-        }
-        let record: Option<PartRecord> = match self.objects.find(&part.index_path()).await {
-            // Its results may be unpublished, and a backup can make them readable again.
-            Err(error) if error.is_damage() => {
-                tracing::warn!("{error}, or delete it to give up its results");
-                return Ok(false);
-            }
-            found => found?,
-        };
-        let segments = record.iter().flat_map(|it| &it.results);
-        let held = segments.map(|segment| (segment.partition, segment.counts.end)).find(is_held);
-        self.awaited.lock().extend(held.map(|held| (part.clone(), held)));
-        Ok(held.is_none())
     }
 
     /// Fails unless the results of a part's posted events are as they were written.
@@ -208,7 +171,7 @@ impl CheckpointStore {
         Ok(())
     }
 
-    async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
+    pub(super) async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
         let stored = self.objects.get_range(&segment.path, segment.range.clone()).await?;
         let objects = self.objects.clone();
         let decode = move || segment.decode(&stored).map_err(|e| objects.corrupt(&segment.path, e));
@@ -261,7 +224,7 @@ pub(super) fn write_results(
 }
 
 /// Moves one segment's worth of `rest` to the end of `file`, which has no path yet.
-fn take_segment(
+pub(super) fn take_segment(
     rest: &mut &[&Results],
     file: &mut Vec<u8>,
     encoded: &mut Vec<u8>,

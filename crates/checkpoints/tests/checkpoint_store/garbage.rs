@@ -145,6 +145,36 @@ fn results_stay_until_the_publisher_releases_them() {
 }
 
 #[test]
+fn a_partitions_last_results_outlive_their_parts_while_collectors_race() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    for _ in 0..60 {
+        ledger.run(1);
+        ledger.merge(SHARD);
+        let end = ledger.result_count();
+        std::thread::scope(|scope| {
+            for aged in [end, end.saturating_sub(17)] {
+                let collector = crate::ledger::open_folder(ledger.folder());
+                collector.release_results_before(PARTITION, aged.saturating_sub(150)..aged);
+                scope.spawn(move || wait(collector.collect_garbage(SHARD, PATIENT)).unwrap());
+            }
+            let first = end.saturating_sub(150);
+            let found = wait(ledger.checkpoint_store.results_from(PARTITION, first)).unwrap();
+            assert_eq!(found[0].first, first);
+        });
+    }
+    let files_in = |folder| crate::ledger::files_under(&ledger.folder().join(folder)).len();
+    assert!(files_in("parts") < 20, "{} parts are kept", files_in("parts"));
+    assert!((1..10).contains(&files_in("tails")), "{} tails are kept", files_in("tails"));
+    let oldest = wait(ledger.checkpoint_store.oldest_results()).unwrap()[&PARTITION];
+    assert!((1..=150).contains(&oldest), "{oldest}");
+    for count in oldest..ledger.result_count() {
+        let found = wait(ledger.checkpoint_store.results_from(PARTITION, count)).unwrap();
+        let (_, value) = found[0].iter().nth((count - found[0].first) as usize).unwrap();
+        assert_eq!(value, count.to_string().as_bytes());
+    }
+}
+
+#[test]
 fn results_that_must_stay_do_not_keep_their_deltas() {
     let mut ledger = Ledger::in_folder(1, 3);
     let row_files = (0..60).map(|_| {

@@ -267,7 +267,7 @@ impl Shell {
                     self.note_marks(partition);
                     // However old they are, a replica may copy the last ones only now.
                     let synced = count.saturating_sub(UNSYNCED_RESULTS);
-                    self.checkpoint_store.release_results(partition, synced);
+                    self.checkpoint_store.release_results_before(partition, synced..count);
                 }
             }
             Output::Foreign(partition, mark) => {

@@ -14,8 +14,9 @@ const CREATOR_LABEL: &str = "delete.retention.ms";
 /// chosen passes for one.
 const FIRST_CLAIM: i64 = 7_000_000_000_000;
 
-/// A replica of a results partition has fewer records than this that are not fsynced.
-pub const UNSYNCED_RESULTS: u64 = 100;
+/// A replica of a results partition has fewer records than this that are not fsynced. It is far
+/// more than a batch holds, so that few results wait for an fsync.
+pub const UNSYNCED_RESULTS: u64 = 5000;
 
 /// What a topic is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

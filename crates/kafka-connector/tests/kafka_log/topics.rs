@@ -24,17 +24,17 @@ async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn results_are_fsynced_every_hundred_and_a_topic_from_before_that_rule_is_reported_and_fixed()
-{
+async fn results_are_fsynced_every_five_thousand_and_a_topic_from_before_that_rule_is_reported_and_fixed()
+ {
     let mut ledger = Ledger::planned(shared_broker(), 1);
     let results = ledger.names.results(STREAM).to_owned();
     ledger.create_topic(&results, 2, &[("message.timestamp.type", "LogAppendTime")]).await;
     ledger.create().await.unwrap();
     let posted = ledger.client.topic_settings(ledger.names.posted(STREAM)).await.unwrap();
-    assert_eq!(posted["flush.messages"], "100");
+    assert_eq!(posted["flush.messages"], "5000");
 
     let node = ledger.start().await;
-    assert_says(node.wait_for_alert("unsafe_topic"), &[&results, "flush.messages=100"]);
+    assert_says(node.wait_for_alert("unsafe_topic"), &[&results, "flush.messages=5000"]);
     kafka::fix(&ledger.config, &ledger.application).await.unwrap();
     let has_ended = async || node.log.alerts().iter().all(|it| it.kind != "unsafe_topic");
     eventually("the alert ends", has_ended).await;

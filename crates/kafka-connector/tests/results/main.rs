@@ -160,20 +160,40 @@ fn a_partition_whose_stored_results_are_corrupt_is_held_until_they_are_put_back(
     ledger.assert_holds(1..4);
 }
 
-/// A replica that catches up fsyncs every 100 records, so it can lose the last 99, however old.
+/// A replica that catches up fsyncs every 5,000 records, so it can lose the last 4,999, however old.
 #[test]
-fn checkpoints_keep_each_partitions_last_hundred_results_however_old_they_are() {
+fn checkpoints_keep_each_partitions_last_five_thousand_results_however_old_they_are() {
     let mut ledger = Ledger::create(TestCluster::steady_broker());
     let mut replica = ledger.hasty_replica();
-    replica.publish(1..11, true);
-    replica.await_published(10);
-    (1..=10).for_each(|epoch| ledger.checkpoint(epoch));
-    let (first_needed, began) = (7 * PER_EPOCH, std::time::Instant::now());
+    replica.publish(1..141, true);
+    replica.await_published(140);
+    (1..=14).for_each(|tens| ledger.checkpoint(10 * tens));
+    let (first_needed, began) = (140 * PER_EPOCH - 5000, std::time::Instant::now());
     while ledger.oldest_kept()[0] < first_needed {
         assert!(began.elapsed() < Duration::from_secs(120), "{:?}", ledger.oldest_kept());
         std::thread::sleep(Duration::from_millis(100));
     }
     assert_eq!(ledger.oldest_kept()[0], first_needed);
+}
+
+#[test]
+fn a_quiet_partition_is_filled_again_after_its_checkpoints_are_gone() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    let mut replica = ledger.hasty_replica();
+    replica.publish(1..11, true);
+    replica.await_published(10);
+    (1..=10).for_each(|epoch| ledger.checkpoint(epoch));
+    let (parts, began) = (ledger.kafka.dir().join("store/parts"), std::time::Instant::now());
+    while std::fs::read_dir(&parts).unwrap().count() > 1 {
+        assert_eq!(ledger.oldest_kept(), [0, 0, 0]);
+        assert!(began.elapsed() < Duration::from_secs(120), "old parts are kept");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    drop(replica);
+    cut_power(&ledger, [0, 0, 0]);
+    let replica = ledger.replica();
+    replica.publish(11..12, true);
+    ledger.assert_holds(1..12);
 }
 
 /// An emptied partition takes any sequence, so only the publisher can keep these in their place.

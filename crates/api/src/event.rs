@@ -6,7 +6,7 @@ use std::fmt::Display;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Keys, Rejection, Transaction};
+use crate::{Keys, Rejection, SourceRecord, Transaction};
 
 /// The events of one stream, and what they do.
 ///
@@ -18,6 +18,13 @@ pub trait Event: 'static {
     /// adds none. Any other value, or a struct that uses one of the result's own names (`offset`,
     /// `epoch`, `position`, `id`, `status`), appears whole under `output`.
     type Output: Serialize;
+
+    /// Copies into the event what it needs of its record's key, time and headers. It is called once
+    /// the record's value is parsed, before any other method.
+    fn receive(&mut self, record: &SourceRecord) -> Result<(), Rejection> {
+        let _ = record;
+        Ok(())
+    }
 
     /// The `id` of the result, and its key in Kafka. Two events with the same id both run, unless
     /// their stream runs each id [once](crate::ApplicationBuilder::once_per_id).

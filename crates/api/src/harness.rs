@@ -10,7 +10,8 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::erased::{
-    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, StreamId, TableSchema, table_of,
+    Cell, Declaration, Effects, EventPayload, LedgerTime, Metadata, RowError, StreamId,
+    TableSchema, table_of, write_headers,
 };
 use crate::{Application, Record, Table, columns, panics};
 
@@ -85,6 +86,29 @@ impl Harness {
     /// Like [`send`](Self::send), for any record that a source may hold.
     #[track_caller]
     pub fn send_payload(&mut self, stream: &str, event: EventPayload) -> Value {
+        self.send_whole(stream, (Metadata::NONE, event))
+    }
+
+    /// Like [`send`](Self::send), for a record with a key, a time in milliseconds and headers.
+    #[track_caller]
+    pub fn send_record(
+        &mut self,
+        stream: &str,
+        (key, time_ms): (Option<&[u8]>, Option<u64>),
+        headers: &[(&str, &[u8])],
+        event: impl AsRef<[u8]>,
+    ) -> Value {
+        let raw_headers = &mut Vec::new();
+        write_headers(
+            headers.iter().map(|(name, value)| (name.as_bytes(), Some(*value))),
+            raw_headers,
+        );
+        let metadata = Metadata { time_ms, key, raw_headers, is_cut: false };
+        self.send_whole(stream, (metadata, EventPayload::Value(event.as_ref())))
+    }
+
+    #[track_caller]
+    fn send_whole(&mut self, stream: &str, event: (Metadata, EventPayload)) -> Value {
         let id = self.stream_named(stream);
         let run = panics::reporting(true, || self.run(id, event));
         if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
@@ -120,9 +144,9 @@ impl Harness {
         }
     }
 
-    fn run(&mut self, stream: StreamId, event: EventPayload) -> Run {
+    fn run(&mut self, stream: StreamId, event: (Metadata, EventPayload)) -> Run {
         let Self { application, rows, declaration, effects, .. } = self;
-        application.declare(stream, event, declaration);
+        application.declare_record(stream, event, declaration);
         let keys = Vec::from_iter(declaration.keys().map(|(key, writes)| (key.to_vec(), writes)));
         let mut writes = Vec::new();
         let outcome = declaration.rejection().unwrap_or_else(|| {

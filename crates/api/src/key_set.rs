@@ -9,7 +9,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema};
+use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema};
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
@@ -154,12 +154,20 @@ impl KeySet {
             }
             out.extend_from_slice(key);
         }
-        out.push(0);
+        out.push(END);
+    }
+
+    /// As [`pack`](Self::pack), for an event that takes some of its record's metadata along.
+    pub fn pack_with(&self, metadata: Metadata, out: &mut Vec<u8>) {
+        self.pack(out);
+        out.pop();
+        out.push(END_WITH_METADATA);
+        metadata.pack(out);
     }
 
     /// Replaces the keys with those at the front of a packed event, and returns the rest of it.
     #[inline]
-    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<(Metadata<'a>, &'a [u8])> {
         self.clear();
         let mut keys = PackedKeys(packed);
         while let Some((key, access)) = keys.next_with_access() {
@@ -174,7 +182,7 @@ impl KeySet {
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
-        keys.into_event()
+        keys.into_rest()
     }
 
     fn index_new_keys(&mut self) {
@@ -185,16 +193,29 @@ impl KeySet {
     }
 }
 
+/// Either byte would stand for a key of length 0.
+const END: u8 = 0;
+const END_WITH_METADATA: u8 = 1;
+
 /// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
-/// whether it may be written. A byte with its length and rights precedes each, and a zero ends them.
+/// whether it may be written. A byte with its length and rights precedes each.
 pub struct PackedKeys<'a>(pub &'a [u8]);
 
 impl<'a> PackedKeys<'a> {
     /// Passes over the keys that are left, and returns what the event's codec packed.
     #[inline]
-    pub fn into_event(mut self) -> Option<&'a [u8]> {
+    pub fn into_event(self) -> Option<&'a [u8]> {
+        Some(self.into_rest()?.1)
+    }
+
+    #[inline]
+    fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
         while self.next_with_access().is_some() {}
-        self.0.strip_prefix(&[0])
+        match self.0 {
+            [END, event @ ..] => Some((Metadata::NONE, event)),
+            [END_WITH_METADATA, rest @ ..] => Metadata::unpack(rest),
+            _ => None,
+        }
     }
 
     #[inline]

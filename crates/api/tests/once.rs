@@ -146,8 +146,8 @@ fn a_copy_of_a_poison_event_gets_its_rejection_and_is_not_run_even_to_try_a_vers
     application.apply(stream, packed, 2, &|index| (index == 1).then_some(&first), &mut effects);
     assert_eq!(effects.outcome().read(), Some(Outcome { is_repeat: true, ..poison }));
     let row = |key: &[u8]| Some(application.is_outcome(key).then_some(&first[..]));
-    assert_eq!(application.fault_in(stream, event, row), None);
-    assert!(application.fault_in(stream, event, |_| Some(None)).is_some());
+    assert_eq!(application.fault_in(stream, (None, event), row), None);
+    assert!(application.fault_in(stream, (None, event), |_| Some(None)).is_some());
 }
 
 #[test]

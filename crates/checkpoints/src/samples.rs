@@ -25,6 +25,8 @@ pub struct Sample {
     pub position: u64,
     /// The record's value or, if it has rows, what its codec packed.
     pub event: SampleBytes,
+    /// If the call was to declare it, the record's packed metadata.
+    pub metadata: Option<SampleBytes>,
     /// If the call was to apply it, each declared key with its row.
     pub rows: Option<Vec<(SampleBytes, Option<SampleBytes>)>>,
 }

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::{Outcome, PackedKeys, StreamId};
+use ledgerline_api::erased::{Metadata, Outcome, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
@@ -58,6 +58,8 @@ pub struct Call<'a> {
     pub offset: i64,
     /// The record's value if it is being declared, and the packed event if it is being applied.
     pub event: &'a [u8],
+    /// The rest of the record, if it is being declared.
+    pub metadata: &'a Metadata<'a>,
     /// How many keys it has declared so far.
     pub keys: usize,
     /// The row of each of them.

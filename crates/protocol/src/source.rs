@@ -8,7 +8,7 @@ use ledgerline_api::erased::{EventPayload, MAX_EVENT_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Metadata, Partition, Trail};
+use crate::{Metadata, Partition, Trail, metadata};
 
 /// A point between two records of a source partition.
 ///
@@ -137,7 +137,7 @@ impl ChunkBuilder {
         self.records.put_number(offset as u64);
         self.records.push(if metadata.is_some() { kind | HAS_METADATA } else { kind });
         if let Some(metadata) = metadata {
-            metadata.write(&mut self.records);
+            metadata::write(metadata, &mut self.records);
         }
         match payload {
             EventPayload::Value(value) => self.records.put_bytes(value),
@@ -203,7 +203,7 @@ impl<'a> Record<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Result<Record<'a>, Malformed> {
         let (offset, kind) = (reader.number()?, reader.byte()?);
         let metadata =
-            if kind & HAS_METADATA == 0 { Metadata::default() } else { Metadata::read(reader)? };
+            if kind & HAS_METADATA == 0 { Metadata::default() } else { metadata::read(reader)? };
         let payload = match kind & !HAS_METADATA {
             VALUE => EventPayload::Value(reader.bytes()?),
             NULL => EventPayload::Null,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, Partition, Results, StreamTopic};
+use ledgerline_protocol::{Epoch, OutputRecord, Partition, Results, StreamTopic};
 use serde::{Deserialize, Serialize};
 
 use crate::{Mark, Marks, Published, Sequence, TopicOffset};
@@ -216,16 +216,18 @@ impl Batch {
 
     /// Each result's key and JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
-        self.by_epoch().flat_map(|(_, results)| results)
+        self.by_epoch()
+            .flat_map(|(_, results)| results)
+            .map(|it| (it.key, it.value.unwrap_or_default()))
     }
 
-    /// The same, in runs of results that ran in one epoch.
+    /// The whole records, in runs that ran in one epoch.
     pub fn by_epoch(
         &self,
-    ) -> impl Iterator<Item = (Epoch, impl Iterator<Item = (Option<&[u8]>, &[u8])>)> {
+    ) -> impl Iterator<Item = (Epoch, impl Iterator<Item = OutputRecord<'_>>)> {
         self.parts.iter().map(|part| {
             let [start, end] = [self.first, self.end()].map(|it| it.saturating_sub(part.first));
-            (part.epoch, part.iter().take(end as usize).skip(start as usize))
+            (part.epoch, part.whole_records().take(end as usize).skip(start as usize))
         })
     }
 }

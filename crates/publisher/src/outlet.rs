@@ -492,8 +492,11 @@ impl Outlet {
                 bytes += whole_bytes;
                 continue;
             }
-            for (key, value) in results.iter().skip(first.saturating_sub(results.first) as usize) {
-                bytes += key.map_or(0, <[u8]>::len) + value.len() + RECORD_OVERHEAD_BYTES;
+            for record in results.whole_records().skip(first.saturating_sub(results.first) as usize)
+            {
+                let parts = [record.key, record.value, Some(record.raw_headers)];
+                bytes += parts.into_iter().flatten().map(<[u8]>::len).sum::<usize>()
+                    + RECORD_OVERHEAD_BYTES;
                 if bytes > limit_bytes && batch.count > 0 {
                     return batch;
                 }

@@ -65,10 +65,12 @@ fn rank(epoch: Epoch, position: u64) -> u64 {
     (epoch.0 << POSITION_BITS | position) ^ ((1 << (PERIOD_BITS + POSITION_BITS)) - 1)
 }
 
-fn bytes_of(Sample { event, rows, .. }: &Sample) -> usize {
+fn bytes_of(Sample { event, metadata, rows, .. }: &Sample) -> usize {
     let rows = rows.iter().flatten();
     let each = rows.map(|(key, row)| key.0.len() + row.as_ref().map_or(0, |row| row.0.len()));
-    each.chain([event.0.len()]).map(|bytes| bytes + OVERHEAD_BYTES).sum()
+    each.chain([event.0.len() + metadata.as_ref().map_or(0, |it| it.0.len())])
+        .map(|bytes| bytes + OVERHEAD_BYTES)
+        .sum()
 }
 
 impl Samples {
@@ -113,7 +115,20 @@ impl Samples {
             keys.map(|((key, _), index)| (copy(key), (call.row)(index).map(copy))).collect()
         });
         let event = copy(call.payload());
-        Some(Sample { stream: call.partition.stream, number, epoch, position, event, rows })
+        let metadata = rows.is_none().then(|| {
+            let mut packed = Vec::new();
+            call.metadata.pack(&mut packed);
+            SampleBytes(packed)
+        });
+        Some(Sample {
+            stream: call.partition.stream,
+            number,
+            epoch,
+            position,
+            event,
+            metadata,
+            rows,
+        })
     }
 
     fn share(&self) -> usize {

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
-use crate::Table;
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Outcome, StreamId, StreamSchema, TableId,
-    TableSchema,
+    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, StreamId, StreamSchema,
+    TableId, TableSchema,
 };
+use crate::{SourceRecord, Table};
 
 /// Everything that the engine needs to run a ledger.
 pub struct Application {
@@ -106,7 +106,21 @@ impl Application {
     ///
     /// No event makes this fail: a bad one, or a panic, leaves a [`Declaration::rejection`].
     pub fn declare(&self, stream: StreamId, event: EventPayload<'_>, out: &mut Declaration) {
-        self.streams[usize::from(stream.0)].declare(&self.tables, event, out);
+        self.declare_record(stream, (Metadata::NONE, event), out);
+    }
+
+    /// As [`declare`](Self::declare), for a record with metadata. Returns whether the event looked
+    /// at any of that.
+    #[inline]
+    pub fn declare_record(
+        &self,
+        stream: StreamId,
+        (metadata, event): (Metadata<'_>, EventPayload<'_>),
+        out: &mut Declaration,
+    ) -> bool {
+        let record = SourceRecord::new(metadata);
+        self.streams[usize::from(stream.0)].declare(&self.tables, (&record, event), out);
+        record.seen().is_some()
     }
 
     /// Runs a [`Declaration::packed`] event, and replaces `out` with what it did.

@@ -1,7 +1,9 @@
 //! Running an event on rows that were kept with it, to see whether the engine would reject it.
 
 use super::Application;
-use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Outcomes, Status, StreamId};
+use crate::erased::{
+    Declaration, Effects, EventPayload, Metadata, OutcomeFrame, Outcomes, Status, StreamId,
+};
 use crate::{Rejection, panics};
 
 const FAULTS: [&str; 5] = [
@@ -12,6 +14,9 @@ const FAULTS: [&str; 5] = [
     Rejection::ENCODING_FAILED,
 ];
 
+/// A record's metadata, if that was kept, and its value.
+type Kept<'a> = (Option<Metadata<'a>>, &'a [u8]);
+
 impl Application {
     /// Why the engine itself would reject an event, and not the application's rules, if it would.
     ///
@@ -20,11 +25,11 @@ impl Application {
     pub fn fault_in<'r>(
         &self,
         stream: StreamId,
-        value: &[u8],
+        event: Kept,
         row: impl Fn(&[u8]) -> Option<Option<&'r [u8]>>,
     ) -> Option<String> {
         let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
-        if let Some(fault) = self.declare_quietly(stream, value, &mut declaration) {
+        if let Some(fault) = self.declare_quietly(stream, event, &mut declaration)? {
             return Some(fault);
         }
         // An event that was a repeat is run all the same, unless it is known to hang or crash.
@@ -43,18 +48,21 @@ impl Application {
     }
 
     /// As [`fault_in`](Self::fault_in), for an event that is only parsed and declared.
-    pub fn fault_in_declaring(&self, stream: StreamId, value: &[u8]) -> Option<String> {
-        self.declare_quietly(stream, value, &mut Declaration::default())
+    pub fn fault_in_declaring(&self, stream: StreamId, event: Kept) -> Option<String> {
+        self.declare_quietly(stream, event, &mut Declaration::default())?
     }
 
+    /// `None` if the event needs metadata that was not kept, and so proves nothing.
     fn declare_quietly(
         &self,
         stream: StreamId,
-        value: &[u8],
+        (metadata, value): Kept,
         out: &mut Declaration,
-    ) -> Option<String> {
-        panics::reporting(false, || self.declare(stream, EventPayload::Value(value), out));
-        rejection_in(out.rejection().or(out.deferred_rejection())?).map(|(_, described)| described)
+    ) -> Option<Option<String>> {
+        let record = (metadata.unwrap_or_default(), EventPayload::Value(value));
+        let has_looked = panics::reporting(false, || self.declare_record(stream, record, out));
+        let rejection = out.rejection().or(out.deferred_rejection()).and_then(rejection_in);
+        (metadata.is_some() || !has_looked).then(|| rejection.map(|(_, described)| described))
     }
 }
 

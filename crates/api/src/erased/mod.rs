@@ -5,6 +5,7 @@
 
 mod expiry;
 mod generated;
+mod metadata;
 mod once;
 mod stream;
 mod table;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
+pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;

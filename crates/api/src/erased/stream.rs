@@ -7,12 +7,15 @@ use std::fmt::Write;
 use std::marker::PhantomData;
 
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
+    TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::transaction::Writes;
-use crate::{Codec, Event, Keys, Rejection, Transaction, event, outcome, overflow, panics};
+use crate::{
+    Codec, Event, Keys, Rejection, SourceRecord, Transaction, event, outcome, overflow, panics,
+};
 
 /// How an event declares its id's outcome.
 const RUNNABLE: Access = Access { reads: true, writes: true };
@@ -127,7 +130,7 @@ impl StreamSchema {
     pub(crate) fn declare(
         &self,
         tables: &[TableSchema],
-        event: EventPayload,
+        (record, event): (&SourceRecord, EventPayload),
         out: &mut Declaration,
     ) {
         out.packed.clear();
@@ -135,10 +138,10 @@ impl StreamSchema {
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
         let declared = match event {
-            EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => {
-                panics::contain(|| self.logic.declare((tables, self.outcomes), value, out))
-                    .flatten()
-            }
+            EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => panics::contain(|| {
+                self.logic.declare((tables, self.outcomes), (record, value), out)
+            })
+            .flatten(),
             EventPayload::Value(value) => Err(too_large(value.len() as u64)),
             EventPayload::Oversized { bytes } => Err(too_large(bytes)),
             EventPayload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
@@ -175,7 +178,7 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
-        self.settle(event, row, out, |out| self.run(tables, event, row, out));
+        self.settle(event.1, row, out, |out| self.run(tables, event, row, out));
     }
 
     pub(crate) fn reject<'r>(
@@ -188,7 +191,7 @@ impl StreamSchema {
         out.writes.clear();
         let reject = |out: &mut Effects| out.outcome = rejection.to_frame();
         match out.keys.unpack(packed) {
-            Some(event) => self.settle(event, row, out, reject),
+            Some((_, event)) => self.settle(event, row, out, reject),
             None => reject(out),
         }
     }
@@ -220,7 +223,7 @@ impl StreamSchema {
     fn run<'r>(
         &self,
         tables: &[TableSchema],
-        event: &[u8],
+        event: (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
@@ -245,13 +248,17 @@ type Schema<'a> = (&'a [TableSchema], Option<Outcomes>);
 
 /// Hides a stream's event type.
 trait Logic: Send + Sync {
-    fn declare(&self, schema: Schema, value: &[u8], out: &mut Declaration)
-    -> Result<(), Rejection>;
+    fn declare(
+        &self,
+        schema: Schema,
+        event: (&SourceRecord, &[u8]),
+        out: &mut Declaration,
+    ) -> Result<(), Rejection>;
 
     fn apply<'r>(
         &self,
         schema: Schema,
-        event: &[u8],
+        event: (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
@@ -267,10 +274,11 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn declare(
         &self,
         (tables, outcomes): Schema,
-        value: &[u8],
+        (record, value): (&SourceRecord, &[u8]),
         out: &mut Declaration,
     ) -> Result<(), Rejection> {
-        let event = self.codec.parse(value)?;
+        let mut event = self.codec.parse(value)?;
+        record.show_to(&mut event)?;
         if let Some(id) = event.id() {
             out.id.clear();
             write!(out.id, "{id}")
@@ -282,7 +290,10 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         }
         out.begin_keys(outcomes, RUNNABLE)?;
         Keys::collect(tables, &event, &mut out.keys)?;
-        out.keys.pack(&mut out.packed);
+        match record.seen() {
+            None => out.keys.pack(&mut out.packed),
+            Some(seen) => out.keys.pack_with(seen, &mut out.packed),
+        }
         let start = out.packed.len();
         self.codec.pack(&event, value, &mut out.packed);
         let bytes = out.packed.len() - start;
@@ -295,12 +306,13 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn apply<'r>(
         &self,
         (tables, outcomes): Schema,
-        event: &[u8],
+        (metadata, event): (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let Some(event) = &self.codec.unpack(event) else { return Err(not_unpacked()) };
+        let Some(event) = &mut self.codec.unpack(event) else { return Err(not_unpacked()) };
+        SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| row(index);
         let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);

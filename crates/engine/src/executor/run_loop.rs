@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{Effects, Outcome, StreamId};
+use ledgerline_api::erased::{Effects, Metadata, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::spilled::Opened;
@@ -270,7 +270,8 @@ impl Runner {
         let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
         let id = origin.call_id((epoch, lane), CallKind::Apply);
         let (event, keys) = (parcel.0, declared.len());
-        let call = Call { id, partition, offset, event, keys, row: &row };
+        let call =
+            Call { id, partition, offset, event, metadata: &Metadata::NONE, keys, row: &row };
         match (!is_oversized).then(|| guard.enter(&call)) {
             Some(Ruling::Run) => {
                 application.apply(stream, event, keys, &row, effects);

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, StreamId};
+use ledgerline_api::erased::{Declaration, EventPayload, Metadata, PackedKeys, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::{LaneId, RangeId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -148,7 +148,8 @@ fn declare(
     if usize::from(stream.0) >= setup.application.streams().len() {
         return Err(Malformed("an event is of an unknown stream"));
     }
-    setup.application.declare(stream, EventPayload::Value(record.0), declaration);
+    let (metadata, value) = Metadata::unpack(record.0).ok_or(Malformed("an event is cut short"))?;
+    setup.application.declare_record(stream, (metadata, EventPayload::Value(value)), declaration);
     if declaration.rejection().is_some() {
         return Err(Malformed("an event that was declared once cannot be declared again"));
     }

@@ -207,12 +207,17 @@ impl Buffers {
         let kind = CallKind::Declare { batch: batch.digest };
         let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
         let event = if let EventPayload::Value(value) = record.payload { value } else { &[] };
-        let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
+        let (offset, metadata) = (record.offset, &record.metadata);
+        let call = Call { id, partition, offset, event, metadata, keys: 0, row: &|_| None };
         let declaration = &mut self.declaration;
         let poison;
         let (id, rejection) = match guard.enter(&call) {
             Ruling::Run => {
-                application.declare(partition.stream, record.payload, declaration);
+                application.declare_record(
+                    partition.stream,
+                    (*metadata, record.payload),
+                    declaration,
+                );
                 if !guard.leave() {
                     return Err(Unfinished::Held);
                 }
@@ -247,6 +252,7 @@ impl Buffers {
             } else {
                 self.keys.truncate(start);
                 self.keys.put_count(0);
+                metadata.pack(&mut self.parcel);
                 self.parcel.extend_from_slice(event);
                 Transaction::Undeclared(partition.stream, &self.parcel)
                     .write(&mut self.transactions);

@@ -8,7 +8,8 @@ use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Batches, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
-use ledgerline_protocol::{LogPosition, Partition};
+use ledgerline_protocol::metadata::read_headers;
+use ledgerline_protocol::{LogPosition, OutputRecord, Partition};
 use ledgerline_publisher::{
     Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence, TopicOffset,
 };
@@ -330,8 +331,17 @@ impl Link {
                 (EPOCH_HEADER, epoch.as_bytes()),
             ];
             let mut headers = if self.writer.is_empty() { &all[..] } else { &all[2..] };
-            for (key, value) in results {
-                self.writer.push(key, Some(value), std::mem::take(&mut headers));
+            for OutputRecord { key, value, raw_headers } in results {
+                let own = std::mem::take(&mut headers);
+                if raw_headers.is_empty() {
+                    self.writer.push(key, value, own);
+                    continue;
+                }
+                // A dead letter may be another ledger's record, whose headers would pass for ours.
+                let is_own = |name: &[u8]| all.iter().any(|(own, _)| own.as_bytes() == name);
+                let others = read_headers(raw_headers).filter(|(name, _)| !is_own(name));
+                let own = own.iter().map(|(name, value)| (name.as_bytes(), Some(*value)));
+                self.writer.push_any(key, value, others.chain(own));
             }
         }
         let sequence = ProducerSequence {

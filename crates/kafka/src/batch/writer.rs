@@ -37,13 +37,29 @@ impl BatchWriter {
     /// Adds a record.
     #[inline]
     pub fn push(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, headers: &[(&str, &[u8])]) {
-        let header_strings = || headers.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
+        self.push_any(
+            key,
+            value,
+            headers.iter().map(|(name, value)| (name.as_bytes(), Some(*value))),
+        );
+    }
+
+    /// Adds a record whose headers may have any names, and null values.
+    #[inline]
+    pub fn push_any<'a>(
+        &mut self,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        headers: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone,
+    ) {
+        let header_count = headers.clone().count() as i64;
+        let header_strings = || headers.clone().flat_map(|(name, value)| [Some(name), value]);
         let body_bytes = 2
             + varint::size(self.count.into())
             + varint::string_size(key)
             + varint::string_size(value)
-            + varint::size(headers.len() as i64)
-            + header_strings().map(|string| varint::string_size(Some(string))).sum::<usize>();
+            + varint::size(header_count)
+            + header_strings().map(varint::string_size).sum::<usize>();
 
         let out = &mut self.buffer;
         if self.count == 0 {
@@ -55,8 +71,8 @@ impl BatchWriter {
         varint::put(out, self.count.into());
         varint::put_string(out, key);
         varint::put_string(out, value);
-        varint::put(out, headers.len() as i64);
-        header_strings().for_each(|string| varint::put_string(out, Some(string)));
+        varint::put(out, header_count);
+        header_strings().for_each(|string| varint::put_string(out, string));
         self.count += 1;
     }
 

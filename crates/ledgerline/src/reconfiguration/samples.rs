@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use ledgerline_api::erased::{StreamId, table_of};
+use ledgerline_api::erased::{Metadata, StreamId, table_of};
 use ledgerline_checkpoints::Sample;
 use ledgerline_runtime::samples::Samples;
 use ledgerline_runtime::status::accepted;
@@ -118,17 +118,21 @@ fn try_all(
     samples: &[Sample],
 ) -> BTreeMap<StreamId, Findings> {
     // An event has a sample from where it was declared, one from where it was applied, or both.
-    let mut events = BTreeMap::<_, (&[u8], _)>::new();
+    let mut events = BTreeMap::<_, (_, &[u8], _)>::new();
     for sample in samples {
         let name = (sample.stream, sample.epoch, sample.position);
-        let (value, rows) = events.entry(name).or_insert((&sample.event.0, None));
+        let (metadata, value, rows) = events.entry(name).or_insert((None, &sample.event.0, None));
         match &sample.rows {
             Some(kept) => *rows = Some(kept),
-            None => *value = &sample.event.0,
+            None => {
+                *metadata =
+                    sample.metadata.as_ref().and_then(|it| Some(Metadata::unpack(&it.0)?.0));
+                *value = &sample.event.0;
+            }
         }
     }
     let mut findings = BTreeMap::<StreamId, Findings>::new();
-    for ((stream, ..), (value, rows)) in events {
+    for ((stream, ..), (metadata, value, rows)) in events {
         // Only calls that have returned are made again. Without rows, it may be a poison event.
         let was_applied = rows.is_some();
         let rows = rows.into_iter().flatten();
@@ -138,8 +142,8 @@ fn try_all(
             false => Some(None),
         };
         let fault_in = |version: &Application| match was_applied {
-            true => version.fault_in(stream, value, row),
-            false => version.fault_in_declaring(stream, value),
+            true => version.fault_in(stream, (metadata, value), row),
+            false => version.fault_in_declaring(stream, (metadata, value)),
         };
         if fault_in(current).is_some() {
             continue;

@@ -24,14 +24,14 @@ mod window;
 mod wire;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{MAX_EVENT_BYTES, SLOTS, StreamId};
+use ledgerline_api::erased::{EventPayload, MAX_EVENT_BYTES, SLOTS, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::times::agreed_time_ms;
 pub(crate) use self::traces::TRACES_PER_SLOT;
 pub use self::window::{KeyWindow, Retention};
 pub use self::wire::read_lines;
-use crate::{ChunkBuilder, Epoch, Partition, Spillable, Ticket};
+use crate::{ChunkBuilder, Epoch, Metadata, Partition, Spillable, Ticket};
 
 /// The hash of a request's `Idempotency-Key`, or a random number if it has none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,11 +84,25 @@ pub struct Post {
 impl Post {
     /// Copies the events, of which there must be as many as `request` says.
     pub fn new<'a>(request: Request, events: impl Iterator<Item = &'a [u8]> + Clone) -> Post {
+        Post::with_metadata(request, Metadata::NONE, events)
+    }
+
+    /// As [`Post::new`], and gives each event this metadata.
+    pub fn with_metadata<'a>(
+        request: Request,
+        metadata: Metadata,
+        events: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> Post {
+        let metadata = Some(metadata).filter(|it| *it != Metadata::NONE);
+        let extra_bytes =
+            metadata.map_or(0, |it| it.key.map_or(0, <[u8]>::len) + it.raw_headers.len() + 16);
         // Only the length of an oversized event is kept, and only that is charged to a lane's queue.
         let sizes = events.clone().map(<[u8]>::len).filter(|&bytes| bytes <= MAX_EVENT_BYTES);
-        let bytes = sizes.map(|bytes| bytes + 7).sum();
+        let bytes = sizes.map(|bytes| bytes + 7 + extra_bytes).sum();
         let mut builder = ChunkBuilder::with_capacity(bytes);
-        (0..).zip(events).for_each(|(line, event)| builder.push(line, Some(event)));
+        (0..).zip(events).for_each(|(line, event)| {
+            builder.push_record(line, EventPayload::Value(event), metadata)
+        });
         let (count, records) = builder.into_records();
         assert!(count == usize::from(request.lines) && (1..=Request::MAX_LINES).contains(&count));
         Post { request, records }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::LONGEST_RECEIPT;
 use ledgerline_engine::Input;
-use ledgerline_protocol::{Epoch, LineResults, Post, Request, RequestKey, Seal, Ticket};
+use ledgerline_protocol::{Epoch, LineResults, Metadata, Post, Request, RequestKey, Seal, Ticket};
 use tokio::time::{sleep, timeout};
 
 use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
@@ -34,6 +34,8 @@ pub struct Submission {
     pub fingerprint: u128,
     /// When this node received the request.
     pub received_at: Moment,
+    /// The [packed](Metadata::pack) key, time and headers of each of its events. Empty for none.
+    pub metadata: Vec<u8>,
     /// The request's body.
     pub body: Bytes,
     /// Where in `body` each event is. There are 1 to [`Request::MAX_LINES`].
@@ -130,7 +132,8 @@ impl Gateway {
     }
 
     fn copy_events(&self, submission: Submission) -> Post {
-        let Submission { stream, key, sent_ms, fingerprint, body, ranges, .. } = submission;
+        let Submission { stream, key, sent_ms, fingerprint, metadata, body, ranges, .. } =
+            submission;
         let request = Request {
             ticket: Ticket { node: self.node, number: 0 },
             key: key.unwrap_or_else(|| RequestKey(rand::random())),
@@ -141,7 +144,8 @@ impl Gateway {
             sent_ms,
             after: Epoch(0),
         };
-        Post::new(request, ranges.iter().map(|range| &body[range.clone()]))
+        let (metadata, _) = Metadata::unpack(&metadata).unwrap_or_default();
+        Post::with_metadata(request, metadata, ranges.iter().map(|range| &body[range.clone()]))
     }
 
     /// Waits for the replay to end. Until then the replica's epoch is old, and a new request that

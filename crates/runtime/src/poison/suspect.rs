@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId};
+use ledgerline_api::erased::{Declaration, Effects, EventPayload, Metadata, StreamId};
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind};
 use ledgerline_protocol::{Epoch, OutputKind, Partition};
@@ -165,6 +165,7 @@ pub struct Exhibit {
     kind: CallKind,
     stream: StreamId,
     event: Vec<u8>,
+    metadata: Vec<u8>,
     rows: Vec<Option<Vec<u8>>>,
 }
 
@@ -172,7 +173,9 @@ impl Exhibit {
     pub(super) fn of(call: &Call, version: u32) -> Exhibit {
         let rows = (0..call.keys).map(|key| (call.row)(key).map(Vec::from)).collect();
         let (kind, stream) = (call.id.kind, call.partition.stream);
-        Exhibit { version, kind, stream, event: call.event.into(), rows }
+        let mut metadata = Vec::new();
+        call.metadata.pack(&mut metadata);
+        Exhibit { version, kind, stream, event: call.event.into(), metadata, rows }
     }
 
     /// Makes the call. It may never return, or end the process.
@@ -180,9 +183,10 @@ impl Exhibit {
         let Exhibit { stream, event, rows, .. } = self;
         match self.kind {
             CallKind::Declare { .. } => {
-                application.declare(
+                let (metadata, _) = Metadata::unpack(&self.metadata).unwrap_or_default();
+                application.declare_record(
                     *stream,
-                    EventPayload::Value(event),
+                    (metadata, EventPayload::Value(event)),
                     &mut Declaration::default(),
                 );
             }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::error::{Error, Kind};
 
-const MAX_BODY_BYTES: usize = 8 << 20;
+pub(super) const MAX_BODY_BYTES: usize = 8 << 20;
 /// About what a request costs beside its body.
 const REQUEST_BYTES: usize = 4 << 10;
 /// The size that is assumed of a chunked body until it has been read.

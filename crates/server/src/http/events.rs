@@ -20,7 +20,7 @@ use super::error::{Error, Kind};
 use super::idempotency::{Idempotency, fingerprint};
 use super::pauses::Connection;
 use super::understood::check_content_type;
-use super::{Api, JSON, Shared, answer};
+use super::{Api, JSON, Shared, answer, metadata};
 
 const NDJSON: &str = "application/x-ndjson";
 const FRAMES: &str = "application/octet-stream";
@@ -56,6 +56,9 @@ struct EventResult {
         ("stream" = String, Path),
         ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
         ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+        ("Ledgerline-Key" = Option<String>, Header, description = "Each event's record key"),
+        ("Ledgerline-Time" = Option<u64>, Header, description = "Each event's record time, in ms"),
+        ("Ledgerline-Header" = Option<String>, Header, description = "A record header: NAME=VALUE"),
     ),
     request_body(content = Object),
     responses(
@@ -83,6 +86,9 @@ pub(super) async fn send_event(
         ("stream" = String, Path),
         ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
         ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+        ("Ledgerline-Key" = Option<String>, Header, description = "Each event's record key"),
+        ("Ledgerline-Time" = Option<u64>, Header, description = "Each event's record time, in ms"),
+        ("Ledgerline-Header" = Option<String>, Header, description = "A record header: NAME=VALUE"),
     ),
     request_body(content = String, content_type = NDJSON),
     responses(
@@ -110,6 +116,9 @@ pub(super) async fn send_batch(
         ("stream" = String, Path),
         ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
         ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+        ("Ledgerline-Key" = Option<String>, Header, description = "Each event's record key"),
+        ("Ledgerline-Time" = Option<u64>, Header, description = "Each event's record time, in ms"),
+        ("Ledgerline-Header" = Option<String>, Header, description = "A record header: NAME=VALUE"),
     ),
     request_body(content = Vec<u8>, content_type = FRAMES),
     responses(
@@ -160,14 +169,16 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     if ranges.is_empty() {
         return Ok(answer(content_type, room, Vec::new()));
     }
-    room.grow(ranges.len() * EVENT_BYTES)?;
+    let metadata = metadata::read(&head.headers, ranges.len(), body.len())?;
+    room.grow(ranges.len() * (EVENT_BYTES + metadata.len()))?;
     let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
     // A request without a key gets a random one, which no other body can share.
     let fingerprint = key.map_or(0, |_| fingerprint(stream, route as u8, &body));
     // `unread_for` may be far too long, so it counts only where nothing else stops a late copy.
     let needs_age = key.is_some() && sent_ms.is_none();
     let received_at = received_at.minus(if needs_age { waited + unread_for } else { waited });
-    let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
+    let events =
+        Submission { stream, key, sent_ms, fingerprint, received_at, metadata, body, ranges };
     place.resize(room.bytes());
     // The events run even if their client hangs up, so they keep their place until they have.
     let gateway = api.gateway.clone();

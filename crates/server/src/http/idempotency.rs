@@ -36,7 +36,7 @@ impl Idempotency {
     }
 }
 
-fn only<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a [u8]>, Error> {
+pub(super) fn only<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a [u8]>, Error> {
     let mut values = headers.get_all(name).into_iter();
     match (values.next(), values.next()) {
         (first, None) => Ok(first.map(|value| value.as_bytes())),

@@ -13,6 +13,7 @@ mod error;
 mod events;
 mod floods;
 mod idempotency;
+mod metadata;
 mod operations;
 mod outcomes;
 mod pauses;

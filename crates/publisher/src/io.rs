@@ -221,13 +221,13 @@ impl Batch {
             .map(|it| (it.key, it.value.unwrap_or_default()))
     }
 
-    /// The whole records, in runs that belong to one epoch.
+    /// The whole records, in runs that ran in one epoch.
     pub fn by_epoch(
         &self,
     ) -> impl Iterator<Item = (Epoch, impl Iterator<Item = OutputRecord<'_>>)> {
         self.parts.iter().map(|part| {
             let [start, end] = [self.first, self.end()].map(|it| it.saturating_sub(part.first));
-            (part.epoch, part.entries().take(end as usize).skip(start as usize))
+            (part.epoch, part.whole_records().take(end as usize).skip(start as usize))
         })
     }
 }

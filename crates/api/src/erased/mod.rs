@@ -6,6 +6,7 @@
 mod emits;
 mod expiry;
 mod generated;
+mod metadata;
 mod once;
 mod stream;
 mod table;
@@ -16,6 +17,7 @@ pub(crate) use self::emits::Emits;
 pub use self::emits::{Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
+pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{Emit, table_of};
+use ledgerline_api::erased::{Emit, table_of, write_headers};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{
     Epoch, LaneId, Name, OutputId, OutputRecord, Partition, Payload, ShardId, Step,
@@ -58,7 +58,7 @@ impl<'a> Parcels<'a> {
         while !emitted.is_empty() {
             let emit = Emit::take(&mut emitted).ok_or(Malformed("a record is cut short"))?;
             scratch.clear();
-            OutputRecord::put_headers(emit.headers().map(|it| (it.0, Some(it.1))), &mut scratch);
+            write_headers(emit.headers().map(|it| (it.0, Some(it.1))), &mut scratch);
             let (key, value) = (Some(emit.key), Some(emit.value));
             let record = OutputRecord { key, value, raw_headers: &scratch };
             self.add_record(OutputId::named(emit.output), record, position)?;

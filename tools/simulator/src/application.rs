@@ -14,7 +14,7 @@ use crate::resends::Resends;
 use crate::script::{
     Access, Key, Mischief, Put, Script, Step, first_seen, letter, logic_for, stir,
 };
-use crate::wide;
+use crate::{outputs, wide};
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -73,7 +73,7 @@ pub fn build_upgrading(
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
-    let streams = tables_and_streams(version, partitions, lifetime, flaw);
+    let streams = tables_and_streams((version, false), partitions, lifetime, flaw);
     let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
     versions.build().expect("the application is well formed")
 }
@@ -81,12 +81,15 @@ pub fn build_upgrading(
 /// As [`build`], with streams that run each id once if the version is late enough for `resends`.
 pub fn build_for(
     resends: Option<Resends>,
-    version: u32,
+    (version, emits): (u32, bool),
     partitions: &[u32],
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
-    let mut builder = tables_and_streams(version, partitions, lifetime, flaw);
+    let mut builder = tables_and_streams((version, emits), partitions, lifetime, flaw);
+    if emits {
+        builder = outputs::add_to(builder, version);
+    }
     if let Some(Resends { window, .. }) = resends.filter(|it| it.from_version <= version) {
         for stream in 0..partitions.len() {
             builder = builder.once_per_id(&format!("stream-{stream}"), window / version);
@@ -96,7 +99,7 @@ pub fn build_for(
 }
 
 fn tables_and_streams(
-    version: u32,
+    (version, emits): (u32, bool),
     partitions: &[u32],
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
@@ -107,14 +110,14 @@ fn tables_and_streams(
     };
     let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
     partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
-        let codec = Scripts { packs: stream % 2 == 1, version, flaw };
+        let codec = Scripts { packs: stream % 2 == 1, emits, version, flaw };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
     })
 }
 
 /// This version and those before it, with so many wide tables, and the streams `a` and `b`.
 pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Application {
-    let codec = |packs| Scripts { packs, version, flaw: None };
+    let codec = |packs| Scripts { packs, emits: false, version, flaw: None };
     let builder =
         wide::tables(version).add(Application::builder("fuzz", version), tables, lifetime);
     let builder = builder.stream_with("a", 2, codec(false)).stream_with("b", 3, codec(true));
@@ -126,6 +129,7 @@ pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Ap
 struct Scripts {
     /// Whether events travel to their executors in a compact form, or as they came.
     packs: bool,
+    emits: bool,
     version: u32,
     flaw: Option<Flaw>,
 }
@@ -133,7 +137,7 @@ struct Scripts {
 impl Codec<Run> for Scripts {
     fn parse(&self, value: &[u8]) -> Result<Run, Rejection> {
         let script = serde_json::from_slice(value).map_err(|_| Rejection::MALFORMED)?;
-        Ok(Run { script, version: self.version, flaw: self.flaw })
+        Ok(Run { script, emits: self.emits, version: self.version, flaw: self.flaw })
     }
 
     fn pack(&self, run: &Run, value: &[u8], packed: &mut Vec<u8>) {
@@ -150,6 +154,7 @@ impl Codec<Run> for Scripts {
         }
         Some(Run {
             script: postcard::from_bytes(packed).ok()?,
+            emits: self.emits,
             version: self.version,
             flaw: self.flaw,
         })
@@ -158,6 +163,7 @@ impl Codec<Run> for Scripts {
 
 struct Run {
     script: Script,
+    emits: bool,
     version: u32,
     flaw: Option<Flaw>,
 }
@@ -206,8 +212,14 @@ impl Event for Run {
             seen: first_seen(self.script.id, version),
             boast: String::new(),
         };
+        if self.emits {
+            outputs::emit_start(transaction, self.script.id);
+        }
         for step in self.script.all_steps() {
             self.take(step, transaction, &mut report)?;
+        }
+        if self.emits {
+            outputs::emit_ends(transaction, self.version, report.seen);
         }
         report.seen ^= u64::from(self.flaw == Some(Flaw::Results));
         Ok(report)

@@ -21,6 +21,7 @@ mod draft;
 mod fault;
 mod history;
 mod model;
+mod outputs;
 mod poison;
 mod resends;
 mod scenario;

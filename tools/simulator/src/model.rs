@@ -35,7 +35,16 @@ pub enum Row {
     },
 }
 
+/// What a transaction or an expiry has done to a row.
+pub struct Change {
+    pub key: Key,
+    pub before: Option<Row>,
+    pub after: Option<Row>,
+}
+
 pub struct Model {
+    /// The changes that nobody has taken yet, if anybody does.
+    changes: Option<Vec<Change>>,
     application: Arc<Application>,
     rows: BTreeMap<Key, Row>,
     /// The same rows as reads should give them.
@@ -57,6 +66,7 @@ impl Model {
     pub fn new(application: Arc<Application>, rows: &[(Key, Row)], limits: Limits) -> Model {
         let (stored, has_verdicts, time, deadlines, due) = Default::default();
         let mut model = Model {
+            changes: None,
             application,
             rows: BTreeMap::new(),
             stored,
@@ -116,6 +126,11 @@ impl Model {
         Answer { outcome, is_repeat: false, body_differs: false }
     }
 
+    /// The changes since the last call. They are kept from the first call on.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        self.changes.replace(Vec::new()).unwrap_or_default()
+    }
+
     pub fn rows(&self) -> &BTreeMap<Key, Row> {
         &self.rows
     }
@@ -148,6 +163,10 @@ impl Model {
     }
 
     fn set(&mut self, key: Key, row: Option<Row>) {
+        let before = self.rows.get(&key);
+        if let Some(changes) = self.changes.as_mut().filter(|_| before != row.as_ref()) {
+            changes.push(Change { key, before: before.cloned(), after: row.clone() });
+        }
         if let Some(deadline) = self.deadlines.remove(&key) {
             self.due.remove(&(deadline, key));
         }

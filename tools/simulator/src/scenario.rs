@@ -78,6 +78,8 @@ pub struct Scenario {
     pub lifetime: Option<Duration>,
     /// If events are sent again, how their streams run each id once.
     pub resends: Option<Resends>,
+    /// Whether scripts emit records, and some tables have a change feed.
+    pub has_outputs: bool,
     /// Whether an operator has rejected some events as poison.
     pub has_verdicts: bool,
     /// Whether gateways seal some requests at any age, as one with a wrong clock would.
@@ -190,6 +192,7 @@ impl Scenario {
             lifetime: None,
             resends: None,
             wrong_clock: None,
+            has_outputs: false,
             has_verdicts: false,
             has_seals: false,
             prints_trace: false,
@@ -329,6 +332,11 @@ impl Scenario {
         let upgrades = self.reconfigurations.iter().any(|it| it.upgrades);
         let from_version = 1 + u32::from(upgrades && dice.one_in(2));
         Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
+    }
+
+    /// The same scenario with outputs, a change feed that each configuration draws anew, and no flaw.
+    pub fn with_outputs(self) -> Scenario {
+        Scenario { has_outputs: true, flaw: None, ..self }
     }
 
     /// The same storm, which only one replica of each shard survives, and no flaw.

@@ -171,6 +171,36 @@ fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
 }
 
 #[test]
+fn emits_and_changes_are_those_of_the_serial_run_under_all_faults() {
+    let coverage = run_all((0..900).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_outputs();
+        scenario.has_verdicts = seed % 5 == 0;
+        match seed % 6 {
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_reconfigurations().with_expiry(),
+            3 => scenario.with_resends(),
+            4 => scenario.with_lone_survivors(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    let rare_paths = [
+        "records emitted",
+        "inserts in the feed",
+        "updates in the feed",
+        "deletes in the feed",
+        "expiries in the feed",
+        "feeds changed",
+        "result backlogs",
+        "results recalled",
+    ];
+    for what in rare_paths {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn results_flow_with_one_replica_of_each_shard_whatever_it_has_slept_through() {
     let coverage = run_all((0..900).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_lone_survivors();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, SLOTS};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_protocol::{Epoch, LaneState};
+use ledgerline_protocol::{Epoch, LaneState, Layout};
 use ledgerline_simulated_os::{self as os, Weather};
 use ledgerline_simulator::shared::Tables;
 use ledgerline_simulator::{Coverage, Promise};
@@ -137,9 +137,10 @@ impl World {
         self.check_refusals();
         let versions: Vec<_> =
             versions.iter().map(|(at, it)| (at, self.scenario.version(*it))).collect();
+        let no_outputs = Layout::default();
         let version_of = |epoch: Epoch| {
             let begun = versions.iter().rfind(|(after, _)| **after <= epoch.minus(1));
-            begun.expect("the first version begins at epoch 0").1.clone()
+            (begun.expect("the first version begins at epoch 0").1.clone(), &no_outputs)
         };
         let model = self.starting_model();
         let checkpoints = checkpoints.iter().map(|(epoch, tables)| (*epoch, tables));

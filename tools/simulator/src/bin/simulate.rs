@@ -36,6 +36,9 @@ struct Arguments {
     /// As --expiry, and sends events again to streams that run each id once.
     #[arg(long, conflicts_with = "failover")]
     resends: bool,
+    /// Has scripts emit records, and gives some tables a change feed.
+    #[arg(long)]
+    outputs: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -110,6 +113,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.resends {
         scenario = scenario.with_resends();
+    }
+    if arguments.outputs {
+        scenario = scenario.with_outputs();
     }
     if arguments.liveness {
         scenario = scenario.with_lone_survivors();

@@ -12,6 +12,7 @@ use ledgerline_protocol::{Digest, Epoch, LaneId, Partition, ReadAnswer, Results}
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::outputs::Emitted;
 use crate::script::Content;
 use crate::times::Times;
 use crate::verdict::{Verdict, broken, check};
@@ -75,6 +76,7 @@ pub struct History {
     nameless: BTreeMap<(Partition, i64), usize>,
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
+    emitted: Emitted,
     answers: Vec<(Question, ReadAnswer)>,
     /// How far answers have come.
     newest: Point,
@@ -198,6 +200,9 @@ impl History {
 
     fn take_results(&mut self, results: &Results, publishes: bool) -> Verdict {
         let partition = results.partition;
+        if partition.output_id().is_some() {
+            return self.emitted.note(results);
+        }
         for (count, (key, record)) in (results.first as usize..).zip(results.iter()) {
             let (event, json) = match partition.is_posted() && publishes {
                 true => unwrap_posted(record).map(|(event, json)| (Some(event), json))?,
@@ -252,10 +257,14 @@ impl History {
     /// How many results of a partition have been given for publishing.
     pub fn result_count(&self, partition: Partition) -> u64 {
         self.published.get(&partition).map_or(0, |known| known.len() as u64)
+            + self.emitted.count(partition)
     }
 
     /// Whether a record belongs at an offset of a results partition.
     pub fn belongs_at(&self, partition: Partition, offset: u64, record: &[u8]) -> bool {
+        if partition.output_id().is_some() {
+            return self.emitted.has_at(partition, offset, record);
+        }
         let id = self.published.get(&partition).and_then(|ids| ids.get(offset as usize));
         let result = id.and_then(|&id| self.events[id].result.as_ref());
         result.is_some_and(|(json, _)| match partition.is_posted() {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
-use ledgerline_protocol::{Epoch, LaneId, ReadAnswer};
+use ledgerline_protocol::{Epoch, LaneId, Layout, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
+use crate::outputs::Follower;
 use crate::resends::Answer;
 use crate::verdict::{Coverage, Verdict, check};
 
@@ -19,23 +20,33 @@ enum Moment<'a> {
 }
 
 impl History {
-    /// Compares every result, read and checkpoint with the serial run.
+    /// Compares every result, read, checkpoint and output with the serial run.
     pub fn check_serial<'a>(
         &'a self,
         mut model: Model,
         checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
-        version_of: impl Fn(Epoch) -> Arc<Application>,
+        version_of: impl Fn(Epoch) -> (Arc<Application>, &'a Layout),
         coverage: &mut Coverage,
     ) -> Verdict {
         let (mut last_point, mut last_ids) = (None, BTreeMap::new());
+        let (mut outputs, mut entered) = (Follower::new(&self.emitted), Epoch(0));
+        model.take_changes();
         for (point, moment) in self.moments(checkpoints) {
-            let epoch = point.0;
-            let expired = model.enter_epoch(self.times.of(epoch)?, version_of(epoch));
-            (0..expired).for_each(|_| coverage.note("rows expired"));
+            let (epoch, at) = (point.0, (point.0, version_of(point.0).1));
+            while entered < epoch {
+                outputs.end_epoch((entered, version_of(entered).1), false)?;
+                // A feed shows in just which epoch each row has expired.
+                entered = if at.1.has_change_feed() { entered.next() } else { epoch };
+                let expired = model.enter_epoch(self.times.of(entered)?, version_of(entered).0);
+                (0..expired).for_each(|_| coverage.note("rows expired"));
+                outputs.follow_changes((entered, at.1), (None, model.take_changes()), coverage)?;
+            }
             match moment {
                 Moment::Checkpoint(tables) => {
                     let agrees = model.equals(tables);
                     check!(agrees, Atomic, "checkpoint {epoch} is not the serial run");
+                    outputs.end_epoch(at, epoch > Epoch(0))?;
+                    outputs.check_nothing_else(epoch)?;
                 }
                 Moment::Read(keys, answer) => {
                     let rows: Vec<_> =
@@ -59,7 +70,13 @@ impl History {
                     check!(is_in_turn, InputOrder, "event {id} ran after event {last_id:?}");
                     let lane = LaneId((fields.position / POSITIONS_PER_LANE as u64) as u16);
                     model.hotfix = self.hotfixes.get(&(lane, epoch)).copied();
-                    check_result(event, json, fields, &mut model, coverage)?;
+                    let answer = check_result(event, json, fields, &mut model, coverage)?;
+                    outputs.follow_emits(
+                        at,
+                        (event.content.id().unwrap_or(0), answer),
+                        coverage,
+                    )?;
+                    outputs.follow_changes(at, (Some(point.1), model.take_changes()), coverage)?;
                 }
             }
         }
@@ -99,7 +116,7 @@ fn check_result(
     fields: &Fields,
     model: &mut Model,
     coverage: &mut Coverage,
-) -> Verdict {
+) -> Verdict<Answer> {
     let answer @ Answer { outcome, is_repeat, body_differs } =
         model.answer(event.partition.stream, &event.content);
     if is_repeat {
@@ -116,5 +133,5 @@ fn check_result(
     let agrees = got == (status, outcome.ok(), outcome.err())
         && (fields.repeat, fields.body_differs) == (is_repeat, body_differs);
     check!(agrees, Serial, "{} should be {answer:?}: {:?}", text(json), event.content);
-    Ok(())
+    Ok(answer)
 }

@@ -98,6 +98,10 @@ impl World<'_> {
                 let lent_bytes = slice_bytes * (5 + shards) / 4 + keys * (small_row_bytes + 3);
                 (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
             }
+            // A change has its key, and its row before and after.
+            Step::Outcomes | Step::Emit if self.scenario.has_outputs => {
+                (body.len(), slice_bytes + RESULT_BYTES, 3)
+            }
             Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };

@@ -43,6 +43,7 @@ impl World<'_> {
         };
         let (version, flaw) = (it.application.version(), Some(Flaw::Hotfix(one_in)));
         let (resends, lifetime) = (self.scenario.resends, self.scenario.lifetime);
+        let version = (version, self.scenario.has_outputs);
         Arc::new(application::build_for(resends, version, &it.partitions, lifetime, flaw))
     }
 

@@ -11,7 +11,7 @@ use super::World;
 use super::process::ProcessId;
 use crate::dice::{Dice, millis};
 use crate::scenario::Reconfiguration;
-use crate::{Scenario, application};
+use crate::{Scenario, application, outputs};
 
 /// How many partitions the stream has that each version adds.
 const ADDED_PARTITIONS: u32 = 2;
@@ -30,14 +30,14 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
     let (mut partitions, mut version) = (scenario.partitions.clone(), 1);
     let Scenario { shards, replicas, .. } = *scenario;
     let first = Reconfiguration { shards, replicas, upgrades: false, lanes: None, balances: None };
-    let mut before = Layout::default();
+    let (mut before, mut feeds) = (Layout::default(), Dice::new(scenario.seed.rotate_left(8) ^ 45));
     let configurations = [&first].into_iter().chain(&scenario.reconfigurations).map(|it| {
         let Reconfiguration { shards, replicas, upgrades, lanes, balances } = *it;
         version += u32::from(upgrades);
         partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
         let application = Arc::new(application::build_for(
             scenario.resends,
-            version,
+            (version, scenario.has_outputs),
             &partitions,
             scenario.lifetime,
             None,
@@ -47,8 +47,11 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             relay_above_shards: scenario.relay_above_shards,
             limits: scenario.limits,
             ..Layout::new(&application, shards, replicas, lanes.unwrap_or(scenario.lanes))
+        };
+        if scenario.has_outputs {
+            layout = outputs::with_feed(layout, &application, &mut feeds);
         }
-        .after(&before);
+        layout = layout.after(&before);
         if let Some(mut dice) = balances.map(Dice::new) {
             let all = (0..).map(StreamId).zip(&partitions);
             let all = all.flat_map(|(stream, &count)| (0..count).map(move |index| (stream, index)));
@@ -83,7 +86,7 @@ impl World<'_> {
     /// Whether a process's version has this partition's stream, and its layout has ever had the lane.
     pub(super) fn knows(&self, id: ProcessId, partition: Partition) -> bool {
         let layout = self.layout_of(id);
-        usize::from(partition.stream.0) < layout.first_lanes.len()
+        layout.knows(partition)
             && !(partition.is_posted() && partition.index >= layout.lanes_ever().into())
     }
 
@@ -159,6 +162,7 @@ impl World<'_> {
                 "partitions moved",
                 !self.layout.moved.is_empty() && self.layout.moved != before.moved,
             ),
+            ("feeds changed", self.layout.outputs != before.outputs),
             ("keys inherited", lanes != before.lanes && had_keys),
         ] {
             if has_happened {

@@ -63,9 +63,15 @@ impl World<'_> {
 
     pub(super) fn check_have_receipts(&self, id: ProcessId, results: &[Results]) -> Verdict {
         for &Results { partition, epoch, .. } in results {
-            let lane = self.layout_of(id).lane_of(partition);
-            let is_logged = self.lanes[usize::from(lane.0)].receipts.contains(&epoch);
-            check!(is_logged, Durable, "lane {lane} answered epoch {epoch} before its receipt");
+            let layout = self.layout_of(id);
+            let has_a_part = |&lane: &LaneId| match partition.output_id() {
+                Some(_) => self.history.digests.contains_key(&(lane, epoch)),
+                None => lane == layout.lane_of(partition),
+            };
+            for lane in layout.all_lanes().filter(has_a_part) {
+                let is_logged = self.lanes[usize::from(lane.0)].receipts.contains(&epoch);
+                check!(is_logged, Durable, "lane {lane} answered epoch {epoch} before its receipt");
+            }
         }
         Ok(())
     }

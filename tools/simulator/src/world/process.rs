@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{Fetch, Input, LogCommand, Output};
+use ledgerline_api::erased::table_of;
+use ledgerline_engine::{ExpiringRows, Fetch, Input, LogCommand, Output};
 use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
@@ -142,6 +143,12 @@ impl World<'_> {
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
+        let (mut expiring, of) = (ExpiringRows::default(), (&*application, &layout));
+        let tables = ExpiringRows::tables(of, node.shard);
+        let rows = self.checkpoint_store.tables(checkpoint.epoch).iter();
+        for (key, row) in rows.filter(|(key, _)| tables.contains(&table_of(key))) {
+            expiring.restore(of, (node.shard, checkpoint.time()), key, row);
+        }
         let filter = Filter::new(scenario.seed, id);
         filter.add(self.checkpoint_store.tables(checkpoint.epoch).keys());
         let pedigree =
@@ -166,7 +173,8 @@ impl World<'_> {
             node,
             configuration,
             pedigree,
-            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead),
+            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead)
+                .with_expiring(expiring),
             publisher,
             holds: BTreeMap::new(),
             clock_lead,

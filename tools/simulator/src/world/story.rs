@@ -74,6 +74,10 @@ impl World<'_> {
                 self.create_partition(Partition::of_source(stream, index), start);
             }
         }
+        let outputs = &self.configurations[self.configurations.len() - 1].layout.outputs;
+        for partition in outputs.iter().flat_map(|output| output.all_partitions()) {
+            self.results.create(partition, &mut self.dice);
+        }
         let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));
         let starts = starts.filter(|(_, start)| *start != Position::START);
         self.checkpoint_store
@@ -149,7 +153,8 @@ impl World<'_> {
         self.check_refusals()?;
         let (model, checkpoints) = (self.starting_model(), self.checkpoint_store.all_tables());
         let version_of = |epoch: Epoch| {
-            self.configurations[self.configuration_after(epoch.minus(1))].application.clone()
+            let it = &self.configurations[self.configuration_after(epoch.minus(1))];
+            (it.application.clone(), &it.layout)
         };
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;

@@ -59,6 +59,7 @@ mod panics;
 mod rejection;
 mod stored;
 mod table;
+mod timestamp;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
@@ -67,4 +68,5 @@ pub use harness::Harness;
 pub use keys::Keys;
 pub use rejection::Rejection;
 pub use table::{Placement, Record, Table};
+pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;

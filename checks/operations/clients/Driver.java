@@ -5,10 +5,12 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import ledgerline.client.Client;
 import ledgerline.client.LedgerlineException;
+import ledgerline.client.Scan;
 
 /** Puts the Java library behind the protocol that support.py describes. */
 public class Driver {
@@ -32,6 +34,15 @@ public class Driver {
                 try {
                     if (words[0].equals("read")) {
                         report(number, client.read(words[1]).strip(), null);
+                    } else if (words[0].equals("pages")) {
+                        Object[] prefix = words[1].substring(1, words[1].length() - 1).split("\\|");
+                        var pages = new ArrayList<String>();
+                        for (Scan scan = Scan.of("entries", prefix).descending().min(5).limit(1000); scan != null; ) {
+                            var page = client.page(scan);
+                            pages.add(page.json());
+                            scan = page.next().orElse(null);
+                        }
+                        report(number, pages.toString(), null);
                     } else if (words[0].equals("outcome")) {
                         String id = words[1].substring(1, words[1].length() - 1);
                         report(number, client.outcome("transfers", id).orElse("null"), null);

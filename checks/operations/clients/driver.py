@@ -28,6 +28,10 @@ with Client(urls.split(","), token=token, ssl_context=ssl.create_default_context
             rows = [(row["table"], row["key"]) for row in json.loads(text)["rows"]]
             report(number, lambda: {"rows": client.read(*rows)})
             continue
+        if stream == "pages":
+            rows_under = client.rows("entries", *json.loads(text).split("|"), descending=True, min=5)
+            report(number, lambda rows_under=rows_under: [{"rows": list(rows_under)}])
+            continue
         if stream == "outcome":
             report(number, lambda text=text: client.outcome("transfers", json.loads(text)))
             continue

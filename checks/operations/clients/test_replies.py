@@ -9,6 +9,7 @@ import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from unittest import mock
+from urllib.parse import parse_qsl
 
 from support import PATIENCE_S, Driver
 
@@ -25,6 +26,7 @@ class Copy(NamedTuple):
     key: str
     time: str
     body: bytes
+    path: str
 
 
 class Replies:
@@ -37,16 +39,18 @@ class Replies:
             protocol_version = "HTTP/1.1"
 
             def do_POST(self):
-                body = self.rfile.read(int(self.headers["Content-Length"]))
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 with lock:
                     number = len(copies)
                     key, sent = self.headers["Idempotency-Key"], self.headers["Idempotency-Time"]
-                    copies.append(Copy(self.server.server_port, key, sent, body))
+                    copies.append(Copy(self.server.server_port, key, sent, body, self.path))
                 reply = reply_to(number)
                 self.close_connection = reply == HANG_UP
                 if reply != HANG_UP:
                     status, answer = (200, body) if reply == ECHO else reply
                     self.wfile.write(b"HTTP/1.1 %d Scripted\r\nContent-Length: %d\r\n\r\n%s" % (status, len(answer), answer))
+
+            do_GET = do_POST
 
         servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(nodes)]
         for server in servers:
@@ -61,6 +65,18 @@ class Replies:
 
     def kind_after(self, *script, **settings):
         return self.send_one(self.serve(lambda number: script[min(number, len(script) - 1)]), **settings)[0]
+
+    def test_pages_are_followed_to_the_last_and_a_prefix_stays_text(self):
+        script = [(200, b'{"epoch":1,"position":0,"next":"a-_1","rows":[{"next":"row"}]}'), UNAVAILABLE,
+                  (200, b'{"epoch":2,"position":0,"next":null,"rows":[{"next":"last"}]}')]
+        driver = Driver(self, self.language, self.serve(script.__getitem__))
+        [(_, pages)] = driver.send("pages", "a,b&c+|7").finish()
+        self.assertEqual([row["next"] for page in pages for row in page["rows"]], ["row", "last"])
+        route, query = self.copies[2].path.split("?")
+        self.assertEqual(route, "/v1/tables/entries/rows")
+        self.assertIn("prefix=a%2Cb%26c%2B,7", query)
+        self.assertEqual(dict(parse_qsl(query)),
+                         {"prefix": "a,b&c+,7", "limit": "1000", "order": "desc", "min": "5", "cursor": "a-_1"})
 
     def test_retries_have_the_same_key_time_and_body(self):
         script = [HANG_UP, OVERLOADED, UNAVAILABLE, UNKNOWN, (502, b"a proxy"), ECHO]

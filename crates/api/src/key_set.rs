@@ -74,21 +74,29 @@ impl KeySet {
 
     /// The position of a key, which is told by its value alone.
     #[inline]
-    pub fn find(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
-        if self.keys.len() > SCANNED_KEYS {
-            return self.look_up(table, key);
+    pub fn find(&mut self, schema: &TableSchema, key: &impl Record) -> Option<usize> {
+        if self.keys.len() > SCANNED_KEYS || schema.is_ordered() {
+            return self.look_up(schema, key);
         }
+        let table = schema.id();
         let matches = |it: &Key| it.table == table && stored::equals(key, it.own(&self.bytes));
         self.keys.iter().position(matches)
     }
 
     #[inline(never)]
-    fn look_up(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
+    fn look_up(&mut self, schema: &TableSchema, key: &impl Record) -> Option<usize> {
         self.sought.clear();
         stored::append(key, &mut self.sought).ok()?;
+        if let Some(order) = &schema.order {
+            order.recode(&mut self.sought, 0)?;
+        }
+        let table = schema.id();
         let matches = |&index: &usize| {
             self.keys[index].table == table && self.keys[index].own(&self.bytes) == self.sought
         };
+        if self.keys.len() <= SCANNED_KEYS {
+            return (0..self.keys.len()).find(matches);
+        }
         self.lookup.find(xxh3_64(&self.sought), matches).copied()
     }
 
@@ -101,7 +109,7 @@ impl KeySet {
         access: Access,
     ) -> Result<(), Rejection> {
         let schema = TableSchema::of(tables, table)?;
-        if let Some(index) = self.find(schema.id(), key) {
+        if let Some(index) = self.find(schema, key) {
             let known = &mut self.keys[index].access;
             known.reads |= access.reads;
             known.writes |= access.writes;

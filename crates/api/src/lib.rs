@@ -48,6 +48,7 @@ extern crate ledgerline_planted;
 
 mod application;
 mod columns;
+mod decimal;
 pub mod erased;
 mod event;
 mod harness;
@@ -63,6 +64,7 @@ mod timestamp;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
+pub use decimal::{Decimal, ParseDecimalError};
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;
@@ -70,3 +72,5 @@ pub use rejection::Rejection;
 pub use table::{Placement, Record, Table};
 pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;
+#[doc(no_inline)]
+pub use uuid::Uuid;

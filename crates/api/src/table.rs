@@ -15,8 +15,9 @@ use crate::stored;
 /// A type that can be a key or a row. Deriving `Serialize` and `Deserialize` is enough.
 ///
 /// A row is a struct with named fields, each of which is one column. A key is one column, or a
-/// tuple or struct of them. A column is a `bool`, an integer of up to 64 bits, a string, an enum
-/// without data, a newtype of one of these or, in a row, an `Option` of one.
+/// tuple or struct of them. A column is a `bool`, an integer, a string, an enum without data, a
+/// [`Decimal`](crate::Decimal), a [`Timestamp`](crate::Timestamp), a [`Uuid`](crate::Uuid), bytes, or a
+/// newtype of one of these. In a row it may also be an `Option`, a `Vec` or a struct of columns.
 ///
 /// Table files and HTTP use a type's human-readable serde form, and storage uses its compact form.
 /// Checks made in `Deserialize` therefore cover starting tables too. Each key and row is read back
@@ -31,6 +32,7 @@ pub struct Table<K, R> {
     pub(crate) name_hash: u64,
     pub(crate) key_columns: &'static [&'static str],
     pub(crate) placement: Option<fn(&K) -> Placement>,
+    pub(crate) parent_columns: Option<usize>,
     pub(crate) lifetime: Option<Duration>,
     row: PhantomData<fn() -> R>,
 }
@@ -39,7 +41,15 @@ impl<K, R> Table<K, R> {
     /// Names a table and the columns of its key. The row's columns are named by its fields.
     pub const fn new(name: &'static str, key_columns: &'static [&'static str]) -> Self {
         let name_hash = const_xxh3::xxh3_64(name.as_bytes());
-        Self { name, name_hash, key_columns, placement: None, lifetime: None, row: PhantomData }
+        Self {
+            name,
+            name_hash,
+            key_columns,
+            placement: None,
+            parent_columns: None,
+            lifetime: None,
+            row: PhantomData,
+        }
     }
 
     /// Keeps rows on the same shard as related rows. This affects speed, never results.
@@ -58,6 +68,25 @@ impl<K, R> Table<K, R> {
     /// ```
     pub const fn placed_by(mut self, placement: fn(&K) -> Placement) -> Self {
         self.placement = Some(placement);
+        self
+    }
+
+    /// Keeps the rows of each parent together and in key order, so that they can be read a page at a
+    /// time. The parent is the first `columns` of the key, and its rows live with any row whose
+    /// whole key that is.
+    ///
+    /// Numbers and times sort by value, text and bytes by their bytes, and an enum by the order of
+    /// its variants. A table of an existing ledger can't gain, lose or change its order.
+    ///
+    /// ```
+    /// # use ledgerline_api::Table;
+    /// # struct Entry;
+    /// // GET /v1/tables/entries/rows?prefix=7&order=desc gives the newest entries of account 7.
+    /// const ENTRIES: Table<(u64, u64), Entry> =
+    ///     Table::new("entries", &["account", "number"]).ordered_under(1);
+    /// ```
+    pub const fn ordered_under(mut self, columns: usize) -> Self {
+        self.parent_columns = Some(columns);
         self
     }
 

@@ -166,7 +166,7 @@ impl<'a> Transaction<'a> {
         table: Table<K, R>,
         key: &K,
     ) -> Result<Option<usize>, Rejection> {
-        Ok(self.declared.find(TableSchema::of(self.tables, table)?.id(), key))
+        Ok(self.declared.find(TableSchema::of(self.tables, table)?, key))
     }
 }
 

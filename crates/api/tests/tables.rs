@@ -194,9 +194,10 @@ fn a_type_that_is_not_flat_columns_is_refused_when_the_application_is_built() {
     const UNSUPPORTED: &str = "table t: column value is unsupported: a column is a bool";
     for (refusal, message) in [
         (table_refusal::<u64, One<f64>>(&["id"]), UNSUPPORTED),
-        (table_refusal::<u64, One<u128>>(&["id"]), UNSUPPORTED),
-        (table_refusal::<u64, One<Vec<u8>>>(&["id"]), UNSUPPORTED),
-        (table_refusal::<u64, One<One<u8>>>(&["id"]), UNSUPPORTED),
+        (table_refusal::<u64, One<Vec<f64>>>(&["id"]), UNSUPPORTED),
+        (table_refusal::<u64, One<(u8, String)>>(&["id"]), UNSUPPORTED),
+        (table_refusal::<u64, One<One<f32>>>(&["id"]), "unsupported: in value, a column is a bool"),
+        (table_refusal::<Vec<u64>, One<u8>>(&["id"]), "can't be an Option, a list or a struct"),
         (table_refusal::<u64, One<WithData>>(&["id"]), UNSUPPORTED),
         (table_refusal::<u64, One<Option<Option<u8>>>>(&["id"]), UNSUPPORTED),
         (table_refusal::<u64, Aliased>(&["id"]), "alias"),

@@ -84,7 +84,7 @@ impl Bench {
         for number in 0..READS as u64 {
             let key = |id: u64| wallets.key_from_text(&(1 + 1000 * number + id).to_string());
             let keys = (0..1000).map(|id| key(id).unwrap()).collect();
-            self.give(Input::Read(Read { ticket: Ticket { node: NODE, number }, keys }));
+            self.give(Input::Read(Read::of_keys(Ticket { node: NODE, number }, keys)));
         }
     }
 
@@ -223,7 +223,7 @@ fn a_peer_with_less_memory_holds_back_every_lane() {
     let mut bench = Bench::new(Settings::default());
     bench.hear_of_unsaved(Epoch(0), 2000, 1000);
     bench.give(Bench::event(0, 0, 2));
-    bench.give(Input::Read(Read { ticket: Ticket { node: NODE, number: 0 }, keys: Vec::new() }));
+    bench.give(Input::Read(Read::of_keys(Ticket { node: NODE, number: 0 }, Vec::new())));
     assert!(bench.published.is_empty() && bench.answered.is_empty());
 }
 

@@ -26,7 +26,7 @@ use crate::owner::Owner;
 use crate::planner::plan::Plan;
 use crate::sequencer::declare::{Declared, Split};
 use crate::shard::Shard;
-use crate::{Stop, planner};
+use crate::{Fetched, Stop, planner};
 
 pub(crate) struct Groups {
     epochs: BTreeMap<Epoch, Duties>,
@@ -186,6 +186,15 @@ impl Groups {
         Ok(())
     }
 
+    /// The state store has read rows, or a page.
+    pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
+        let Some(index) = fetched.scan else {
+            shard.rows.fill(fetched);
+            return Ok(());
+        };
+        self.owner.scans.handle_page((fetched.epoch, index), fetched.rows, shard)
+    }
+
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         self.owner.step(shard)
@@ -194,6 +203,7 @@ impl Groups {
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.
     pub fn close(&mut self, epoch: Epoch) -> bool {
         let done = self.owner.returned >= epoch
+            && self.owner.scans.are_answered(epoch)
             && self.epochs[&epoch].borrowers.is_empty()
             && !self.holders.contains_key(&epoch);
         done && self.epochs.remove(&epoch).is_some()

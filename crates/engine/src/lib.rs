@@ -49,7 +49,7 @@ pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
 pub use owner::rows::{
     Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
-    MOST_RESIDENT_SLOT_BYTES, ResidentTable, packed,
+    MOST_RESIDENT_SLOT_BYTES, Merge, PinnedScan, ResidentTable, packed,
 };
 pub use part::Part;
 pub use posted::request_keys::{KeyRecords, RestoredKeys};

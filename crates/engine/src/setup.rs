@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_api::Application;
+use ledgerline_api::erased::{TableSchema, table_of};
 use ledgerline_protocol::receipt::Round;
-use ledgerline_protocol::{Build, Epoch, Layout, Name, NodeId, Payload, Settings, Spillable};
+use ledgerline_protocol::{Build, Epoch, Layout, Name, NodeId, Payload, Scan, Settings, Spillable};
 
 use crate::{KeyFilter, Spill, Threads};
 
@@ -59,6 +60,12 @@ impl Issuer {
 }
 
 impl Setup {
+    /// Whether a scan is sound, and of one of the application's ordered tables.
+    pub(crate) fn can_scan(&self, scan: &Scan) -> bool {
+        let table = || self.application.tables().get(usize::from(table_of(&scan.start).0));
+        scan.is_sound() && table().is_some_and(TableSchema::is_ordered)
+    }
+
     /// Spills a body that one huge transaction has made far larger than a slice. A node may have to
     /// hold one for each executor at once.
     pub(crate) fn spill_if_huge(&self, body: impl Into<Spillable>) -> Spillable {

@@ -41,4 +41,6 @@ pub fn main(application: Application) -> ExitCode {
 /// Keeps the tutorial's code compiling.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/applications.md")]
+#[doc = include_str!("../../../docs/columns.md")]
+#[doc = include_str!("../../../docs/ordered-tables.md")]
 struct Tutorial;

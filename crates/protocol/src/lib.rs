@@ -26,6 +26,7 @@ pub mod posted;
 pub mod receipt;
 pub mod replacement;
 pub mod results;
+pub mod scan;
 pub mod settings;
 pub mod source;
 pub mod spilled;
@@ -50,6 +51,7 @@ pub use posted::{
 pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::Results;
+pub use scan::{Page, Scan};
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
 pub use spilled::Spillable;

@@ -30,7 +30,7 @@ fn tagged() -> Vec<u8> {
 }
 
 fn read() -> Read {
-    Read { ticket: Ticket::FIRST, keys: vec![b"key".to_vec()] }
+    Read::of_keys(Ticket::FIRST, vec![b"key".to_vec()])
 }
 
 #[test]

@@ -8,6 +8,7 @@ import { livePlot } from "./plot.js";
 const POLL_MS = 1000;
 const PATIENCE_MS = 20_000;
 const MOST_BARS = 7;
+const PAGE_ROWS = 20;
 
 const byId = (id) => document.getElementById(id);
 const say = (id, text) => (byId(id).textContent = text);
@@ -125,18 +126,44 @@ function show(overview, figures) {
   showBars("stages", figures.slowest?.stages_ms ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
   showBars("rejections", figures.rejections, count, "None.");
   const tables = anyReport?.state_store.tables ?? [];
-  byId("table").append(...tables.slice(byId("table").length).map((table) => make("option", table.name)));
+  for (const choice of [byId("table"), byId("scan-table")]) {
+    choice.append(...tables.slice(choice.length).map((table) => make("option", table.name)));
+  }
+}
+
+/** Numbers keep their text, as JSON.parse would round integers of 64 bits. */
+async function getExactly(path) {
+  const response = await get(path);
+  if (!response.ok) throw new Error((await response.json()).message);
+  return JSON.parse(await response.text(), (_, value, { source }) => (typeof value === "number" ? JSON.rawJSON(source) : value));
+}
+
+const cellText = (value) => (typeof value === "string" ? value : JSON.stringify(value));
+
+async function showPage(path, cursor) {
+  const line = (tag, texts) => {
+    const row = make("tr");
+    row.append(...texts.map((text) => make(tag, text)));
+    return row;
+  };
+  byId("next-page").hidden = true;
+  try {
+    const { epoch, next, rows } = await getExactly(cursor ? `${path}&cursor=${cursor}` : path);
+    const lines = rows.map((row) => line("td", Object.values(row).map(cellText)));
+    byId("page").replaceChildren(line("th", Object.keys(rows[0] ?? {})), ...lines);
+    Object.assign(byId("next-page"), { hidden: !next, onclick: () => showPage(path, next) });
+    say("page-note", `${rows.length ? "As" : "No rows, as"} of the start of epoch ${cellText(epoch)}.`);
+  } catch (error) {
+    byId("page").replaceChildren();
+    say("page-note", error.message);
+  }
 }
 
 async function lookUp() {
   const [table, key] = [byId("table").value, byId("key").value].map(encodeURIComponent);
   try {
-    const response = await get(`v1/tables/${table}/rows/${key}`);
-    if (!response.ok) throw new Error((await response.json()).message);
-    // A row is a flat object. JSON.parse would round its 64-bit integers.
-    const members = (await response.text()).matchAll(/"([^"]+)":("(?:[^"\\]|\\.)*"|[^,}]+)/g);
-    const plain = (value) => (value.startsWith('"') ? JSON.parse(value) : value);
-    byId("row").replaceChildren(...[...members].flatMap(([, name, value]) => [make("dt", name), make("dd", plain(value))]));
+    const members = Object.entries(await getExactly(`v1/tables/${table}/rows/${key}`));
+    byId("row").replaceChildren(...members.flatMap(([name, value]) => [make("dt", name), make("dd", cellText(value))]));
     say("row-note", "");
   } catch (error) {
     byId("row").replaceChildren();
@@ -170,6 +197,11 @@ async function poll(earlier) {
 byId("lookup").onsubmit = (event) => {
   event.preventDefault();
   lookUp();
+};
+byId("scan").onsubmit = (event) => {
+  event.preventDefault();
+  const query = new URLSearchParams({ prefix: byId("prefix").value, order: byId("order").value, limit: PAGE_ROWS });
+  showPage(`v1/tables/${encodeURIComponent(byId("scan-table").value)}/rows?${query}`);
 };
 byId("login").onsubmit = (event) => {
   event.preventDefault();

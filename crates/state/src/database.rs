@@ -1,11 +1,12 @@
-//! RocksDB, set up for one way of use: sorted files go in, and single rows and whole slots come out.
+//! RocksDB, set up for one way of use: sorted files go in, and single rows, pages and whole slots come out.
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, TableSchema, table_of};
+use ledgerline_protocol::Scan;
 use ledgerline_security::resources::is_shortage;
 use ledgerline_support::disk;
 use rocksdb::{
@@ -72,6 +73,7 @@ pub(super) struct Database {
     late: Compaction,
     /// Whether each table follows that.
     is_compacted_late: Box<[AtomicBool]>,
+    is_ordered: Box<[bool]>,
 }
 
 /// The stored keys of some slots of a table: from the first bound up to the second.
@@ -80,11 +82,11 @@ fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2]
 }
 
 impl Database {
-    /// Opens the tables with these names, or without a mark makes them. Those that a later version
+    /// Opens these tables, or without a mark makes them. Those that a later version
     /// of the application adds are made if missing, and left alone by a binary that lacks it.
     pub fn open(
         folder: &Folder,
-        tables: &[&str],
+        tables: &[TableSchema],
         expiry: &Expiry,
         mark: Option<&Mark>,
         cache_bytes: usize,
@@ -116,7 +118,7 @@ impl Database {
         let most_cache_bytes = cache_bytes.max(LEAST_CACHE_BYTES);
         let cache = rocksdb::Cache::new_hyper_clock_cache(most_cache_bytes, 0);
         let file_options = file_options(&cache);
-        let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
+        let families: Vec<_> = tables.iter().map(|it| format!("table {}", it.name())).collect();
         let mut found = match DB::list_cf(&options, path) {
             Err(error) if is_shortage(&error) => return Err(error),
             listed => listed.unwrap_or_default(),
@@ -126,7 +128,9 @@ impl Database {
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
         let is_late = |table: TableId| {
             let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
-            filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.applies_to(table)
+            filter.is_some_and(|it| it.is_mostly_inserted)
+                && !expiry.applies_to(table)
+                && !tables[usize::from(table.0)].is_ordered()
         };
         let table_options =
             |is_late| table_options(&file_options, if is_late { late } else { EARLY });
@@ -154,6 +158,7 @@ impl Database {
             file_options,
             late,
             is_compacted_late,
+            is_ordered: tables.iter().map(TableSchema::is_ordered).collect(),
         })
     }
 
@@ -203,6 +208,34 @@ impl Database {
         let mut cursor = self.database.raw_iterator_cf_opt(self.family(table), options);
         cursor.seek(start);
         cursor
+    }
+
+    pub fn is_ordered(&self, table: TableId) -> bool {
+        self.is_ordered[usize::from(table.0)]
+    }
+
+    /// Gives `each` the rows within a scan's bounds in its order, until that returns false.
+    pub fn scan_page(
+        &self,
+        scan: &Scan,
+        mut each: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Error> {
+        if scan.start == scan.end {
+            return Ok(());
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_range(&scan.start[..]..&scan.end[..]);
+        let family = self.family(table_of(&scan.start));
+        let mut cursor = self.database.raw_iterator_cf_opt(family, options);
+        if scan.is_descending {
+            cursor.seek_to_last()
+        } else {
+            cursor.seek_to_first()
+        }
+        while cursor.item().is_some_and(|(key, row)| each(key, row)) {
+            if scan.is_descending { cursor.prev() } else { cursor.next() }
+        }
+        cursor.status()
     }
 
     /// Moves files that don't overlap into RocksDB, all at once and durably.

@@ -29,7 +29,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{TableId, TableSchema};
 use ledgerline_checkpoints::Stamp;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Fetch, Fetched, KeyFilter};
@@ -103,7 +103,9 @@ impl StateStore {
         let memory_bytes = usize::try_from(resources.memory_bytes).unwrap_or(usize::MAX);
         let database_bytes = memory_bytes / DATABASE_MEMORY_PARTS;
         let expiry = Expiry::new(application);
-        let open = || open_database(&folder, &names, &expiry, database_bytes, resources.cores);
+        let open = || {
+            open_database(&folder, application.tables(), &expiry, database_bytes, resources.cores)
+        };
         let mut set_aside = None;
         let (database, mark) = match open() {
             Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
@@ -212,7 +214,7 @@ impl StateStore {
         self.resources
     }
 
-    /// Reads rows of this shard. It blocks on the disk for rows that are not cached. After an error
+    /// Reads rows or a page of this shard. It blocks on the disk for rows that are not cached. After an error
     /// the node must stop.
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
         self.tables.fetch(fetch)
@@ -288,7 +290,7 @@ impl StateStore {
 
 fn open_database(
     folder: &Folder,
-    names: &[&str],
+    tables: &[TableSchema],
     expiry: &Expiry,
     cache_bytes: usize,
     cores: usize,
@@ -297,7 +299,7 @@ fn open_database(
     if manifest::has_foreign_record(&folder.tables()) {
         return Err(folder.corrupt("RocksDB's manifest is garbled"));
     }
-    let opened = Database::open(folder, names, expiry, mark.as_ref(), cache_bytes, cores);
+    let opened = Database::open(folder, tables, expiry, mark.as_ref(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {

@@ -83,6 +83,12 @@ impl Tables {
 
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
         self.folder.check_undamaged()?;
+        if let Some(pinned) = fetch.scan() {
+            let mut page = pinned.merge();
+            let scanned = self.database.scan_page(&pinned.scan, |key, row| page.push(key, row));
+            scanned.map_err(|error| self.folder.tables_error("scan a table", error))?;
+            return Ok(page.finish());
+        }
         let keys: Vec<&[u8]> = fetch.keys().collect();
         let mut fetched = fetch.answer();
         if let Some(rows) = self.find(&keys, fetch.most_bytes())? {
@@ -164,8 +170,10 @@ impl Tables {
         let excess = &self.excess_probes[usize::from(table.0)];
         let (Ok(before) | Err(before)) = excess.fetch_update(Relaxed, Relaxed, |it| Some(earn(it)));
         let is_much_read = earn(before) > WEIGHED_PROBES;
-        // Only compaction drops expired rows.
-        let may_wait = self.filters.is_mostly_inserted(table) && !self.expiry.applies_to(table);
+        // Only compaction drops expired rows. A scan must seek in every sorted run, whatever the filter says.
+        let may_wait = self.filters.is_mostly_inserted(table)
+            && !self.expiry.applies_to(table)
+            && !self.database.is_ordered(table);
         if let Err(error) = self.database.compact_late(table, may_wait && !is_much_read) {
             tracing::debug!(%error, "a table is compacted as often as before");
         }

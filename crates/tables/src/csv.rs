@@ -44,14 +44,20 @@ fn write_row(
             Cell::Bool(value) => out.extend_from_slice(if value { b"true" } else { b"false" }),
             Cell::I64(value) => out.extend_from_slice(digits.format(value).as_bytes()),
             Cell::U64(value) => out.extend_from_slice(digits.format(value).as_bytes()),
-            Cell::Text(text) if needs_quotes(text, table, index) => {
-                out.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
-            }
-            Cell::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Cell::Text(text) => write_text(text, table, index, out),
+            other => write_text(&other.to_string(), table, index, out),
         }
     })?;
     out.push(b'\n');
     Ok(())
+}
+
+#[inline]
+fn write_text(text: &str, table: &TableSchema, index: usize, out: &mut Vec<u8>) {
+    match needs_quotes(text, table, index) {
+        true => out.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes()),
+        false => out.extend_from_slice(text.as_bytes()),
+    }
 }
 
 /// Without quotes, empty text would read as null, or as a blank line.

@@ -16,7 +16,8 @@ use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
 
 use super::out_folder::earlier_export;
-use super::parquet_writer::{ParquetFile, RowGroup};
+use super::parquet_columns::{RowGroup, TooWide};
+use super::parquet_writer::ParquetFile;
 use super::snapshot::checksum_of;
 use super::{
     Draft, Format, MAX_RESTARTS, Origin, Snapshot, csv, is_missing, progress_bar, source_positions,
@@ -189,10 +190,9 @@ struct Source<'a> {
 
 impl Source<'_> {
     fn write(&self, path: &Path, format: Format) -> Result<()> {
-        let file = File::create(path)?;
         let file = match format {
-            Format::Csv => self.write_csv(file)?,
-            Format::Parquet => self.write_parquet(file)?,
+            Format::Csv => self.write_csv(File::create(path)?)?,
+            Format::Parquet => self.write_parquet(path)?,
         };
         // Sync through the descriptor that did the writing. One that is opened later may not be
         // told of a failed write.
@@ -213,10 +213,23 @@ impl Source<'_> {
         remainders.iter().try_for_each(|lines| visit(lines))
     }
 
-    fn write_parquet(&self, file: File) -> Result<File> {
-        let file = ParquetFile::new(file, self.table)?;
+    /// Begins again whenever a column turns out to need another type.
+    fn write_parquet(&self, path: &Path) -> Result<File> {
+        let (mut wide, progress) = (Vec::new(), self.progress.position());
+        loop {
+            match self.try_parquet(File::create(path)?, &wide) {
+                Ok(file) => return Ok(file),
+                Err(error) => wide.push(error.downcast::<TooWide>()?.0),
+            }
+            self.rows.store(0, Ordering::Relaxed);
+            self.progress.set_position(progress);
+        }
+    }
+
+    fn try_parquet(&self, file: File, wide: &[&str]) -> Result<File> {
+        let file = ParquetFile::new(file, self.table, wide)?;
         let mut remainders = self.scan(export_threads(), |group: &mut RowGroup, key, value| {
-            group.push(self.table, key, value)?;
+            group.push(self.table, wide, key, value)?;
             if group.is_full() { file.append(group) } else { Ok(()) }
         })?;
         remainders.iter_mut().try_for_each(|group| file.append(group))?;

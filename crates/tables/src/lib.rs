@@ -13,6 +13,7 @@ mod generate;
 mod import;
 mod origin;
 mod out_folder;
+mod parquet_columns;
 mod parquet_writer;
 mod read;
 mod snapshot;

@@ -39,6 +39,9 @@ struct Arguments {
     /// Reconfigures the ledger more often, and changes its lanes and which partitions each has.
     #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
     change_lanes: bool,
+    /// Keeps one table in order, and has clients read pages of it.
+    #[arg(long)]
+    pages: bool,
     /// Scales the nodes' limits down, so that they reach slices, spills and backpressure.
     #[arg(long)]
     small_limits: bool,

@@ -81,6 +81,12 @@ fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
 }
 
 #[test]
+fn the_pages_of_real_nodes_equal_the_serial_run_under_faults() {
+    let text = simulate(&["0..24", "--pages", "--small-limits"]);
+    expect_paths(&text, &["full pages", "last pages"], 50);
+}
+
+#[test]
 fn every_promise_holds_for_real_nodes_in_slices_and_spills_and_under_backpressure() {
     let text = simulate(&["0..100", "--small-limits"]);
     let rare_paths = [

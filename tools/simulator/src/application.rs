@@ -35,6 +35,8 @@ const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
 const CELLS: Table<String, Cell> = Table::new("cells", &["name"]);
 const NOTES: Table<(u64, u32), Note> =
     Table::new("notes", &["account", "number"]).placed_by(|(account, _)| Placement::of(account));
+const ORDERED_NOTES: Table<(u64, u32), Note> =
+    Table::new("notes", &["account", "number"]).ordered_under(1);
 
 /// A way for an application to differ from one replica to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,18 +64,18 @@ pub fn build(
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
-    build_upgrading(None, version, partitions, lifetime, flaw)
+    build_upgrading(None, version, partitions, (lifetime, false), flaw)
 }
 
-/// The same, in a binary that also holds the `earlier` versions.
+/// The same, in a binary that also holds the `earlier` versions. With `has_pages`, notes are ordered.
 pub fn build_upgrading(
     earlier: Option<Application>,
     version: u32,
     partitions: &[u32],
-    lifetime: Option<Duration>,
+    (lifetime, has_pages): (Option<Duration>, bool),
     flaw: Option<Flaw>,
 ) -> Application {
-    let streams = tables_and_streams(version, partitions, lifetime, flaw);
+    let streams = tables_and_streams(version, partitions, (lifetime, has_pages), flaw);
     let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
     versions.build().expect("the application is well formed")
 }
@@ -83,10 +85,10 @@ pub fn build_for(
     resends: Option<Resends>,
     version: u32,
     partitions: &[u32],
-    lifetime: Option<Duration>,
+    (lifetime, has_pages): (Option<Duration>, bool),
     flaw: Option<Flaw>,
 ) -> Application {
-    let mut builder = tables_and_streams(version, partitions, lifetime, flaw);
+    let mut builder = tables_and_streams(version, partitions, (lifetime, has_pages), flaw);
     if let Some(Resends { window, .. }) = resends.filter(|it| it.from_version <= version) {
         for stream in 0..partitions.len() {
             builder = builder.once_per_id(&format!("stream-{stream}"), window / version);
@@ -98,12 +100,13 @@ pub fn build_for(
 fn tables_and_streams(
     version: u32,
     partitions: &[u32],
-    lifetime: Option<Duration>,
+    (lifetime, has_pages): (Option<Duration>, bool),
     flaw: Option<Flaw>,
 ) -> ApplicationBuilder {
+    let notes = if has_pages { ORDERED_NOTES } else { NOTES };
     let (cells, notes) = match lifetime.map(|lifetime| lifetime / version) {
-        Some(lifetime) => (CELLS.expires_after(lifetime), NOTES.expires_after(lifetime * 3)),
-        None => (CELLS, NOTES),
+        Some(lifetime) => (CELLS.expires_after(lifetime), notes.expires_after(lifetime * 3)),
+        None => (CELLS, notes),
     };
     let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
     partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {

@@ -21,6 +21,7 @@ mod draft;
 mod fault;
 mod history;
 mod model;
+mod pages;
 mod poison;
 mod resends;
 mod scenario;
@@ -40,6 +41,7 @@ pub mod shared {
     pub use crate::draft::Ran;
     pub use crate::history::History;
     pub use crate::model::{Model, Row, Tables, locate, stored_key};
+    pub use crate::pages::NoteScan;
     pub use crate::scenario::draw_small_limits;
     pub use crate::script::{
         Access, CLUMPED, Content, EXPIRING, Key, Mischief, NAMED, Script, Step, letter, name,

@@ -331,6 +331,12 @@ impl Scenario {
         Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
     }
 
+    /// The same scenario with an ordered table that clients read pages of, and no flaw.
+    pub fn with_pages(mut self) -> Scenario {
+        self.workload.has_pages = true;
+        Scenario { flaw: None, ..self }
+    }
+
     /// The same storm, which only one replica of each shard survives, and no flaw.
     pub fn with_lone_survivors(self) -> Scenario {
         Scenario { course: Course::Liveness, flaw: None, ..self }

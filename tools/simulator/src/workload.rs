@@ -1,7 +1,10 @@
 //! Random starting tables, scripts and reads.
 
+use ledgerline_api::Application;
+
 use crate::dice::Dice;
 use crate::model::Row;
+use crate::pages::{NOTE_NUMBERS, NoteScan};
 use crate::script::{Access, Content, Key, Script, Step};
 
 /// The kind of traffic in one run.
@@ -16,6 +19,8 @@ pub struct Workload {
     most_steps: u64,
     /// The share of events that are malformed, break a rule or are very large.
     odd_percent: u64,
+    /// Whether notes are ordered, many and busy, and clients read pages of them.
+    pub has_pages: bool,
 }
 
 impl Workload {
@@ -26,6 +31,7 @@ impl Workload {
             read_percent: dice.pick(&[10, 30, 70]),
             most_steps: dice.pick(&[1, 2, 3, 6]),
             odd_percent: dice.pick(&[0, 5, 20]),
+            has_pages: false,
         }
     }
 
@@ -83,11 +89,21 @@ impl Workload {
         (0..dice.pick(&[0, 1, 2, 5, 30])).map(|_| self.key(dice)).collect()
     }
 
+    pub fn scan(&self, dice: &mut Dice, application: &Application) -> NoteScan {
+        let account = self.number(dice);
+        NoteScan::draw(dice, application, account)
+    }
+
     fn step(&self, dice: &mut Dice) -> Step {
         if dice.percent(self.read_percent) {
             return Step::Read(self.key(dice));
         }
         let number = self.number(dice);
+        if self.has_pages && dice.one_in(2) {
+            let note = dice.pick(&NOTE_NUMBERS);
+            let grow = Step::Grow((number, note), 3);
+            return dice.pick(&[grow, grow, Step::Delete(Key::Note(number, note))]);
+        }
         match dice.within(0..=19) {
             0..=7 => {
                 let amount = dice.within(0..=120) as i64;

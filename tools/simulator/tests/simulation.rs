@@ -100,6 +100,24 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn pages_equal_the_serial_run_under_faults_expiry_reconfigurations_and_deploys() {
+    let coverage = run_all((0..800).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_pages();
+        match seed % 5 {
+            0 => scenario,
+            1 => scenario.with_expiry(),
+            2 => scenario.with_reconfigurations().with_expiry(),
+            3 => scenario.with_lane_changes(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    for what in ["empty pages", "full pages", "last pages", "rows flushed", "rows forwarded"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 100, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn an_id_keeps_its_outcome_though_the_engine_rejects_it_as_poison_or_too_large() {
     let coverage = run_all((0..200).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_reconfigurations().with_resends();

@@ -44,15 +44,20 @@ impl Application {
         self.earlier.as_deref()
     }
 
-    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes
-    /// and placements.
+    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes,
+    /// placements and orders.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
         }));
         let streams = Vec::from_iter(self.streams.iter().map(|it| (&it.name, it.partitions)));
         let definition = postcard::to_stdvec(&(&self.name, self.version, tables, streams));
-        xxh3_64(&definition.expect("names and numbers can be serialized"))
+        let mut definition = definition.expect("names and numbers can be serialized");
+        for table in &self.tables {
+            definition
+                .extend(table.parent_columns().iter().flat_map(|&it| [table.id().0, it as u8]));
+        }
+        xxh3_64(&definition)
     }
 
     /// A hash of how each column is stored, which the [fingerprint](Self::fingerprint) leaves out.

@@ -7,7 +7,7 @@ use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, SeqAccess, Visi
 use serde::forward_to_deserialize_any;
 
 use super::RowError;
-use super::trace::Sample;
+use super::sample::Sample;
 use crate::stored;
 
 /// Reads a stored row of this or any earlier version of its table.

@@ -13,6 +13,7 @@ use serde::de::{
 };
 
 use super::RowError;
+use super::trace::reads_uuid;
 use crate::panics;
 
 /// A type that contains itself would go on asking for ever.
@@ -55,6 +56,11 @@ impl StoredForm {
         StoredForm { aliases: names - steps.len(), steps, is_twofold }
     }
 
+    /// What is read, or of an enum, what its first variant reads.
+    pub fn first_steps(&self) -> &[&'static str] {
+        self.steps.first().map_or(&[], Vec::as_slice)
+    }
+
     /// Whether this reads the bytes of `earlier` in the same way.
     pub fn follows(&self, earlier: &StoredForm) -> bool {
         self.steps.starts_with(&earlier.steps) && self.aliases == earlier.aliases
@@ -69,6 +75,8 @@ struct Run {
     names: Option<usize>,
     chosen: Option<u64>,
     is_twofold: std::cell::Cell<bool>,
+    /// Whether it only passes a column of a tuple, and so must give it a value that it accepts.
+    is_skipped: bool,
 }
 
 struct Recorder<'a> {
@@ -125,10 +133,17 @@ impl<'de> Deserializer<'de> for Recorder<'_> {
         "f32": deserialize_f32 => visit_f32(1.0);
         "f64": deserialize_f64 => visit_f64(1.0);
         "text": deserialize_char deserialize_str deserialize_string => visit_str("1");
-        "bytes": deserialize_bytes deserialize_byte_buf => visit_bytes(b"1");
+        "bytes": deserialize_byte_buf => visit_bytes(b"1");
         "unit": deserialize_unit => visit_unit();
         "map": deserialize_map => visit_unit();
         "any": deserialize_any deserialize_identifier deserialize_ignored_any => visit_unit();
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        match self.run.is_skipped && reads_uuid::<V>() {
+            true => visitor.visit_bytes(&[u8::MAX; 16]),
+            false => self.deserialize_byte_buf(visitor),
+        }
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
@@ -221,7 +236,7 @@ impl<'de> SeqAccess<'de> for Elements<'_> {
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, RowError> {
-        let mut unseen = Run::default();
+        let mut unseen = Run { is_skipped: true, ..Run::default() };
         let (run, left) = match (self.to_skip, self.to_record) {
             (0, 0) => return Ok(None),
             (0, _) => (&mut *self.run, &mut self.to_record),

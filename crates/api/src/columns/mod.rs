@@ -1,24 +1,38 @@
-//! Sees a serde type as a flat list of columns, so that any table can be loaded, exported and shown.
+//! Sees a serde type as a list of columns, so that any table can be loaded, exported and shown.
 //!
 //! [`trace`] learns the columns from a type's `Deserialize`, [`read`] builds a value from cells,
 //! and [`write`] takes one apart.
 
+/// Implements methods of a `Serializer` as errors.
+macro_rules! refuse {
+    ($($method:ident($($type:ty),*) -> $ok:ty;)*) => {$(
+        fn $method(self, $(_: $type),*) -> Result<$ok, RowError> {
+            Err(mismatch())
+        }
+    )*};
+}
+
 mod added;
+mod cell;
+mod composite;
+pub(crate) mod convert;
 mod form;
 mod read;
+mod sample;
 mod trace;
 mod write;
 
 use std::fmt::{self, Display};
 
-use serde::Serialize;
-use serde_json::Value;
+use serde::{Serialize, Serializer};
 
 pub(crate) use self::added::{columns_after, lacks_defaults, read_first_columns, read_row};
+pub use self::cell::{Cell, OwnedCell};
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;
 pub(crate) use self::write::{Purpose, append_row, write};
+use crate::Timestamp;
 
 /// One column of a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -26,6 +40,7 @@ pub struct Column {
     /// Letters, digits, `_` and `-`.
     pub name: &'static str,
     /// What its cells hold.
+    #[serde(serialize_with = "fingerprint_kind")]
     pub kind: ColumnKind,
     /// Whether a cell may be null. Never so in a key.
     pub nullable: bool,
@@ -38,22 +53,65 @@ pub struct Column {
 impl Column {
     /// Whether this column reads what `earlier` stored as the same values.
     pub(crate) fn follows(&self, earlier: &Column) -> bool {
-        Self { variants: earlier.variants, ..*self } == *earlier
+        let (parts, old_parts) = (self.kind.parts(), earlier.kind.parts());
+        let has_its_kind = match (self.kind, earlier.kind) {
+            (ColumnKind::List(_), ColumnKind::List(_))
+            | (ColumnKind::Struct(_), ColumnKind::Struct(_)) => parts.len() == old_parts.len(),
+            (kind, old_kind) => kind == old_kind,
+        };
+        has_its_kind
+            && parts.iter().zip(old_parts).all(|(part, old)| part.follows(old))
+            && Self { kind: earlier.kind, variants: earlier.variants, ..*self } == *earlier
             && self.variants.starts_with(earlier.variants)
             && self.variants.is_empty() == earlier.variants.is_empty()
+    }
+
+    /// Whether a cell is of its kind.
+    #[inline]
+    pub(crate) fn holds(&self, cell: Cell) -> bool {
+        match (self.kind, cell) {
+            (_, Cell::Null) => self.nullable,
+            (ColumnKind::Decimal(own), Cell::Decimal(_, places)) => own == places,
+            (ColumnKind::Bool, Cell::Bool(_))
+            | (ColumnKind::I64, Cell::I64(_))
+            | (ColumnKind::U64, Cell::U64(_))
+            | (ColumnKind::Text, Cell::Text(_))
+            | (ColumnKind::I128, Cell::I128(_))
+            | (ColumnKind::U128, Cell::U128(_))
+            | (ColumnKind::Timestamp, Cell::Timestamp(_))
+            | (ColumnKind::Uuid, Cell::Uuid(_))
+            | (ColumnKind::Bytes, Cell::Bytes(_))
+            | (ColumnKind::List(_), Cell::List(_))
+            | (ColumnKind::Struct(_), Cell::Struct(_)) => true,
+            _ => false,
+        }
+    }
+
+    /// The position of a variant of an enum that has no aliases.
+    pub(crate) fn position_of(&self, variant: &str) -> Option<usize> {
+        self.variants.iter().position(|&it| it == variant)
     }
 
     /// The text of a made-up value. Numbers are of every magnitude, so some fit any type.
     pub(crate) fn sample(&self, random: u64) -> String {
         match (self.kind, self.variants) {
             (ColumnKind::Bool, _) => random.is_multiple_of(2).to_string(),
+            (ColumnKind::Timestamp, _) => {
+                Timestamp::from_unix_micros((random >> (random % 64)).cast_signed()).to_string()
+            }
             (_, []) => (random >> (random % 64)).to_string(),
             (_, variants) => variants[random as usize % variants.len()].to_owned(),
         }
     }
 }
 
+/// Ledgers whose UUIDs were text in files store them alike, and so must keep their fingerprints.
+fn fingerprint_kind<S: Serializer>(kind: &ColumnKind, serializer: S) -> Result<S::Ok, S::Error> {
+    if *kind == ColumnKind::Uuid { &ColumnKind::Text } else { kind }.serialize(serializer)
+}
+
 /// What a column holds. The application's type may accept fewer values.
+// Fingerprints hash a kind by its position, so new ones go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum ColumnKind {
     /// `true` or `false`.
@@ -64,45 +122,38 @@ pub enum ColumnKind {
     U64,
     /// Any Unicode text.
     Text,
+    /// A signed integer of 128 bits.
+    I128,
+    /// An unsigned integer of 128 bits.
+    U128,
+    /// A [`Decimal`](crate::Decimal) with so many places.
+    Decimal(u8),
+    /// A [`Timestamp`].
+    Timestamp,
+    /// A [`Uuid`](crate::Uuid).
+    Uuid,
+    /// Any bytes.
+    Bytes,
+    /// Any number of such items.
+    List(&'static Column),
+    /// These fields.
+    Struct(&'static [Column]),
 }
 
-/// One column's value in one row. It displays as an unquoted CSV field, and serializes as itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(untagged)]
-pub enum Cell<'a> {
-    /// No value.
-    Null,
-    /// `true` or `false`.
-    Bool(bool),
-    /// A signed integer.
-    I64(i64),
-    /// An unsigned integer.
-    U64(u64),
-    /// Text.
-    Text(&'a str),
-}
-
-impl<'a> Cell<'a> {
-    pub(crate) fn from_json(json: &'a Value) -> Result<Self, RowError> {
-        let cell = match json {
-            Value::Null => Some(Self::Null),
-            Value::Bool(value) => Some(Self::Bool(*value)),
-            Value::String(text) => Some(Self::Text(text)),
-            other => other.as_u64().map(Self::U64).or(other.as_i64().map(Self::I64)),
-        };
-        cell.ok_or_else(|| RowError::new("expected an integer, a string or a boolean"))
-    }
-}
-
-impl Display for Cell<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+impl ColumnKind {
+    /// A list's item, or a struct's fields.
+    pub fn parts(self) -> &'static [Column] {
         match self {
-            Self::Null => Ok(()),
-            Self::Bool(value) => value.fmt(formatter),
-            Self::I64(value) => value.fmt(formatter),
-            Self::U64(value) => value.fmt(formatter),
-            Self::Text(text) => text.fmt(formatter),
+            Self::List(item) => std::slice::from_ref(item),
+            Self::Struct(fields) => fields,
+            _ => &[],
         }
+    }
+
+    /// Whether its cells are put together in an [`OwnedCell`].
+    #[inline]
+    fn is_composite(self) -> bool {
+        matches!(self, Self::Bytes | Self::List(_) | Self::Struct(_))
     }
 }
 

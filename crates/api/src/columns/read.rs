@@ -1,11 +1,12 @@
 //! Builds a key or row from cells, by acting as a serde format.
 
+use serde::de::value::{MapDeserializer, SeqDeserializer};
 use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer, SeqAccess, Visitor,
 };
 use serde::forward_to_deserialize_any;
 
-use super::{Cell, Column, ColumnKind, RowError};
+use super::{Cell, Column, RowError, convert};
 
 /// Takes one cell for each of `columns`, which were traced from `T`.
 pub(crate) fn read<T: DeserializeOwned>(
@@ -24,40 +25,33 @@ struct Reader<'a, 'c> {
     cells: &'a mut dyn Iterator<Item = Cell<'c>>,
 }
 
-impl<'c> Reader<'_, 'c> {
-    /// The next cell, converted to its column's kind.
+impl Reader<'_, '_> {
+    /// Gives `read` the next cell, converted to its column's kind.
     #[inline]
-    fn next(&mut self) -> Result<CellReader<'c>, RowError> {
+    fn next<T>(
+        &mut self,
+        read: impl FnOnce(CellReader) -> Result<T, RowError>,
+    ) -> Result<T, RowError> {
         let column = self.columns.split_off_first();
         let (Some(column), Some(cell)) = (column, self.cells.next()) else {
             return Err(RowError::new("the value is missing"));
         };
-        let converted = match (column.kind, cell) {
-            (ColumnKind::Bool, Cell::Text(text)) => text.parse().ok().map(Cell::Bool),
-            (ColumnKind::I64, Cell::Text(text)) => text.parse().ok().map(Cell::I64),
-            (ColumnKind::U64, Cell::Text(text)) => text.parse().ok().map(Cell::U64),
-            _ => Some(cell),
-        };
-        converted.map(CellReader).ok_or_else(|| unparsed(column.kind, cell))
+        match column.kind.is_composite() {
+            true => read(CellReader(convert::any(column.kind, cell)?.cell())),
+            false => read(CellReader(convert::scalar(column.kind, cell)?)),
+        }
     }
-}
-
-#[cold]
-fn unparsed(kind: ColumnKind, cell: Cell) -> RowError {
-    let expected = match kind {
-        ColumnKind::Bool => "true or false",
-        ColumnKind::I64 => "an integer that fits in 64 bits",
-        ColumnKind::U64 => "an integer from 0 that fits in 64 bits",
-        ColumnKind::Text => "text",
-    };
-    RowError::new(format!("expected {expected}, found \"{cell:.80}\""))
 }
 
 impl<'de> Deserializer<'de> for &mut Reader<'_, '_> {
     type Error = RowError;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        self.next()?.deserialize_any(visitor)
+        self.next(|cell| cell.deserialize_any(visitor))
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        self.next(|cell| cell.deserialize_seq(visitor))
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -66,7 +60,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'_, '_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        self.next()?.deserialize_enum(name, variants, visitor)
+        self.next(|cell| cell.deserialize_enum(name, variants, visitor))
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(
@@ -79,19 +73,24 @@ impl<'de> Deserializer<'de> for &mut Reader<'_, '_> {
 
     fn deserialize_tuple<V: Visitor<'de>>(
         self,
-        _: usize,
+        length: usize,
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        visitor.visit_seq(self)
+        // An array of bytes is one column.
+        if length == self.columns.len() {
+            visitor.visit_seq(self)
+        } else {
+            self.deserialize_seq(visitor)
+        }
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
         self,
         _: &str,
-        _: usize,
+        length: usize,
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        visitor.visit_seq(self)
+        self.deserialize_tuple(length, visitor)
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -105,7 +104,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'_, '_> {
 
     forward_to_deserialize_any! {
         bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option
-        unit unit_struct seq map identifier ignored_any
+        unit unit_struct map identifier ignored_any
     }
 }
 
@@ -117,7 +116,7 @@ impl<'de> SeqAccess<'de> for Reader<'_, '_> {
         seed: S,
     ) -> Result<Option<S::Value>, RowError> {
         let Some(column) = self.columns.first() else { return Ok(None) };
-        let value = self.next().and_then(|cell| seed.deserialize(cell));
+        let value = self.next(|cell| seed.deserialize(cell));
         value.map(Some).map_err(|error| error.in_column(column))
     }
 }
@@ -135,7 +134,41 @@ impl<'de> Deserializer<'de> for CellReader<'_> {
             Cell::I64(value) => visitor.visit_i64(value),
             Cell::U64(value) => visitor.visit_u64(value),
             Cell::Text(text) => visitor.visit_str(text),
+            Cell::I128(value) => visitor.visit_i128(value),
+            Cell::U128(value) => visitor.visit_u128(value),
+            Cell::Decimal(..) | Cell::Timestamp(_) | Cell::Uuid(_) => {
+                visitor.visit_string(self.0.to_string())
+            }
+            Cell::Bytes(bytes) => visitor.visit_bytes(bytes),
+            Cell::List(items) => {
+                let items = items.iter().map(|item| CellReader(item.cell()));
+                SeqDeserializer::new(items).deserialize_any(visitor)
+            }
+            Cell::Struct(fields) => {
+                let fields = fields.iter().map(|(name, value)| (*name, CellReader(value.cell())));
+                MapDeserializer::new(fields).deserialize_any(visitor)
+            }
         }
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        match self.0 {
+            Cell::Bytes(it) => SeqDeserializer::new(it.iter().copied()).deserialize_any(visitor),
+            _ => self.deserialize_any(visitor),
+        }
+    }
+
+    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, it: V) -> Result<V::Value, RowError> {
+        self.deserialize_seq(it)
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        _: usize,
+        visitor: V,
+    ) -> Result<V::Value, RowError> {
+        self.deserialize_seq(visitor)
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
@@ -167,6 +200,14 @@ impl<'de> Deserializer<'de> for CellReader<'_> {
 
     forward_to_deserialize_any! {
         bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit
-        unit_struct seq tuple tuple_struct map struct identifier ignored_any
+        unit_struct map struct identifier ignored_any
+    }
+}
+
+impl IntoDeserializer<'_, RowError> for CellReader<'_> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
     }
 }

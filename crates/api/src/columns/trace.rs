@@ -3,69 +3,121 @@
 //! Each field gets a run of its own, which is abandoned as soon as the field has named its kind.
 //! So no value is ever made up for a struct, and types that validate their input can be traced.
 
+use std::any::type_name;
+
 use serde::de::value::{MapDeserializer, StrDeserializer};
 use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer, SeqAccess, Visitor,
 };
 use serde::forward_to_deserialize_any;
 
-use super::read::CellReader;
-use super::{Cell, Column, ColumnKind, RowError};
+use super::sample::Sample;
+use super::{Column, ColumnKind, RowError};
+use crate::{Timestamp, Uuid, decimal};
 
-const COLUMN_TYPES: &str = "a column is a bool, an integer of up to 64 bits, a string, an enum \
-                            without data, a newtype of one of these, or an Option of one";
+const COLUMN_TYPES: &str = "a column is a bool, an integer, a string, an enum without data, a \
+    Decimal, a Timestamp, a Uuid, bytes, or a Vec, struct, newtype or Option of these";
+/// Lists and structs nest up to this deep. A type that contains itself would do so for ever.
+const MOST_DEPTH: usize = 8;
 
 /// The columns of a table, or what is wrong with its types.
 pub(crate) fn trace<K: DeserializeOwned, R: DeserializeOwned>(
     key_names: &[&'static str],
 ) -> Result<Vec<Column>, String> {
-    let key_shape = probe::<K>(None, 0).shape;
-    let key_column_count = match key_shape {
-        Shape::Struct(fields) => fields.len(),
-        Shape::Tuple(length) => length,
-        Shape::Single => 1,
-    };
-    if key_names.is_empty() || key_names.len() != key_column_count {
-        let named = key_names.len();
-        return Err(format!("its key has {key_column_count} columns, but {named} are named"));
+    let mut columns = key_columns::<K>(key_names)?;
+    for Column { name, kind, nullable, .. } in &columns {
+        if *nullable || !kind.parts().is_empty() {
+            return Err(format!("key column {name} can't be an Option, a list or a struct"));
+        }
     }
-    if let Shape::Struct(fields) = key_shape
-        && fields.iter().zip(key_names).any(|(field, name)| field != name && fields.contains(name))
+    let Findings { shape: Shape::Struct(names @ [_, ..]), nullable: false, .. } =
+        probe::<R>(&[], 0)
+    else {
+        return Err("a row must be a struct with named fields, none of them flattened".to_owned());
+    };
+    columns.extend(columns_of::<R>(names)?);
+    Ok(columns)
+}
+
+fn key_columns<K: DeserializeOwned>(names: &[&'static str]) -> Result<Vec<Column>, String> {
+    let Findings { shape, nullable, .. } = probe::<K>(&[], 0);
+    let count = match shape {
+        Shape::Struct(fields) if !nullable => Some(fields.len()),
+        Shape::Tuple(length) if !nullable => Some(length),
+        _ => None,
+    };
+    if let ([name], false) = (names, count == Some(1)) {
+        let whole = column::<K>(&[], name).map_err(|problem| unsupported(name, &problem));
+        if count.is_none() || whole.as_ref().is_ok_and(|it| it.kind == ColumnKind::Bytes) {
+            return Ok(vec![whole?]);
+        }
+    }
+    if names.is_empty() || count != Some(names.len()) {
+        let (count, named) = (count.unwrap_or(1), names.len());
+        return Err(format!("its key has {count} columns, but {named} are named"));
+    }
+    if let Shape::Struct(fields) = shape
+        && fields.iter().zip(names).any(|(field, name)| field != name && fields.contains(name))
     {
         return Err(format!("name its key's columns in the order of its fields, {fields:?}"));
     }
-    let Shape::Struct(row_names @ [_, ..]) = probe::<R>(None, 0).shape else {
-        return Err("a row must be a struct with named fields, none of them flattened".to_owned());
-    };
-    let key = key_names.iter().enumerate().map(|(index, name)| match column::<K>(index, name)? {
-        Column { nullable: true, .. } => Err(format!("key column {name} can't be an Option")),
-        column => Ok(column),
-    });
-    key.chain(row_names.iter().enumerate().map(|(index, name)| column::<R>(index, name))).collect()
+    columns_of::<K>(names)
 }
 
-fn column<T: DeserializeOwned>(index: usize, name: &'static str) -> Result<Column, String> {
-    let Findings { kind, nullable, problem, bits, variants, .. } = probe::<T>(Some(index), 0);
-    let dataless =
-        (1..variants.len()).all(|variant| probe::<T>(Some(index), variant).kind.is_some());
-    match (kind, problem) {
-        (Some(kind), None) if dataless => Ok(Column { name, kind, nullable, bits, variants }),
-        _ => Err(format!("column {name} is unsupported: {}", problem.unwrap_or(COLUMN_TYPES))),
+fn columns_of<T: DeserializeOwned>(names: &[&'static str]) -> Result<Vec<Column>, String> {
+    let one = |(index, &name)| column::<T>(&[index], name).map_err(|it| unsupported(name, &it));
+    names.iter().enumerate().map(one).collect()
+}
+
+fn unsupported(name: &str, problem: &str) -> String {
+    format!("column {name} is unsupported: {problem}")
+}
+
+/// What lies at `path`, which has a position for each struct, tuple or list on the way.
+fn column<T: DeserializeOwned>(path: &[usize], name: &'static str) -> Result<Column, String> {
+    if path.len() > MOST_DEPTH + 1 {
+        return Err(format!("lists and structs nest at most {MOST_DEPTH} deep"));
     }
+    let Findings { shape, nullable, problem, bits, variants, .. } = probe::<T>(path, 0);
+    problem.map_or(Ok(()), Err)?;
+    let part = |index, name| column::<T>(&[path, &[index]].concat(), name);
+    let is_dataless = |variant| matches!(probe::<T>(path, variant).shape, Shape::Single(_));
+    // A column is `Copy`, so its parts are leaked. An application is built about once in a process.
+    let kind = match shape {
+        Shape::Single(kind) if (1..variants.len()).all(is_dataless) => kind,
+        Shape::Struct(names @ [_, ..]) => {
+            let field = |(at, &name)| part(at, name).map_err(|it| format!("in {name}, {it}"));
+            let fields: Result<Vec<_>, _> = names.iter().enumerate().map(field).collect();
+            ColumnKind::Struct(fields?.leak())
+        }
+        Shape::List | Shape::Tuple(1..) => {
+            let item = part(0, "element")?;
+            if let Shape::Tuple(length) = shape
+                && (1..length).any(|index| part(index, item.name) != Ok(item))
+            {
+                return Err(format!("{COLUMN_TYPES}; make the tuple a struct"));
+            }
+            match item {
+                Column { kind: ColumnKind::U64, bits: 8, nullable: false, .. } => ColumnKind::Bytes,
+                _ => ColumnKind::List(Box::leak(item.into())),
+            }
+        }
+        _ => return Err(COLUMN_TYPES.into()),
+    };
+    Ok(Column { name, kind, nullable, bits, variants })
 }
 
-/// Finds the shape of `T` and, if asked, the kind of one of its columns.
-fn probe<T: DeserializeOwned>(column: Option<usize>, variant: usize) -> Findings {
+/// Finds the shape of what lies at `path` in `T`.
+fn probe<T: DeserializeOwned>(path: &[usize], variant: usize) -> Findings {
     let mut findings = Findings { variant, ..Findings::default() };
     // The run ends in an error by design, and what matters is in `findings`.
-    let _ = T::deserialize(Probe { findings: &mut findings, column, nested: false });
+    let _ = T::deserialize(Probe { findings: &mut findings, path });
     findings
 }
 
 #[derive(Default)]
 struct Findings {
     shape: Shape,
-    kind: Option<ColumnKind>,
     nullable: bool,
     bits: u8,
     problem: Option<&'static str>,
@@ -74,19 +126,38 @@ struct Findings {
     variants: &'static [&'static str],
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 enum Shape {
     #[default]
-    Single,
+    Unsupported,
+    Single(ColumnKind),
+    List,
     Tuple(usize),
     Struct(&'static [&'static str]),
 }
 
 struct Probe<'a> {
     findings: &'a mut Findings,
-    column: Option<usize>,
-    /// Inside a column, where structs and tuples are not allowed.
-    nested: bool,
+    /// What is left of the way.
+    path: &'a [usize],
+}
+
+impl<'a> Probe<'a> {
+    /// The position to go on to and its probe, unless the way ends at this shape.
+    fn enter(self, shape: Shape) -> Result<(usize, Probe<'a>), RowError> {
+        let Some((&index, path)) = self.path.split_first() else { return self.report(shape) };
+        Ok((index, Probe { path, ..self }))
+    }
+
+    fn report<T>(self, shape: Shape) -> Result<T, RowError> {
+        self.findings.shape = shape;
+        stop()
+    }
+}
+
+/// A UUID asks for text or bytes as any other type may, and only its visitor tells it apart.
+pub(super) fn reads_uuid<'de, V: Visitor<'de>>() -> bool {
+    type_name::<V::Value>() == type_name::<Uuid>()
 }
 
 fn stop<T>() -> Result<T, RowError> {
@@ -96,9 +167,8 @@ fn stop<T>() -> Result<T, RowError> {
 macro_rules! report_kind {
     ($($kind:ident: $($method:ident($bits:literal))*;)*) => {$($(
         fn $method<V: Visitor<'de>>(self, _: V) -> Result<V::Value, RowError> {
-            self.findings.kind = Some(ColumnKind::$kind);
             self.findings.bits = $bits;
-            stop()
+            self.report(Shape::Single(ColumnKind::$kind))
         }
     )*)*};
 }
@@ -110,11 +180,26 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         Bool: deserialize_bool(0);
         I64: deserialize_i8(8) deserialize_i16(16) deserialize_i32(32) deserialize_i64(64);
         U64: deserialize_u8(8) deserialize_u16(16) deserialize_u32(32) deserialize_u64(64);
-        Text: deserialize_char(32) deserialize_str(0) deserialize_string(0);
+        I128: deserialize_i128(128);
+        U128: deserialize_u128(128);
+        Text: deserialize_char(32) deserialize_string(0);
+        Bytes: deserialize_bytes(0) deserialize_byte_buf(0);
     }
 
     forward_to_deserialize_any! {
-        i128 u128 f32 f64 bytes byte_buf unit unit_struct seq map identifier
+        f32 f64 unit unit_struct map identifier
+    }
+
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        // An application's own visitor may spell its UUIDs in another way.
+        let is_uuid =
+            reads_uuid::<V>() && visitor.visit_str::<RowError>(&Uuid::max().to_string()).is_ok();
+        self.report(Shape::Single(if is_uuid { ColumnKind::Uuid } else { ColumnKind::Text }))
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        let (to_skip, probe) = self.enter(Shape::List)?;
+        visitor.visit_seq(Elements { probe, to_skip })
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, RowError> {
@@ -128,18 +213,22 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        if std::mem::replace(&mut self.findings.nullable, true) {
+        if self.path.is_empty() && std::mem::replace(&mut self.findings.nullable, true) {
             return stop();
         }
-        visitor.visit_some(Probe { nested: true, ..self })
+        visitor.visit_some(self)
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        visitor.visit_newtype_struct(self)
+        match decimal::places_named(name) {
+            Some(places) => self.report(Shape::Single(ColumnKind::Decimal(places))),
+            None if name == Timestamp::NAME => self.report(Shape::Single(ColumnKind::Timestamp)),
+            None => visitor.visit_newtype_struct(self),
+        }
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -148,12 +237,12 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        self.findings.kind = Some(ColumnKind::Text);
+        self.findings.shape = Shape::Single(ColumnKind::Text);
         let Some(variant) = variants.get(self.findings.variant) else { return stop() };
         self.findings.variants = variants;
         // A bare name is accepted only by a variant without data.
         if visitor.visit_enum(StrDeserializer::<RowError>::new(variant)).is_err() {
-            self.findings.kind = None;
+            self.findings.shape = Shape::Unsupported;
         }
         stop()
     }
@@ -164,13 +253,8 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        if self.nested {
-            return stop();
-        }
-        self.findings.shape = Shape::Struct(fields);
-        let Some(index) = self.column else { return stop() };
-        let field = (index as u64, Probe { nested: true, ..self });
-        visitor.visit_map(MapDeserializer::new(std::iter::once(field)))
+        let (index, probe) = self.enter(Shape::Struct(fields))?;
+        visitor.visit_map(MapDeserializer::new(std::iter::once((index as u64, probe))))
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(
@@ -178,12 +262,8 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         length: usize,
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        if self.nested {
-            return stop();
-        }
-        self.findings.shape = Shape::Tuple(length);
-        let Some(index) = self.column else { return stop() };
-        visitor.visit_seq(Elements { findings: self.findings, to_skip: index })
+        let (to_skip, probe) = self.enter(Shape::Tuple(length))?;
+        visitor.visit_seq(Elements { probe, to_skip })
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -206,7 +286,7 @@ impl IntoDeserializer<'_, RowError> for Probe<'_> {
 
 /// A tuple's elements can't be skipped, so those before the traced one get sample values.
 struct Elements<'a> {
-    findings: &'a mut Findings,
+    probe: Probe<'a>,
     to_skip: usize,
 }
 
@@ -219,68 +299,14 @@ impl<'de> SeqAccess<'de> for Elements<'_> {
     ) -> Result<Option<S::Value>, RowError> {
         if self.to_skip == 0 {
             return seed
-                .deserialize(Probe { findings: self.findings, column: None, nested: true })
+                .deserialize(Probe { findings: self.probe.findings, path: self.probe.path })
                 .map(Some);
         }
         self.to_skip -= 1;
         seed.deserialize(Sample).map(Some).inspect_err(|_| {
-            self.findings.problem = Some(
+            self.probe.findings.problem = Some(
                 "it follows a column that validates its value; make the key a struct with named fields",
             );
         })
-    }
-}
-
-/// Answers any column's type with a value that it is likely to accept.
-pub(super) struct Sample;
-
-impl<'de> Deserializer<'de> for Sample {
-    type Error = RowError;
-
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        visitor.visit_u64(1)
-    }
-
-    fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        visitor.visit_bool(true)
-    }
-
-    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        visitor.visit_none()
-    }
-
-    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        visitor.visit_str("1")
-    }
-
-    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        self.deserialize_str(visitor)
-    }
-
-    fn deserialize_char<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
-        self.deserialize_str(visitor)
-    }
-
-    fn deserialize_newtype_struct<V: Visitor<'de>>(
-        self,
-        _: &str,
-        visitor: V,
-    ) -> Result<V::Value, RowError> {
-        visitor.visit_newtype_struct(self)
-    }
-
-    fn deserialize_enum<V: Visitor<'de>>(
-        self,
-        name: &'static str,
-        variants: &'static [&'static str],
-        visitor: V,
-    ) -> Result<V::Value, RowError> {
-        let first = variants.first().map_or(Cell::Null, |variant| Cell::Text(variant));
-        CellReader(first).deserialize_enum(name, variants, visitor)
-    }
-
-    forward_to_deserialize_any! {
-        i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 bytes byte_buf unit unit_struct seq tuple
-        tuple_struct map struct identifier ignored_any
     }
 }

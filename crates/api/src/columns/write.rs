@@ -4,7 +4,8 @@ use serde::ser::{
     Impossible, Serialize, SerializeStruct, SerializeTuple, SerializeTupleStruct, Serializer,
 };
 
-use super::{Cell, Column, ColumnKind, RowError, StoredForm};
+use super::composite::Builder;
+use super::{Cell, Column, ColumnKind, RowError, StoredForm, convert};
 use crate::{Record, stored};
 
 /// What the cells are for.
@@ -24,6 +25,13 @@ pub(crate) fn write(
     (columns, purpose): (&[Column], Purpose),
     visit: &mut dyn FnMut(Cell),
 ) -> Result<bool, RowError> {
+    // A key may be bytes, with no tuple or struct around them.
+    if let [only @ Column { kind: ColumnKind::Bytes, .. }] = columns
+        && let Ok(bytes) = value.serialize(Builder(only))
+    {
+        visit(bytes.cell());
+        return Ok(true);
+    }
     let mut writer = Writer::<true> { columns, purpose, is_doubtful: false.into(), visit };
     value.serialize(&mut writer)?;
     match writer.columns.first() {
@@ -57,14 +65,14 @@ impl<const CELLS: bool> Writer<'_, CELLS> {
     #[inline]
     fn cell(&mut self, cell: Cell) -> Result<(), RowError> {
         let column = self.columns.split_off_first().ok_or_else(mismatch)?;
-        let fits = match cell {
-            Cell::Null => column.nullable,
-            Cell::Bool(_) => column.kind == ColumnKind::Bool,
-            Cell::I64(_) => column.kind == ColumnKind::I64,
-            Cell::U64(_) => column.kind == ColumnKind::U64,
-            Cell::Text(_) => column.kind == ColumnKind::Text,
+        let cell = match column.kind {
+            // Their types write them as text.
+            ColumnKind::Decimal(_) | ColumnKind::Timestamp | ColumnKind::Uuid => {
+                convert::scalar(column.kind, cell).unwrap_or(cell)
+            }
+            _ => cell,
         };
-        if !fits {
+        if !column.holds(cell) {
             return Err(mismatch().in_column(column));
         }
         (self.visit)(cell);
@@ -73,11 +81,20 @@ impl<const CELLS: bool> Writer<'_, CELLS> {
 
     #[inline]
     fn field(&mut self, value: &(impl Serialize + ?Sized)) -> Result<(), RowError> {
-        if CELLS { value.serialize(self) } else { Ok(()) }
+        match self.columns.first() {
+            _ if !CELLS => Ok(()),
+            Some(column) if column.kind.is_composite() => {
+                self.is_doubtful.set(true);
+                self.cell(
+                    value.serialize(Builder(column)).map_err(|it| it.in_column(column))?.cell(),
+                )
+            }
+            _ => value.serialize(self),
+        }
     }
 }
 
-fn mismatch() -> RowError {
+pub(super) fn mismatch() -> RowError {
     RowError::new("the type's Serialize does not write what its Deserialize reads")
 }
 
@@ -87,14 +104,6 @@ macro_rules! write_cell {
             self.cell(Cell::$kind(value.into()))
         }
     )*)*};
-}
-
-macro_rules! refuse {
-    ($($method:ident($($type:ty),*) -> $ok:ty;)*) => {$(
-        fn $method(self, $(_: $type),*) -> Result<$ok, RowError> {
-            Err(mismatch())
-        }
-    )*};
 }
 
 type Never = Impossible<(), RowError>;
@@ -120,13 +129,15 @@ impl<const CELLS: bool> Serializer for &mut Writer<'_, CELLS> {
         Bool: serialize_bool(bool);
         I64: serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64);
         U64: serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64);
+        I128: serialize_i128(i128);
+        U128: serialize_u128(u128);
         Text: serialize_str(&str);
+        Bytes: serialize_bytes(&[u8]);
     }
 
     refuse! {
         serialize_f32(f32) -> ();
         serialize_f64(f64) -> ();
-        serialize_bytes(&[u8]) -> ();
         serialize_unit() -> ();
         serialize_unit_struct(&str) -> ();
         serialize_seq(Option<usize>) -> Never;

@@ -16,7 +16,7 @@ pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
-pub use crate::columns::{Cell, Column, ColumnKind, RowError};
+pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 

@@ -9,6 +9,7 @@
 pub(crate) mod lending;
 pub(crate) mod loan;
 pub(crate) mod rows;
+pub(crate) mod scans;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,6 +23,7 @@ use crate::executor::forwarding;
 use crate::executor::forwarding::Away;
 use crate::owner::lending::Request;
 use crate::owner::loan::Loan;
+use crate::owner::scans::Scans;
 use crate::planner::plan::Plan;
 use crate::shard::Shard;
 
@@ -31,6 +33,7 @@ const USUAL_KEY_BYTES: usize = 12;
 pub(crate) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
+    pub scans: Scans,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
     /// The epochs right after `returned`.
@@ -67,11 +70,12 @@ enum Stage {
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
         let (planned, reserved, away) = Default::default();
-        Owner { returned, planned, reserved, away }
+        Owner { returned, scans: Scans::default(), planned, reserved, away }
     }
 
     /// Takes a plan's loans.
     pub fn handle_plan(&mut self, epoch: Epoch, plan: &mut Plan) {
+        self.scans.handle_plan(epoch, plan);
         let lending = Lending {
             epoch,
             time: plan.time,
@@ -87,9 +91,12 @@ impl Owner {
         self.planned.insert(epoch, lending);
     }
 
-    /// Takes the most pressing of the three steps, and says whether there was one to take.
+    /// Takes the most pressing of the four steps, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        Ok(self.lend(shard)? || self.take_back(shard)? || self.reserve(shard)?)
+        Ok(self.lend(shard)?
+            || self.scan(shard)
+            || self.take_back(shard)?
+            || self.reserve(shard)?)
     }
 
     /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
@@ -117,9 +124,16 @@ impl Owner {
         Ok(ready)
     }
 
+    /// Starts one of the oldest epoch's scans, and says whether it could.
+    fn scan(&mut self, shard: &mut Shard) -> bool {
+        let most = if planted!("a-scan-overtakes-a-return") { 2 } else { 1 };
+        self.reserved.iter().take(most).any(|oldest| self.scans.start_one(oldest.epoch, shard))
+    }
+
     /// Takes a slice of the oldest epoch's rows back, and says whether it could.
     fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let oldest = oldest.filter(|oldest| self.scans.have_started(oldest.epoch));
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use hashbrown::HashTable;
 use ledgerline_api::erased::LedgerTime;
-use ledgerline_protocol::Epoch;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Reader};
+use ledgerline_protocol::{Epoch, LaneId, Scan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::planner::packing::Groups;
@@ -24,6 +24,7 @@ pub(crate) struct Conflicts<'a> {
     pub time: LedgerTime,
     /// Whether some lane had no room for all of its keys.
     pub is_incomplete: bool,
+    pub scans: Vec<(LaneId, Scan)>,
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
@@ -41,7 +42,7 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a boundary, a time, whether keys are left out, and the keys.
+    /// Reads each lane's declaration: a boundary, a time, scans, whether keys are left out, and the keys.
     pub fn read(declarations: &[&'a [u8]], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(|it| it.len()).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -55,6 +56,8 @@ impl<'a> Conflicts<'a> {
             let mut reader = Reader(declaration);
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             this.time = this.time.max(LedgerTime(reader.number()?));
+            let lane = LaneId(this.lanes.len() as u16);
+            this.scans.extend(reader.list(|it| Ok((lane, Scan::read(it)?)))?);
             this.is_incomplete |= reader.flag()?;
             let first = this.transactions();
             while !reader.is_empty() {

@@ -54,6 +54,9 @@ pub(crate) fn plan(
     };
     layout.all_lanes().for_each(|lane| planner.route(lane));
     (0..packing.bins).for_each(|executor| planner.assign(executor as u16));
+    for it @ (_, scan) in &conflicts.scans {
+        planner.plans[usize::from(layout.owner_of(&scan.start).0)].scans.push(it.clone());
+    }
 
     let from = setup.node.shard.0;
     let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };

@@ -5,7 +5,7 @@ use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::{ExecutorId, LaneId, RangeId};
+use ledgerline_protocol::{ExecutorId, LaneId, RangeId, Scan};
 
 use crate::Setup;
 
@@ -23,6 +23,8 @@ pub(crate) struct Plan {
     pub largest_group: u32,
     /// As an owner: the rows to lend.
     pub loans: Vec<Loan>,
+    /// As an owner: the scans to answer, each with the lane that asks.
+    pub scans: Vec<(LaneId, Scan)>,
     /// As a sequencer: where each lane's transactions run.
     pub routes: Vec<Route>,
     /// What its executors run, if any has work.
@@ -118,6 +120,10 @@ impl Plan {
             out.put_count(loan.most_bytes);
             out.put_bytes(&loan.keys);
         });
+        out.put_list(&self.scans, |out, (lane, scan)| {
+            out.put_number(lane.0.into());
+            scan.write(out);
+        });
         out.put_list(&self.routes, |out, route| {
             out.put_number(route.lane.0.into());
             out.put_list(&route.executors, |out, it| out.put_number(it.0.into()));
@@ -138,7 +144,8 @@ impl Plan {
         out
     }
 
-    pub fn decode(body: &Bytes, Setup { layout, node, .. }: &Setup) -> Result<Plan, Malformed> {
+    pub fn decode(body: &Bytes, setup: &Setup) -> Result<Plan, Malformed> {
+        let Setup { layout, node, .. } = setup;
         let reader = &mut Reader(body);
         let range = |reader: &mut Reader| reader.below(layout.ranges()).map(RangeId);
         let executor = |reader: &mut Reader| reader.below(layout.executors()).map(ExecutorId);
@@ -159,6 +166,12 @@ impl Plan {
                     return Err(Malformed("a plan has another shard's loan"));
                 }
                 Ok(Loan { range, executor, writes, rows, most_bytes, keys: bytes(item)? })
+            })?,
+            scans: reader.list(|item| match (lane(item)?, Scan::read(item)?) {
+                (_, it) if !setup.can_scan(&it) || layout.owner_of(&it.start) != node.shard => {
+                    Err(Malformed("a plan has a scan that its shard cannot answer"))
+                }
+                scan => Ok(scan),
             })?,
             routes: reader.list(|item| {
                 let lane = lane(item)?;

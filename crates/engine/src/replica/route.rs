@@ -47,7 +47,7 @@ impl Replica {
             Input::Fetched(fetched) => {
                 context.trace(fetched.epoch).fetched = Some(context.now);
                 context.note_arrival(fetched.epoch, Awaited::Rows);
-                self.shard.rows.fill(fetched);
+                self.groups.handle_fetched(fetched, &mut self.shard)?;
             }
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
@@ -229,6 +229,7 @@ impl Replica {
         let is_sound = |key: &Vec<u8>| is_stored_key(key) && usize::from(table_of(key).0) < tables;
         if read.keys.len() <= Read::MAX_KEYS
             && read.keys.iter().all(is_sound)
+            && read.scan.as_ref().is_none_or(|scan| self.shard.context.setup.can_scan(scan))
             && let Some(lane) = find(&mut self.lanes, lane_for(&read, self.shard.context.layout()))
         {
             lane.sequencer.intakes.reads.push(read, self.shard.context.now);

@@ -18,6 +18,7 @@ use crate::posted::lines::Passage;
 use crate::sequencer::answer::Answers;
 use crate::sequencer::declare::{Declared, Split};
 use crate::sequencer::dispatch::Dispatch;
+use crate::sequencer::pages::Pages;
 use crate::sequencer::receipts::ReceiptBook;
 use crate::sequencer::{answer, declare};
 use crate::{Awaited, LogCommand, Stop};
@@ -48,6 +49,7 @@ struct Stay {
     state_after: LaneState,
     /// Where its transactions go, from the plan's arrival until they are sent.
     route: Option<Route>,
+    pages: Pages,
     stage: Stage,
 }
 
@@ -127,6 +129,7 @@ impl Batches {
             };
             let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
             stay.ours = author == context.setup.node;
+            stay.pages = Pages::of(&batch, context.layout());
             let cursors = self.cursors(lane);
             (cursors.begun, cursors.waiting_bytes) = (epoch, cursors.waiting_bytes - batch.bytes);
             context.note_arrival(epoch, Awaited::Batch(lane, author));
@@ -177,12 +180,18 @@ impl Batches {
             if let Some(route) = stay.route.take() {
                 dispatch.split(at, (declared, route), exchange, context)?;
             }
-            let Some(outcomes) = dispatch.collect(at, exchange, context)? else { continue };
+            // An owner has no page before the plan exists, so none is asked for sooner.
+            let has_pages = dispatch.is_sent() && stay.pages.collect(at, exchange, context);
+            let Some(outcomes) = dispatch.collect(at, has_pages, exchange, context)? else {
+                continue;
+            };
             let (declared, first_results) =
                 (declared.clone(), std::mem::take(&mut stay.first_results));
             stay.stage = Stage::Answering;
+            let pages = std::mem::take(&mut stay.pages);
             context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                let answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
+                let mut answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
+                pages.answer(setup, epoch, &mut answers)?;
                 Ok(Product::Answers(at.1, answers))
             });
         }

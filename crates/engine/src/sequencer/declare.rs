@@ -26,7 +26,7 @@ const SPARE_STACK_BYTES: usize = 32 << 10;
 pub(crate) struct Declared {
     /// How many transactions there are.
     pub count: usize,
-    /// What the planner needs: the epoch's boundary and time, whether keys are left out, and for each
+    /// What the planner needs: the epoch's boundary and time, the scans, whether keys are left out, and for each
     /// transaction a count and that many [`Key`]s.
     pub for_planner: Payload,
     /// What an executor needs to run them all: each [`Transaction`].
@@ -132,6 +132,7 @@ pub(crate) fn declare(
     let Header { epoch, lane, boundary, time, .. } = batch.header;
     out.keys.push(boundary as u8);
     out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
+    out.keys.put_list(&Vec::from_iter(batch.scans()), |out, (_, scan)| scan.write(out));
     out.keys.push(false.into());
     let keys_start = out.keys.len();
     for run in &batch.runs {
@@ -143,7 +144,8 @@ pub(crate) fn declare(
             out.add_event(application, guard, batch, run.partition, Record::read(&mut reader)?)?;
         }
     }
-    for read in &batch.reads {
+    let reads = batch.reads.iter().filter(|read| read.scan.is_none());
+    for read in reads.clone() {
         out.count += 1;
         let start = out.keys.len();
         out.keys.put_count(read.keys.len());
@@ -171,7 +173,7 @@ pub(crate) fn declare(
         batch_bytes: batch.bytes,
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
-        reads: batch.reads.iter().map(|read| read.ticket).collect(),
+        reads: reads.map(|read| read.ticket).collect(),
         posted: posted.map(|run| run.records.clone()).collect(),
         pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),
     })

@@ -53,10 +53,15 @@ impl Dispatch {
         Ok(())
     }
 
-    /// Takes the outcomes that have come, and returns them once they all have.
+    pub fn is_sent(&self) -> bool {
+        self.executors.is_some()
+    }
+
+    /// Takes the outcomes that have come, and returns them once they all have, and the batch's pages too.
     pub fn collect(
         &mut self,
         at: (Epoch, LaneId),
+        has_pages: bool,
         exchange: &mut Exchange,
         context: &Context,
     ) -> Result<Option<Outcomes>, Stop> {
@@ -76,7 +81,7 @@ impl Dispatch {
                 }
             }
         }
-        let all = self.executors.take_if(|all| all.iter().all(|it| it.next.is_none()));
+        let all = self.executors.take_if(|all| has_pages && all.iter().all(|it| it.next.is_none()));
         Ok(all.map(|all| {
             let bodies = all.into_iter().map(|awaited| awaited.bodies).collect();
             let body_of = std::mem::take(&mut self.executor_of);

@@ -13,13 +13,15 @@ use bytes::Bytes;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
-use crate::{Chunk, Position, Proposal, Read, Trail};
+use crate::{Chunk, Position, Proposal, Read, Scan, Trail};
 
 mod tag {
     pub const RUNS: u8 = 1;
     pub const READS: u8 = 2;
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
+    /// The scans of some of the reads, each after its read's index.
+    pub const SCANS: u8 = 8;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -54,10 +56,21 @@ impl Sections<'_> {
         if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
             put_section(out, tag::POSTED, |out| posted.write(out));
         }
+        let scans = self.reads.iter().enumerate();
+        let scans = Vec::from_iter(scans.filter_map(|(at, it)| Some((at, it.scan.as_ref()?))));
+        put_list(out, tag::SCANS, &scans, |out, (index, scan)| {
+            out.put_count(*index);
+            scan.write(out);
+        });
     }
 }
 
 impl Batch {
+    /// Those of its reads that are scans.
+    pub fn scans(&self) -> impl Iterator<Item = (crate::Ticket, &Scan)> {
+        self.reads.iter().filter_map(|read| Some((read.ticket, read.scan.as_deref()?)))
+    }
+
     /// Reads all that is left of `record`.
     pub(super) fn read_sections(
         &mut self,
@@ -97,6 +110,13 @@ impl Batch {
             tag::READS => self.reads = reader.list(Read::decode)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
+            tag::SCANS => {
+                for _ in 0..reader.count()? {
+                    let read = self.reads.get_mut(reader.number::<usize>()?);
+                    let read = read.ok_or(Malformed("a scan belongs to no read"))?;
+                    read.scan = Some(Scan::read(reader)?.into());
+                }
+            }
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }
         Ok(())

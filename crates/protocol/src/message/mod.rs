@@ -16,7 +16,7 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::posted::Seal;
 use crate::{
-    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId,
+    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, Scan, ShardId,
     Spillable, Ticket,
 };
 
@@ -39,6 +39,8 @@ pub enum Step {
     Return,
     /// Executor to lane: the events' outcomes.
     Outcomes,
+    /// Owner to lane: the pages that its batch's scans found.
+    Pages,
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
@@ -64,14 +66,14 @@ impl Name {
             Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
             Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
-            Step::Plan => ShardId(self.from),
+            Step::Plan | Step::Pages => ShardId(self.from),
         }
     }
 
     /// The shard whose replicas need it.
     pub fn receiver(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Outcomes => layout.sequencer_of(LaneId(self.to)),
+            Step::Outcomes | Step::Pages => layout.sequencer_of(LaneId(self.to)),
             Step::Return => layout.owner_of_range(RangeId(self.to)),
             Step::Declare | Step::Plan => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
@@ -151,7 +153,7 @@ pub struct Progress {
 pub struct Reply {
     /// The ticket's number.
     pub number: u64,
-    /// What [`crate::ReadAnswer::decode`] reads, or nothing for a proposal.
+    /// What [`crate::ReadAnswer::decode`] or [`crate::Page::decode`] reads, or nothing for a proposal.
     pub body: Spillable,
 }
 
@@ -162,13 +164,25 @@ pub struct Read {
     pub ticket: Ticket,
     /// Stored keys, at most [`Read::MAX_KEYS`]. They may repeat, and there may be none.
     pub keys: Vec<Vec<u8>>,
+    /// What to scan, in place of any keys. The answer is then a [`Page`](crate::Page).
+    pub scan: Option<Box<Scan>>,
 }
 
 impl Read {
     /// The most keys in one read.
     pub const MAX_KEYS: usize = 1000;
 
-    /// Appends its encoding to `out`.
+    /// A read of these keys.
+    pub fn of_keys(ticket: Ticket, keys: Vec<Vec<u8>>) -> Read {
+        Read { ticket, keys, scan: None }
+    }
+
+    /// A read of one page.
+    pub fn of_page(ticket: Ticket, scan: Scan) -> Read {
+        Read { ticket, keys: Vec::new(), scan: Some(scan.into()) }
+    }
+
+    /// Appends its ticket and keys to `out`.
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.ticket.to_bytes());
         out.put_list(&self.keys, |out, key| out.put_bytes(key));
@@ -177,7 +191,7 @@ impl Read {
     /// Decodes one from the front of `reader`.
     pub fn decode(reader: &mut Reader) -> Result<Read, Malformed> {
         let ticket = reader.ticket()?;
-        Ok(Read { ticket, keys: reader.list(|reader| Ok(reader.bytes()?.to_vec()))? })
+        Ok(Read::of_keys(ticket, reader.list(|reader| Ok(reader.bytes()?.to_vec()))?))
     }
 }
 

@@ -23,7 +23,9 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
 use ledgerline_engine::{Input, Report};
 use ledgerline_mesh::Mesh;
-use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket};
+use ledgerline_protocol::{
+    Decision, Epoch, NodeId, Page, Proposal, Read, ReadAnswer, Scan, Ticket,
+};
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
@@ -239,7 +241,7 @@ impl Gateway {
     /// Reads stored keys at one point of the serial order, later than any result already seen.
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
         let deadline = Instant::now() + RESULT_PATIENCE;
-        let request = |ticket| Input::Read(Read { ticket, keys: keys.to_vec() });
+        let request = |ticket| Input::Read(Read::of_keys(ticket, keys.to_vec()));
         let waits_ms = &READ_WAITS_MS[usize::from(keys.len() > SMALL_READ_KEYS)..];
         let mut reply = self.ask(waits_ms, request).await?;
         while ReadAnswer::is_deferred(&reply) {
@@ -250,6 +252,13 @@ impl Gateway {
         }
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
+    }
+
+    /// Reads a page of an ordered table, with the same promise.
+    pub async fn scan(&self, scan: &Scan) -> Result<Page, Failure> {
+        let request = |ticket| Input::Read(Read::of_page(ticket, scan.clone()));
+        let page = Page::decode(&self.ask(&READ_WAITS_MS[1..], request).await?);
+        page.map_err(|_| Failure::Unavailable("the answer to a scan was malformed".into()))
     }
 
     /// Returns once the order log holds the decision.

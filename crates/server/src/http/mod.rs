@@ -15,6 +15,7 @@ mod floods;
 mod idempotency;
 mod operations;
 mod outcomes;
+mod pages;
 mod pauses;
 pub(crate) mod probe;
 mod rows;
@@ -147,6 +148,7 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(outcomes::read_outcome))
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
+        .routes(routes!(pages::read_page))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))

@@ -19,7 +19,7 @@ use super::error::{Error, Kind};
 use super::{JSON, Shared, answer};
 
 /// The room reserved for each row asked for.
-const ROW_BYTES: usize = 1 << 10;
+pub(super) const ROW_BYTES: usize = 1 << 10;
 /// Parsed JSON can take this many times the room of its text.
 const PARSED_JSON_FACTOR: usize = 16;
 const MAX_READ_BYTES: usize = 1 << 20;
@@ -112,7 +112,10 @@ pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response
     Ok(answer(JSON, room, write_rows(application, &keys, &found, check)?))
 }
 
-fn find_table<'a>(application: &'a Application, name: &str) -> Result<&'a TableSchema, Error> {
+pub(super) fn find_table<'a>(
+    application: &'a Application,
+    name: &str,
+) -> Result<&'a TableSchema, Error> {
     application.table_named(name).ok_or_else(|| {
         let names: Vec<_> = application.tables().iter().map(TableSchema::name).collect();
         Kind::NotFound.because(format!("there is no table `{name}`; try {}", names.join(", ")))
@@ -176,7 +179,7 @@ fn write_rows(
     Ok(json)
 }
 
-fn write_row(
+pub(super) fn write_row(
     application: &Application,
     key: &[u8],
     row: &[u8],

@@ -6,7 +6,7 @@ use ledgerline_api::erased::{Cell, Column, ColumnKind};
 const INEXACT_FLOATS: u64 = 1 << f64::MANTISSA_DIGITS;
 
 /// The cell that `text` means in this column. Text that means none stays as it is, for the table to
-/// refuse. So does any in a column of text.
+/// parse or refuse. So does any in a column of text.
 #[inline]
 pub(super) fn spelled<'a>(column: &Column, text: &'a str) -> Cell<'a> {
     let plain = match column.kind {
@@ -14,6 +14,7 @@ pub(super) fn spelled<'a>(column: &Column, text: &'a str) -> Cell<'a> {
         ColumnKind::Bool => text.parse().ok().map(Cell::Bool),
         ColumnKind::I64 => text.parse().ok().map(Cell::I64),
         ColumnKind::U64 => text.parse().ok().map(Cell::U64),
+        _ => return unusual(column, text.trim_ascii()).unwrap_or(Cell::Text(text.trim_ascii())),
     };
     plain.or_else(|| unusual(column, text.trim_ascii())).unwrap_or(Cell::Text(text))
 }
@@ -27,6 +28,8 @@ fn unusual(column: &Column, text: &str) -> Option<Cell<'static>> {
         ColumnKind::Bool if is_any(&["f", "false", "0"]) => Some(Cell::Bool(false)),
         ColumnKind::I64 => whole(text)?.try_into().ok().map(Cell::I64),
         ColumnKind::U64 => whole(text)?.try_into().ok().map(Cell::U64),
+        ColumnKind::I128 => whole(text).map(Cell::I128),
+        ColumnKind::U128 => whole(text)?.try_into().ok().map(Cell::U128),
         _ => None,
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct CsvFile<'a> {
     /// The fields that have no name in the header, and must be empty.
     unnamed: Vec<usize>,
     sources: Vec<Source<'a>>,
+    /// The fields that hold bytes.
+    bytes: Vec<(usize, &'a Column)>,
 }
 
 pub(super) fn unreadable(part: &Part, error: io::Error) -> Error {
@@ -79,7 +81,14 @@ impl<'a> CsvFile<'a> {
             anyhow!("{path}, line {number}, {problem}, and the first line must name them")
         })?;
         let unnamed = (1..header.len()).filter(|&place| header[place].is_empty()).collect();
-        let file = CsvFile { part, table, separator, is_padded, header, unnamed, sources };
+        let bytes = table.columns().iter().zip(&sources).filter_map(|it| match it {
+            (column, &Source::File(place)) if column.kind == ColumnKind::Bytes => {
+                Some((place, column))
+            }
+            _ => None,
+        });
+        let bytes = bytes.collect();
+        let file = CsvFile { part, table, separator, is_padded, header, unnamed, sources, bytes };
         Ok((file, Chunks::new(text, number + 1)))
     }
 
@@ -163,6 +172,13 @@ impl<'a> CsvFile<'a> {
             let problem = "the header is repeated; delete this line or, if it is a row, write the \
                 header in another letter case";
             return Err((width, problem.into()));
+        }
+        for &(place, column) in &self.bytes {
+            // Bare digits could as well be text or base64.
+            let cell = self.cell(column, &Source::File(place), fields);
+            if matches!(cell, Cell::Text(text) if !text.is_empty() && !text.starts_with(r"\x")) {
+                return Err((place, r"write bytes as `\x` and hexadecimal digits".into()));
+            }
         }
         if self.separator == b'\t' {
             let is_doubtful = |&place: &usize| {

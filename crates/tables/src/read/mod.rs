@@ -10,6 +10,7 @@ mod fields;
 pub(crate) mod folder;
 mod parquet;
 mod parquet_column;
+mod parquet_field;
 mod parquet_pages;
 
 use std::fmt::Display;

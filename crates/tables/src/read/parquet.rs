@@ -12,10 +12,12 @@ use serde::Deserialize;
 
 use super::Part;
 use super::columns::{self, Source};
-use super::parquet_column::Batch;
+use super::parquet_field::Field;
 use crate::parquet_writer::EXPORT_LABEL;
 
 const BATCH_ROWS: usize = 4096;
+/// One row may have tens of thousands of items.
+const BATCH_ROWS_WITH_LISTS: usize = 64;
 /// pandas saves an index that has no name as `__index_level_0__`.
 const PANDAS_INDEX: &str = "__index_level_";
 const MISCOUNTED: &str =
@@ -97,10 +99,9 @@ impl<'a> ParquetFile<'a> {
     pub fn open(part: &'a Part, table: &'a TableSchema) -> Result<(Self, Vec<RowGroup>)> {
         let (file, path) = (open(&part.path)?, part.path.display());
         let about = file.metadata().file_metadata();
+        let fields = about.schema().get_fields().iter();
         let names =
-            Vec::from_iter(about.schema_descr().columns().iter().map(|it| it.path().string()));
-        let names =
-            names.iter().map(|name| Some(name.as_str()).filter(|it| !it.starts_with(PANDAS_INDEX)));
+            fields.map(|field| Some(field.name()).filter(|it| !it.starts_with(PANDAS_INDEX)));
         let mut names = Vec::from_iter(names);
         let is_lacking = |range: &RangeIndex| {
             let is_it = |name: &str| name.eq_ignore_ascii_case(&range.name);
@@ -158,24 +159,27 @@ impl<'a> ParquetFile<'a> {
                 Source::File(place) if self.range.as_ref().is_some_and(|it| it.0 == place) => None,
                 // An empty group's columns may point nowhere.
                 Source::File(place) if group_rows > 0 => Some(
-                    Batch::new(group, place, column)
+                    Field::new(group, place, column)
                         .map_err(|error| part.mistake(first_row, Some(column.name), error))?,
                 ),
                 _ => None,
             });
         }
         let (mut key, mut value) = (Vec::new(), Vec::new());
+        let has_lists =
+            group.metadata().columns().iter().any(|it| it.column_descr().max_rep_level() > 0);
+        let batch_rows = if has_lists { BATCH_ROWS_WITH_LISTS } else { BATCH_ROWS };
         // The last batch is short or empty, which shows that no column goes on beyond the group.
-        for done in (0..=group_rows).step_by(BATCH_ROWS) {
+        for done in (0..=group_rows).step_by(batch_rows) {
             let (start, rows) =
-                (first_row + done, (group_rows - done).min(BATCH_ROWS as u64) as usize);
+                (first_row + done, (group_rows - done).min(batch_rows as u64) as usize);
             let mut columns = Vec::new();
             for ((column, source), batch) in
                 table.columns().iter().zip(&self.sources).zip(&mut batches)
             {
                 let mut cells = Vec::with_capacity(rows);
                 if let Some(batch) = batch {
-                    let read = batch.read(BATCH_ROWS, &mut cells);
+                    let read = batch.read(batch_rows, &mut cells);
                     read.map_err(|it| {
                         part.mistake(start + cells.len() as u64, Some(column.name), it)
                     })?;

@@ -8,12 +8,13 @@ use parquet::file::reader::RowGroupReader;
 
 const FASTPARQUET_PADDING_BYTES: usize = 8;
 
-/// The pages of a column that is not nested.
+/// The pages of a leaf column.
 pub(super) struct CheckedPages {
     pages: Box<dyn PageReader>,
     /// Those of its data pages, if the footer lists them.
     encodings: Option<EncodingMask>,
-    is_nullable: bool,
+    /// The width of a definition level, or 0 if there are none.
+    level_bits: u64,
     /// The size of a plain value, if it is a number.
     value_bytes: Option<usize>,
 }
@@ -27,7 +28,7 @@ impl CheckedPages {
                 .page_encoding_stats_mask()
                 .copied()
                 .filter(|it| it.encodings().next().is_some()),
-            is_nullable: column.column_descr().max_def_level() > 0,
+            level_bits: (i16::BITS - column.column_descr().max_def_level().leading_zeros()).into(),
             value_bytes: match column.column_type() {
                 Type::INT32 | Type::FLOAT => Some(4),
                 Type::INT64 | Type::DOUBLE => Some(8),
@@ -42,7 +43,7 @@ impl CheckedPages {
             Page::DictionaryPage { .. } => true,
             // If the footer wrongly says that there are no levels, they would be read as values.
             Page::DataPage { ref buf, num_values, encoding: Encoding::PLAIN, .. }
-                if !self.is_nullable =>
+                if self.level_bits == 0 =>
             {
                 let spare =
                     self.value_bytes.map(|it| buf.len().saturating_sub(it * num_values as usize));
@@ -57,24 +58,25 @@ impl CheckedPages {
                 ..
             } => {
                 is_listed
-                    && (!self.is_nullable
+                    && (self.level_bits == 0
                         || buf
                             .get(rep_levels_byte_len as usize..)
-                            .and_then(|it| levels_bytes(it, num_values.into()))
+                            .and_then(|it| levels_bytes(it, num_values.into(), self.level_bits))
                             == Some(def_levels_byte_len as usize))
             }
         }
     }
 }
 
-/// How many bytes the first `count` levels of one bit take, in Parquet's hybrid of runs and packing.
-fn levels_bytes(bytes: &[u8], mut count: u64) -> Option<usize> {
+/// How many bytes the first `count` levels of so many bits take, in Parquet's hybrid of runs and packing.
+fn levels_bytes(bytes: &[u8], mut count: u64, bits: u64) -> Option<usize> {
     let mut at = 0;
     while count > 0 {
         let varint = bytes.get(at..)?;
         let varint = &varint[..=varint.iter().take(5).position(|byte| byte & 0x80 == 0)?];
         let run = varint.iter().rfold(0, |run, byte| run << 7 | u64::from(byte & 0x7f));
-        let (levels, taken) = if run & 1 == 1 { (run / 2 * 8, run / 2) } else { (run / 2, 1) };
+        let (levels, taken) =
+            if run & 1 == 1 { (run / 2 * 8, run / 2 * bits) } else { (run / 2, 1) };
         (count, at) = (count.saturating_sub(levels), at + varint.len() + taken as usize);
     }
     Some(at)

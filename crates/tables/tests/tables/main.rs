@@ -2,6 +2,7 @@
 
 mod ordinary_files;
 mod own_exports;
+mod rich_columns;
 
 use std::fmt::Write;
 use std::fs;

@@ -7,8 +7,8 @@ import time
 import uuid
 from collections import deque
 from concurrent.futures import Future
-from typing import Iterable, NamedTuple, Optional, Union
-from urllib.parse import quote
+from typing import Iterable, Iterator, NamedTuple, Optional, Union
+from urllib.parse import quote, urlencode
 
 from . import _batches
 from ._errors import LedgerlineError, NotApplied, OutcomeUnknown
@@ -23,6 +23,12 @@ class Pending(NamedTuple):
     event: bytes
     deadline: float
     future: Future
+
+
+def _key_text(column: object) -> str:
+    if isinstance(column, bytes):
+        return "\\x" + column.hex()
+    return json.dumps(column) if isinstance(column, bool) else str(column)
 
 
 class Client:
@@ -79,6 +85,29 @@ class Client:
         """Reads rows, each named as `(table, key)`, at one point of the serial order. A missing one is None."""
         body = json.dumps({"rows": [{"table": table, "key": key} for table, key in rows]}).encode()
         return json.loads(self._gateways.post("/v1/reads", {}, body, time.monotonic() + self._timeout))["rows"]
+
+    def page(self, table: str, *prefix: object, limit: int = 100, descending: bool = False,
+             cursor: Optional[str] = None, min: object = None, max: object = None) -> dict:
+        """Reads an ordered table's rows whose keys begin with these columns, at one point of the serial order.
+
+        Returns its `rows`, and as `next` the cursor of the following page, or None.
+        `min` and `max` bound the column after the prefix, inclusively.
+        """
+        options = {"limit": limit, "order": "desc" if descending else "asc", "cursor": cursor, "min": min, "max": max}
+        query = urlencode({name: _key_text(value) for name, value in options.items() if value is not None})
+        columns = ",".join(quote(_key_text(column), safe="") for column in prefix)
+        path = f"/v1/tables/{quote(table, safe='')}/rows?prefix={columns}&{query}"
+        return json.loads(self._gateways.post(path, {}, None, time.monotonic() + self._timeout))
+
+    def rows(self, table: str, *prefix: object, descending: bool = False,
+             min: object = None, max: object = None) -> Iterator[dict]:
+        """Yields the rows of one `page` after another, each page from its own point of the serial order."""
+        cursor = None
+        while True:
+            page = self.page(table, *prefix, limit=1000, descending=descending, cursor=cursor, min=min, max=max)
+            yield from page["rows"]
+            if not (cursor := page["next"]):
+                return
 
     def outcome(self, stream: str, id: str) -> Optional[dict]:
         """The first result of an id, in a stream that runs each id once. None if no event has run under it."""

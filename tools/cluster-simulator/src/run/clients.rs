@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_protocol::{Epoch, ReadAnswer};
+use ledgerline_protocol::{Epoch, Page, ReadAnswer};
 use ledgerline_simulator::Promise;
-use ledgerline_simulator::shared::{Key, locate, millis, stored_key};
+use ledgerline_simulator::shared::{Key, NoteScan, locate, millis, stored_key};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -72,8 +72,12 @@ impl World {
         self.clients.unpooled.get(format!("http://{}/v1/status", address(role.http_port())))
     }
 
-    /// A client's list of nodes is now and then out of date, or ahead of the ledger.
     pub(super) fn post_anywhere(&mut self, path: &str) -> RequestBuilder {
+        self.request_anywhere(Method::POST, path)
+    }
+
+    /// A client's list of nodes is now and then out of date, or ahead of the ledger.
+    fn request_anywhere(&mut self, method: Method, path: &str) -> RequestBuilder {
         let shapes = &self.scenario.shapes;
         let shape = match self.dice.one_in(8) {
             true => self.dice.pick(shapes),
@@ -84,7 +88,7 @@ impl World {
         let roles: Vec<_> =
             shape.nodes().filter(|&role| !(is_informed && self.is_doomed(role))).collect();
         let role = self.dice.pick(&roles);
-        self.request(Method::POST, role, path)
+        self.request(method, role, path)
     }
 
     /// Plans about this many events over this time, in bursts and one by one, and reads among them.
@@ -98,6 +102,9 @@ impl World {
         }
         for _ in 0..self.dice.within(1..=events / 12 + 1) {
             self.plan(span, World::start_reader);
+        }
+        for _ in 0..if self.scenario.workload.has_pages { events / 4 + 1 } else { 0 } {
+            self.plan(span, World::start_scanner);
         }
         if self.dice.one_in(3) {
             self.plan(span, World::want_snapshot);
@@ -132,6 +139,18 @@ impl World {
         self.clients.waiting += 1;
         tokio::spawn(async move {
             while !read(&tables, &keys).await {
+                sleep(RETRY_AFTER).await;
+            }
+            world(|world| world.clients.waiting -= 1);
+        });
+    }
+
+    fn start_scanner(&mut self) {
+        let tables = self.clients.tables.get_or_insert_with(|| self.scenario.version(1)).clone();
+        let wanted = self.scenario.workload.scan(&mut self.dice, &tables);
+        self.clients.waiting += 1;
+        tokio::spawn(async move {
+            while !read_page(&tables, &wanted).await {
                 sleep(RETRY_AFTER).await;
             }
             world(|world| world.clients.waiting -= 1);
@@ -187,6 +206,39 @@ async fn read(tables: &Application, keys: &[Key]) -> bool {
     world(|world| {
         world.note("reads answered");
         let verdict = world.history.answered(question, answer);
+        world.expect(verdict);
+    });
+    true
+}
+
+#[derive(Deserialize)]
+struct PageFound {
+    epoch: Epoch,
+    next: Option<String>,
+    rows: Vec<Value>,
+}
+
+/// Asks any node once, and says whether it answered.
+async fn read_page(tables: &Application, wanted: &NoteScan) -> bool {
+    let NoteScan { account, numbers, scan } = wanted;
+    let (min, max, limit) = (numbers.start(), numbers.end(), scan.most_rows);
+    let order = if scan.is_descending { "desc" } else { "asc" };
+    let query = format!("prefix={account}&min={min}&max={max}&limit={limit}&order={order}");
+    let path = format!("/v1/tables/notes/rows?{query}");
+    let (question, request) =
+        world(|it| (it.history.ask_page(wanted.clone()), it.request_anywhere(Method::GET, &path)));
+    let Some(body) = success_of(request).await else { return false };
+    let PageFound { epoch, next, rows } = serde_json::from_slice(&body).expect("it is JSON");
+    let rows = rows.iter().map(|row| {
+        let [account, number] =
+            ["account", "number"].map(|it| row[it].as_u64().expect("it has a key"));
+        let key = Key::Note(account, number as u32);
+        (stored_key(tables, key).into(), stored_row(tables, key, row))
+    });
+    let page = Page { epoch, rows: rows.collect(), has_more: next.is_some() };
+    world(|world| {
+        world.note(if page.has_more { "full pages" } else { "last pages" });
+        let verdict = world.history.paged(question, page);
         world.expect(verdict);
     });
     true

@@ -87,6 +87,7 @@ pub struct Scenario {
 impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
         let mut scenario = Scenario::draw(seed, arguments);
+        scenario.workload.has_pages = arguments.pages;
         if arguments.small_limits {
             scenario.scale_down(&mut Dice::new(seed.rotate_left(32)));
         }
@@ -212,7 +213,8 @@ impl Scenario {
     pub fn application(&self, flaw: Option<Flaw>) -> Arc<Application> {
         let (mut partitions, mut earlier) = (self.partitions.clone(), None);
         for version in 1..=self.shapes[self.shapes.len() - 1].version {
-            earlier = Some(build_upgrading(earlier, version, &partitions, self.lifetime, flaw));
+            let tables = (self.lifetime, self.workload.has_pages);
+            earlier = Some(build_upgrading(earlier, version, &partitions, tables, flaw));
             partitions.push(ADDED_PARTITIONS);
         }
         Arc::new(earlier.expect("there is a first version"))

@@ -36,6 +36,9 @@ struct Arguments {
     /// As --expiry, and sends events again to streams that run each id once.
     #[arg(long, conflicts_with = "failover")]
     resends: bool,
+    /// Keeps one table in order, and has clients read pages of it.
+    #[arg(long, conflicts_with = "failover")]
+    pages: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -104,6 +107,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.change_lanes {
         scenario = scenario.with_lane_changes();
+    }
+    if arguments.pages {
+        scenario = scenario.with_pages();
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::{Digest, Epoch, LaneId, Partition, ReadAnswer, Results};
+use ledgerline_protocol::{Digest, Epoch, LaneId, Page, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::pages::NoteScan;
 use crate::script::Content;
 use crate::times::Times;
 use crate::verdict::{Verdict, broken, check};
@@ -68,6 +69,9 @@ pub struct Question {
     asked_at: Point,
 }
 
+/// A scan, and how far answers had come when it was asked for.
+pub type PageQuestion = (NoteScan, Point);
+
 #[derive(Default)]
 pub struct History {
     events: Vec<Event>,
@@ -76,6 +80,7 @@ pub struct History {
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
     answers: Vec<(Question, ReadAnswer)>,
+    pages: Vec<(NoteScan, Page)>,
     /// How far answers have come.
     newest: Point,
     /// Events that are not lost and have no result yet.
@@ -160,6 +165,18 @@ impl History {
         check!(point >= asked_at, RealTime, "a read asked at {asked_at:?} ran at {point:?}");
         self.newest = self.newest.max(point);
         self.answers.push((question, answer));
+        Ok(())
+    }
+
+    pub fn ask_page(&self, scan: NoteScan) -> PageQuestion {
+        (scan, self.newest)
+    }
+
+    pub fn paged(&mut self, (scan, asked_at): PageQuestion, page: Page) -> Verdict {
+        let point = (page.epoch, 0);
+        check!(point >= asked_at, RealTime, "a scan asked at {asked_at:?} ran at {point:?}");
+        self.newest = self.newest.max(point);
+        self.pages.push((scan, page));
         Ok(())
     }
 

@@ -5,16 +5,18 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
-use ledgerline_protocol::{Epoch, LaneId, ReadAnswer};
+use ledgerline_protocol::{Epoch, LaneId, Page, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
+use crate::pages::NoteScan;
 use crate::resends::Answer;
 use crate::verdict::{Coverage, Verdict, check};
 
 enum Moment<'a> {
     Checkpoint(&'a Tables),
     Read(&'a [Vec<u8>], &'a ReadAnswer),
+    Page(&'a NoteScan, &'a Page),
     Event(usize, &'a [u8], &'a Fields),
 }
 
@@ -42,6 +44,10 @@ impl History {
                         keys.iter().map(|key| model.stored.get(&key[..]).cloned()).collect();
                     let agrees = answer.rows == rows;
                     check!(agrees, Atomic, "the read at {point:?} is not the serial run");
+                }
+                Moment::Page(scan, page) => {
+                    let agrees = scan.finds(page, &model, &version_of(epoch));
+                    check!(agrees, Atomic, "{page:?} is not the serial run's for {scan:?}");
                 }
                 Moment::Event(id, json, fields) => {
                     let event = &self.events[id];
@@ -82,6 +88,8 @@ impl History {
         for (question, answer) in &self.answers {
             moments.push(((answer.epoch, answer.position), Moment::Read(&question.keys, answer)));
         }
+        moments
+            .extend(self.pages.iter().map(|(it, page)| ((page.epoch, 0), Moment::Page(it, page))));
         for (id, event) in self.events.iter().enumerate() {
             let Some((json, fields)) = &event.result else { continue };
             moments.push(((fields.epoch, fields.position), Moment::Event(id, json, fields)));

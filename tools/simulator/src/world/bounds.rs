@@ -25,6 +25,8 @@ pub struct Sizes {
     /// The keys of all tries of reads, and of all events, each with one more for itself.
     read_keys: usize,
     event_keys: usize,
+    /// The most that all pages which were asked for can take.
+    pub page_bytes: usize,
     /// No more than [`Sizes::transaction_bytes`], and much quicker.
     known_bytes: usize,
 }
@@ -99,6 +101,7 @@ impl World<'_> {
                 (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
             }
             Step::Outcomes => (body.len(), slice_bytes + RESULT_BYTES, 1),
+            Step::Pages => (body.len(), self.sizes.page_bytes, 0),
             Step::Plan | Step::Events | Step::Redirect => return Ok(()),
         };
         let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);

@@ -43,7 +43,8 @@ impl World<'_> {
         };
         let (version, flaw) = (it.application.version(), Some(Flaw::Hotfix(one_in)));
         let (resends, lifetime) = (self.scenario.resends, self.scenario.lifetime);
-        Arc::new(application::build_for(resends, version, &it.partitions, lifetime, flaw))
+        let tables = (lifetime, self.scenario.workload.has_pages);
+        Arc::new(application::build_for(resends, version, &it.partitions, tables, flaw))
     }
 
     /// Whatever supervises a node starts it again, after a while.

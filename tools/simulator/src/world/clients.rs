@@ -8,12 +8,12 @@ use ledgerline_protocol::{Epoch, NodeId, Partition, Position, Read, ReadAnswer, 
 
 use super::World;
 use crate::dice::millis;
-use crate::history::Question;
+use crate::history::{PageQuestion, Question};
 use crate::model::stored_key;
 use crate::script::{Access, Content, Key, Script, Step};
 use crate::verdict::{Verdict, broken, check};
 
-const ASK_AGAIN_AFTER: Duration = millis(700);
+pub(super) const ASK_AGAIN_AFTER: Duration = millis(700);
 
 #[derive(Default)]
 pub struct Clients {
@@ -35,6 +35,15 @@ pub(super) enum Purpose {
     /// The seal of the posted request with this index.
     Seal(usize),
     Read(u64, Question),
+    Page(u64, PageQuestion),
+}
+
+impl Clients {
+    pub(super) fn add_reader(&mut self, keys: Vec<Vec<u8>>) -> u64 {
+        self.readers_made += 1;
+        self.readers.insert(self.readers_made, keys);
+        self.readers_made
+    }
 }
 
 impl World<'_> {
@@ -49,6 +58,9 @@ impl World<'_> {
         }
         for _ in 0..self.dice.within(1..=events / 12 + 1) {
             self.plan(span, |world| world.start_reader());
+        }
+        for _ in 0..if self.scenario.workload.has_pages { events / 8 + 1 } else { 0 } {
+            self.plan(span, |world| world.start_scanners());
         }
         if self.dice.one_in(3) {
             self.plan(span, |world| world.want_snapshot());
@@ -128,9 +140,8 @@ impl World<'_> {
         let keys = self.scenario.workload.read(&mut self.dice);
         self.sizes.note_reader(&keys);
         let keys = keys.into_iter().map(|key| stored_key(&self.application, key)).collect();
-        self.clients.readers_made += 1;
-        self.clients.readers.insert(self.clients.readers_made, keys);
-        self.read(self.clients.readers_made);
+        let reader = self.clients.add_reader(keys);
+        self.read(reader);
     }
 
     /// Asks any node, and then another with a new ticket, until one answers.
@@ -140,7 +151,7 @@ impl World<'_> {
             self.sizes.note_read(keys.len());
             let node = self.process(id).node;
             let ticket = self.ticket(node, Purpose::Read(reader, self.history.ask(keys.clone())));
-            self.give_later(id, Duration::ZERO, Input::Read(Read { ticket, keys }));
+            self.give_later(id, Duration::ZERO, Input::Read(Read::of_keys(ticket, keys)));
         }
         self.after(ASK_AGAIN_AFTER, move |world| {
             world.read(reader);
@@ -176,6 +187,10 @@ impl World<'_> {
             match purpose {
                 Purpose::Decision => {}
                 &Purpose::Seal(request) => self.take_seal(request),
+                Purpose::Page(reader, question) => {
+                    self.clients.answered_reads.insert(number);
+                    self.take_page(*reader, question.clone(), &body.open())?;
+                }
                 Purpose::Read(..) if ReadAnswer::is_deferred(&body.open()) => {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);

@@ -39,7 +39,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             scenario.resends,
             version,
             &partitions,
-            scenario.lifetime,
+            (scenario.lifetime, scenario.workload.has_pages),
             None,
         ));
         let mut layout = Layout {

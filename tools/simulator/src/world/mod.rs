@@ -25,6 +25,7 @@ mod process;
 mod residence;
 mod results_log;
 mod results_topic;
+mod scans;
 mod sources;
 mod story;
 mod trace;

@@ -1,9 +1,7 @@
 //! Taking a stored row apart into cells that load again as the same row.
 
-use serde_json::Value;
-
 use super::{TableSchema, Visit};
-use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
+use crate::columns::{self, Cell, Column, OwnedCell, Purpose, RowError, StoredForm};
 use crate::{Record, stored};
 
 impl TableSchema {
@@ -33,17 +31,16 @@ pub(super) fn write<T: Record>(
     if !columns::write(value, target, visit)? && !forms.iter().any(|form| form.is_twofold) {
         return Ok(());
     }
-    let (mut values, mut bytes) = (Vec::<Value>::new(), Vec::new());
-    columns::write(value, target, &mut |cell| values.push(serde_json::json!(cell)))?;
+    let (mut values, mut bytes) = (Vec::<OwnedCell>::new(), Vec::new());
+    columns::write(value, target, &mut |cell| values.push(cell.into()))?;
     stored::append(value, &mut bytes).map_err(RowError::new)?;
-    let cells = values.iter().map(Cell::from_json).collect::<Result<Vec<_>, _>>()?;
-    let again = columns::read::<T>(columns, &mut cells.into_iter());
+    let again = columns::read::<T>(columns, &mut values.iter().map(OwnedCell::cell));
     if again.is_ok_and(|again| stored::equals(&again, &bytes)) {
         return Ok(());
     }
     Err(RowError::new(format!(
         "the values {:.200} would not load again as they are stored. Make the Deserialize of \
          their types read what Serialize writes to a human-readable format",
-        Value::from(values).to_string()
+        Cell::List(&values)
     )))
 }

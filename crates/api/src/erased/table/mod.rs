@@ -5,6 +5,7 @@
 
 mod export;
 mod narrower;
+mod order;
 mod upgrade;
 
 use std::any::{Any, TypeId};
@@ -15,6 +16,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::narrower::KnownTypes;
+use self::order::KeyOrder;
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
@@ -36,6 +38,7 @@ pub struct TableSchema {
     pub(crate) stored_forms: Vec<StoredForm>,
     key_column_count: usize,
     lifetime: Option<Duration>,
+    pub(crate) order: Option<KeyOrder>,
     typed: Box<dyn TypedTable>,
     /// Whether Ledgerline keeps it for itself, so that no handler may use it.
     pub(crate) is_system: bool,
@@ -67,11 +70,19 @@ impl TableSchema {
             stored_forms: of_key.chain(of_row).collect(),
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
+            order: None,
             typed: Box::new(table),
             is_system: false,
             generator: None,
             placement: Default::default(),
         };
+        if let Some(parent_columns) = table.parent_columns {
+            if table.placement.is_some() {
+                return Err("an ordered table is placed by its parent; remove placed_by".into());
+            }
+            let order = KeyOrder::new(parent_columns, schema.key_columns(), &schema.stored_forms);
+            schema.order = Some(order?);
+        }
         schema.placement = (table.placement.is_some(), schema.sample_keys(&schema));
         if schema.placement.1 != schema.sample_keys(&schema) {
             return Err("its key's stored form and placement must depend on the key alone".into());
@@ -140,7 +151,7 @@ impl TableSchema {
     }
 
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.
-    /// A [`Cell::Text`] is parsed if its column holds numbers or booleans.
+    /// A [`Cell::Text`] is parsed if its column holds anything else.
     pub fn encode<'c>(
         &self,
         cells: impl IntoIterator<Item = Cell<'c>>,
@@ -238,7 +249,10 @@ impl TableSchema {
 
     fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
         let key = match key {
-            [table, _, _, key @ ..] if *table == self.id.0 => stored::read(key),
+            [table, _, _, key @ ..] if *table == self.id.0 => match &self.order {
+                Some(order) => order.compact(key).and_then(|key| stored::read(&key)),
+                None => stored::read(key),
+            },
             _ => None,
         };
         key.ok_or_else(|| misfit("key", self))
@@ -280,12 +294,20 @@ impl TableSchema {
             Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
         };
         stored::append(key, out).map_err(|error| unstorable(&error))?;
+        let readable = stored::check_readable::<K>(&out[start + KEY_PREFIX_BYTES..]);
+        let of_parent = match &self.order {
+            Some(order) if readable.is_ok() => {
+                let placement = order.recode(out, start + KEY_PREFIX_BYTES);
+                Some(placement.ok_or_else(|| unstorable(&"its form depends on its value"))?)
+            }
+            _ => None,
+        };
         let stored = &mut out[start..];
         if stored.len() > MAX_KEY_BYTES {
             let what = format!("a key of {name}");
             return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
         }
-        stored::check_readable::<K>(&stored[KEY_PREFIX_BYTES..]).map_err(|it| unstorable(&it))?;
+        readable.map_err(|it| unstorable(&it))?;
         let typed: &dyn Any = &*self.typed;
         let Some(table) = typed.downcast_ref::<Table<K, R>>() else {
             let placed = self.typed.store_again(self, stored);
@@ -297,7 +319,7 @@ impl TableSchema {
         };
         let placement = match table.placement {
             Some(place) => place(key),
-            None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
+            None => of_parent.unwrap_or_else(|| Placement::of_stored(&stored[KEY_PREFIX_BYTES..])),
         };
         stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
         Ok(())
@@ -405,7 +427,7 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     }
 
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
-        let (key, mut out) = (stored::read::<K>(key.get(KEY_PREFIX_BYTES..)?)?, Vec::new());
+        let (key, mut out) = (schema.read_key::<K>(key).ok()?, Vec::new());
         schema.append_key::<K, R>(&key, &mut out).ok().map(|()| out)
     }
 

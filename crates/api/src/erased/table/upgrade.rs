@@ -28,6 +28,11 @@ impl TableSchema {
                 ));
             }
         }
+        if self.order != earlier.order {
+            return Err(format!(
+                "table {name} can't gain, lose or change an order; add a new table"
+            ));
+        }
         let (was_placed, old_keys) = &earlier.placement;
         let mut keys = old_keys.iter().zip(self.sample_keys(earlier));
         if self.placement.0 != *was_placed || keys.any(|(old, new)| old.is_some() && *old != new) {

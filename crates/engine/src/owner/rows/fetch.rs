@@ -3,7 +3,9 @@
 use ledgerline_protocol::codec::{Put, Reader};
 use ledgerline_protocol::{Epoch, RangeId};
 
-/// Distinct stored keys whose rows a replica needs.
+use super::PinnedScan;
+
+/// Distinct stored keys whose rows a replica needs, or else a [scan](Fetch::scan).
 ///
 /// No checkpoint that the state store has yet to take in changes any of them, so it does not matter
 /// whether the state store takes one in meanwhile.
@@ -15,6 +17,7 @@ pub struct Fetch {
     pub(crate) most_bytes: usize,
     pub(crate) count: usize,
     pub(crate) keys: Vec<u8>,
+    pub(crate) scan: Option<Box<PinnedScan>>,
 }
 
 impl Fetch {
@@ -28,6 +31,11 @@ impl Fetch {
     pub(crate) fn push(&mut self, key: &[u8]) {
         self.count += 1;
         self.keys.put_bytes(key);
+    }
+
+    /// The scan that it asks for in place of any keys. Its [merge](PinnedScan::merge) makes the answer.
+    pub fn scan(&self) -> Option<&PinnedScan> {
+        self.scan.as_deref()
     }
 
     /// The keys, in no useful order.
@@ -45,7 +53,7 @@ impl Fetch {
     /// few: at least one, and at least [`Fetch::most_bytes`].
     pub fn answer(&self) -> Fetched {
         let rows = Vec::with_capacity(self.count * 16);
-        Fetched { epoch: self.epoch, cells: self.cells.clone(), rows }
+        Fetched { epoch: self.epoch, cells: self.cells.clone(), scan: None, rows }
     }
 }
 
@@ -54,7 +62,9 @@ impl Fetch {
 pub struct Fetched {
     pub(crate) epoch: Epoch,
     pub(crate) cells: Vec<(RangeId, u32)>,
-    rows: Vec<u8>,
+    /// The index of the scan whose page `rows` is.
+    pub(crate) scan: Option<usize>,
+    pub(crate) rows: Vec<u8>,
 }
 
 impl Fetched {

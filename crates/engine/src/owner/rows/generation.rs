@@ -4,15 +4,19 @@
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::ops::Bound::{Excluded, Included};
 
-use ledgerline_protocol::Spillable;
+use ledgerline_protocol::{Scan, Spillable};
 
 use super::index::{CellId, Index};
+use super::scan::Write;
 use super::write_log::WriteLog;
 use crate::Spill;
 
 /// With its share of the index.
 const CELL_BYTES: usize = size_of::<Cell>() + 16;
+/// What a key that is kept in order takes beside its bytes, in a tree whose nodes are half full.
+const ORDERED_KEY_BYTES: usize = 56;
 const CELLS_PER_BLOCK: usize = 8192;
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;
@@ -24,6 +28,9 @@ pub(super) struct Generation {
     /// Apart from the rows, so that finding and sorting keys does not page in rows that are spilled.
     keys: Arena,
     rows: Arena,
+    /// The written cells of ordered tables, and the memory that this takes.
+    ordered: BTreeMap<Box<[u8]>, CellId>,
+    ordered_bytes: usize,
     /// A row that is both here and in a written cell has its last value in the cell.
     pub log: WriteLog,
     /// The size of what was flushed before it, since the last checkpoint.
@@ -58,7 +65,8 @@ impl Generation {
         let keys = Arena { overflow: overflow.clone(), ..Arena::default() };
         // A cell that has no row yet points into this empty block.
         let rows = Arena { blocks: vec![Vec::new()], overflow, ..Arena::default() };
-        Generation { index, cells: Vec::new(), count: 0, keys, rows, log, flushed_bytes: 0 }
+        let (cells, count, ordered, ordered_bytes, flushed_bytes) = Default::default();
+        Generation { index, cells, count, keys, rows, ordered, ordered_bytes, log, flushed_bytes }
     }
 
     /// Whether its keys, rows or log have outgrown their share of the memory.
@@ -79,13 +87,13 @@ impl Generation {
     /// What waits for its checkpoint, in memory or not.
     pub fn bytes(&self) -> u64 {
         let bytes = self.count * CELL_BYTES + self.keys.bytes + self.rows.bytes + self.log.bytes;
-        self.flushed_bytes + bytes as u64
+        self.flushed_bytes + (bytes + self.ordered_bytes) as u64
     }
 
     /// The memory that it takes, or would if its logged writes had to be given cells.
     pub fn memory_bytes(&self) -> u64 {
         let unspilled = |arena: &Arena| arena.overflow.after_bytes.min(arena.bytes as u64);
-        let bytes = (self.count + self.log.writes) * CELL_BYTES;
+        let bytes = (self.count + self.log.writes) * CELL_BYTES + self.ordered_bytes;
         bytes as u64 + self.log.memory_bytes() + unspilled(&self.keys) + unspilled(&self.rows)
     }
 
@@ -160,6 +168,22 @@ impl Generation {
     #[inline]
     pub fn set(&mut self, cell: CellId, row: Option<&[u8]>) {
         self.put(cell, row, true);
+    }
+
+    /// Lets scans find a cell that is about to be written.
+    pub fn keep_in_order(&mut self, id: CellId) {
+        let cell = *self.cell(id);
+        if !cell.written && self.ordered.insert(self.key(&cell).into(), id).is_none() {
+            self.ordered_bytes += usize::from(cell.key_bytes) + ORDERED_KEY_BYTES;
+        }
+    }
+
+    /// The writes within a scan's bounds, in its order.
+    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+        let bounds = (Included(&scan.start[..]), Excluded(&scan.end[..]));
+        let mut cells = self.ordered.range::<[u8], _>(bounds);
+        let next = move || if scan.is_descending { cells.next_back() } else { cells.next() };
+        std::iter::from_fn(next).map(|(key, &cell)| (&key[..], self.row(self.cell(cell))))
     }
 
     /// Moves the writes to some keys from their cells to the log, where later ones will follow them.

@@ -21,19 +21,22 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_api::erased::{TableId, table_of};
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, Scan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::address::Address;
 use super::generation::{Generation, Overflow};
 use super::index::{CellId, NextIndex};
 use super::packed::WARMED_TOGETHER;
+use super::scan::{self, Write};
 use crate::{KeyFilter, Setup};
 
 pub(super) struct Generations {
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
     seed: u64,
     filter: KeyFilter,
+    /// For every possible table.
+    is_ordered: [bool; 256],
     open: Generation,
     closing: Option<Closing>,
     /// Oldest first, each with its checkpoint.
@@ -64,9 +67,11 @@ impl Generations {
     pub fn new(setup: &Setup, ranges: usize) -> Generations {
         let after_bytes = setup.settings.unsaved_bytes / 2 / ranges as u64;
         let overflow = Overflow { after_bytes, spill: setup.spill.clone() };
+        let tables = setup.application.tables();
         Generations {
             seed: setup.ledger,
             filter: setup.filter.clone(),
+            is_ordered: std::array::from_fn(|id| tables.get(id).is_some_and(|it| it.is_ordered())),
             open: Generation::new(NextIndex::default().take(0), overflow.clone()),
             closing: None,
             frozen: VecDeque::new(),
@@ -161,9 +166,25 @@ impl Generations {
 
     #[inline]
     pub fn set(&mut self, Address { key, cell, .. }: Address, row: Option<&[u8]>) {
+        let is_ordered = self.is_ordered(table_of(key));
         let (seed, rows) = (self.seed, self.lending_mut());
         let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, seed), key));
+        if is_ordered {
+            rows.keep_in_order(cell);
+        }
         rows.set(cell, row);
+    }
+
+    #[inline]
+    pub fn is_ordered(&self, table: TableId) -> bool {
+        self.is_ordered[usize::from(table.0)]
+    }
+
+    /// Each key's last write within a scan's bounds that the state store may lack, in the scan's order.
+    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+        let frozen = self.frozen.iter().filter(|_| !planted!("a-scan-misses-a-frozen-generation"));
+        let generations = frozen.map(|(_, rows)| &**rows).chain([self.lending()]);
+        scan::merge(generations.map(|rows| rows.writes_within(scan)), scan.is_descending)
     }
 
     /// The writes to a table that the state store may lack, oldest first. No rows may be lent.

@@ -8,7 +8,7 @@
 //!   are in [generations], which are also what a checkpoint saves. A new row needs no fetch, as a
 //!   [filter](key_filter) knows that the state store lacks it.
 //!
-//! A table [moves] between the two under load.
+//! A table [moves] between the two under load. An ordered one is never resident, and can be [scanned](scan).
 //!
 //! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
 //! one is lent as absent, so nobody can tell whether this replica's state store has dropped it yet.
@@ -27,6 +27,7 @@ mod moves;
 pub mod packed;
 mod range;
 mod resident;
+mod scan;
 mod write_log;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ use self::range::read_returned;
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
 };
+pub use self::scan::{Merge, PinnedScan};
 use crate::context::Context;
 use crate::{Output, Setup, Threads};
 
@@ -68,6 +70,8 @@ pub(crate) struct Rows {
     fetch: Fetch,
     /// The epoch of every fetch under way.
     fetching: Vec<Epoch>,
+    /// How many scans are under way.
+    scanning: usize,
     /// For each epoch, rows that a loan has asked for and has yet to take.
     demanded: BTreeMap<Epoch, Fetched>,
 }
@@ -87,6 +91,7 @@ impl Rows {
             written: Epoch(0),
             fetch: Fetch::default(),
             fetching: Vec::new(),
+            scanning: 0,
             demanded: BTreeMap::new(),
         }
     }
@@ -275,7 +280,7 @@ impl Rows {
 
     /// Moves tables or else flushes, and says whether it could. No loan may have cells.
     pub fn make_room(&mut self, context: &mut Context) -> bool {
-        if self.is_flushing {
+        if self.is_flushing || self.scanning > 0 && !planted!("a-flush-overtakes-a-scan") {
             return false;
         }
         assert!(self.fetching.is_empty(), "a fetched row could be stale by the time it came");

@@ -51,7 +51,7 @@ impl Rows {
         }
     }
 
-    /// Makes a table resident, unless it has no room for what the generations have written.
+    /// Makes a table resident, unless it is ordered, or has no room for what the generations have written.
     pub fn adopt(&mut self, resident: ResidentTable) -> Result<(), ResidentTable> {
         let slots: usize = self.ranges.iter().map(|range| range.slots.len()).sum();
         assert_eq!(resident.slots.len(), slots, "a table comes with all its slots");
@@ -60,6 +60,7 @@ impl Rows {
             growth[usize::from(slot_of(key))] += key.len() + row.map_or(0, <[u8]>::len);
         }
         if growth.iter().sum::<usize>() > resident.spare_bytes
+            || self.ranges[0].generations.is_ordered(resident.table)
             || growth.iter().any(|&bytes| bytes > MOST_RESIDENT_SLOT_BYTES)
         {
             return Err(resident);

@@ -26,6 +26,10 @@ const REMEMBERED_READS: usize = 256;
 /// About what a key takes in memory beside its bytes: a vector, and the allocator's rounding.
 const KEY_OVERHEAD_BYTES: usize = 40;
 
+/// The most that an epoch's pages can take, shared evenly among the lanes. Most take far
+/// less, as each is charged for a last row of the largest size.
+const MOST_PAGE_BYTES: usize = 128 << 20;
+
 pub(crate) struct Reads {
     /// Newest first, each with the time when it came.
     waiting: VecDeque<(Read, Duration)>,
@@ -49,14 +53,17 @@ impl Reads {
         }
     }
 
-    /// Removes the newest reads until they have this many bytes or keys; the last may go over.
-    /// Returns them, and their bytes.
-    fn take(&mut self, most_bytes: usize, most_keys: usize) -> (Vec<Read>, usize) {
-        let (mut taken, mut bytes, mut keys) = (Vec::new(), 0, 0);
-        while bytes <= most_bytes && keys <= most_keys {
+    /// Removes the newest reads until they have this many bytes, or their share of keys or pages; the
+    /// last may go over. Returns them, and their bytes.
+    fn take(&mut self, most_bytes: usize, context: &Context) -> (Vec<Read>, usize) {
+        let most_keys = context.settings().batch_keys / 2;
+        let most_page_bytes = MOST_PAGE_BYTES / usize::from(context.layout().lanes);
+        let (mut taken, mut bytes, mut keys, mut page_bytes) = (Vec::new(), 0, 0, 0);
+        while bytes <= most_bytes && keys <= most_keys && page_bytes <= most_page_bytes {
             let Some(read) = self.remove(0) else { break };
             bytes += key_bytes(&read);
             keys += read.keys.len();
+            page_bytes += read.scan.as_ref().map_or(0, |scan| scan.largest_page_bytes());
             taken.push(read);
         }
         (taken, bytes)
@@ -88,7 +95,7 @@ impl Intake for Reads {
     /// Reads get up to half of a batch.
     fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
         if turn.takes_reads {
-            let (reads, bytes) = self.take(draft.room.bytes / 2, context.settings().batch_keys / 2);
+            let (reads, bytes) = self.take(draft.room.bytes / 2, context);
             draft.reads = reads.into();
             draft.room.bytes = draft.room.bytes.saturating_sub(bytes);
         }
@@ -120,7 +127,8 @@ impl Intake for Reads {
 }
 
 fn key_bytes(read: &Read) -> usize {
-    read.keys.iter().map(Vec::len).sum()
+    let bounds = read.scan.iter().flat_map(|scan| [&scan.start, &scan.end]);
+    read.keys.iter().chain(bounds).map(Vec::len).sum()
 }
 
 fn memory_bytes(read: &Read) -> usize {

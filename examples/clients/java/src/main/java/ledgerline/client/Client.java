@@ -113,6 +113,15 @@ public final class Client implements AutoCloseable {
     }
 
     /**
+     * Reads a page of an ordered table, at one point of the serial order.
+     *
+     * @throws NotApplied if there is no answer
+     */
+    public Page page(Scan scan) throws InterruptedException {
+        return new Page(scan, new String(gateways.post(scan.path(), Map.of(), null, deadline()), UTF_8).strip());
+    }
+
+    /**
      * The first result of an id, in a stream that runs each id once. It is empty if no event has run under that id.
      *
      * @throws NotApplied if there is no answer

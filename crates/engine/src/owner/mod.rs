@@ -124,16 +124,15 @@ impl Owner {
         Ok(ready)
     }
 
-    /// Starts one of the oldest epoch's scans, and says whether it could.
+    /// Starts the oldest epoch's scans, and says whether it had any. It must come before any return.
     fn scan(&mut self, shard: &mut Shard) -> bool {
         let most = if planted!("a-scan-overtakes-a-return") { 2 } else { 1 };
-        self.reserved.iter().take(most).any(|oldest| self.scans.start_one(oldest.epoch, shard))
+        self.reserved.iter().take(most).any(|oldest| self.scans.start(oldest.epoch, shard))
     }
 
     /// Takes a slice of the oldest epoch's rows back, and says whether it could.
     fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
-        let oldest = oldest.filter(|oldest| self.scans.have_started(oldest.epoch));
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Included};
 use ledgerline_protocol::{Scan, Spillable};
 
 use super::index::{CellId, Index};
-use super::scan::Write;
+use super::scan::{Write, in_order_of, merge};
 use super::write_log::WriteLog;
 use crate::Spill;
 
@@ -28,14 +28,22 @@ pub(super) struct Generation {
     /// Apart from the rows, so that finding and sorting keys does not page in rows that are spilled.
     keys: Arena,
     rows: Arena,
-    /// The written cells of ordered tables, and the memory that this takes.
-    ordered: BTreeMap<Box<[u8]>, CellId>,
-    ordered_bytes: usize,
+    ordered: Ordered,
     /// A row that is both here and in a written cell has its last value in the cell.
     pub log: WriteLog,
     /// The size of what was flushed before it, since the last checkpoint.
     pub flushed_bytes: u64,
 }
+
+/// The written cells of ordered tables, and the memory that this takes.
+#[derive(Default)]
+struct Ordered {
+    rows: ByKey,
+    deletes: ByKey,
+    bytes: usize,
+}
+
+type ByKey = BTreeMap<Box<[u8]>, CellId>;
 
 #[derive(Clone, Copy)]
 struct Cell {
@@ -65,8 +73,8 @@ impl Generation {
         let keys = Arena { overflow: overflow.clone(), ..Arena::default() };
         // A cell that has no row yet points into this empty block.
         let rows = Arena { blocks: vec![Vec::new()], overflow, ..Arena::default() };
-        let (cells, count, ordered, ordered_bytes, flushed_bytes) = Default::default();
-        Generation { index, cells, count, keys, rows, ordered, ordered_bytes, log, flushed_bytes }
+        let (cells, count, ordered, flushed_bytes) = Default::default();
+        Generation { index, cells, count, keys, rows, ordered, log, flushed_bytes }
     }
 
     /// Whether its keys, rows or log have outgrown their share of the memory.
@@ -87,13 +95,13 @@ impl Generation {
     /// What waits for its checkpoint, in memory or not.
     pub fn bytes(&self) -> u64 {
         let bytes = self.count * CELL_BYTES + self.keys.bytes + self.rows.bytes + self.log.bytes;
-        self.flushed_bytes + (bytes + self.ordered_bytes) as u64
+        self.flushed_bytes + (bytes + self.ordered.bytes) as u64
     }
 
     /// The memory that it takes, or would if its logged writes had to be given cells.
     pub fn memory_bytes(&self) -> u64 {
         let unspilled = |arena: &Arena| arena.overflow.after_bytes.min(arena.bytes as u64);
-        let bytes = (self.count + self.log.writes) * CELL_BYTES + self.ordered_bytes;
+        let bytes = (self.count + self.log.writes) * CELL_BYTES + self.ordered.bytes;
         bytes as u64 + self.log.memory_bytes() + unspilled(&self.keys) + unspilled(&self.rows)
     }
 
@@ -170,20 +178,34 @@ impl Generation {
         self.put(cell, row, true);
     }
 
-    /// Lets scans find a cell that is about to be written.
-    pub fn keep_in_order(&mut self, id: CellId) {
+    /// Lets scans find a cell that is about to get a row, or else to be deleted.
+    pub fn keep_in_order(&mut self, id: CellId, gets_row: bool) {
         let cell = *self.cell(id);
-        if !cell.written && self.ordered.insert(self.key(&cell).into(), id).is_none() {
-            self.ordered_bytes += usize::from(cell.key_bytes) + ORDERED_KEY_BYTES;
+        let key = self.keys.get(cell.key, cell.key_bytes.into());
+        let Ordered { rows, deletes, bytes } = &mut self.ordered;
+        let (to, from) = if gets_row { (rows, deletes) } else { (deletes, rows) };
+        if !cell.written {
+            *bytes += key.len() + ORDERED_KEY_BYTES;
+            to.insert(key.into(), id);
+        } else if gets_row != (cell.state == State::Present) {
+            to.extend(from.remove_entry(key));
         }
     }
 
     /// The writes within a scan's bounds, in its order.
     pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
-        let bounds = (Included(&scan.start[..]), Excluded(&scan.end[..]));
-        let mut cells = self.ordered.range::<[u8], _>(bounds);
-        let next = move || if scan.is_descending { cells.next_back() } else { cells.next() };
-        std::iter::from_fn(next).map(|(key, &cell)| (&key[..], self.row(self.cell(cell))))
+        let runs = [&self.ordered.rows, &self.ordered.deletes].map(|it| self.within(it, scan));
+        merge(runs.into_iter(), scan.is_descending)
+    }
+
+    /// The same without the deletes.
+    pub fn rows_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+        self.within(&self.ordered.rows, scan)
+    }
+
+    fn within<'a>(&'a self, cells: &'a ByKey, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
+        let cells = cells.range::<[u8], _>((Included(&scan.start[..]), Excluded(&scan.end[..])));
+        in_order_of(scan, cells).map(|(key, &cell)| (&key[..], self.row(self.cell(cell))))
     }
 
     /// Moves the writes to some keys from their cells to the log, where later ones will follow them.

@@ -21,14 +21,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_api::erased::{TableId, table_of};
-use ledgerline_protocol::{Epoch, Scan};
+use ledgerline_protocol::Epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::address::Address;
 use super::generation::{Generation, Overflow};
 use super::index::{CellId, NextIndex};
 use super::packed::WARMED_TOGETHER;
-use super::scan::{self, Write};
 use crate::{KeyFilter, Setup};
 
 pub(super) struct Generations {
@@ -132,7 +131,7 @@ impl Generations {
 
     /// Rows are lent from the oldest generation that is not frozen, and come back to it.
     #[inline]
-    fn lending(&self) -> &Generation {
+    pub fn lending(&self) -> &Generation {
         self.closing.as_ref().map_or(&self.open, |closing| &closing.rows)
     }
 
@@ -170,7 +169,7 @@ impl Generations {
         let (seed, rows) = (self.seed, self.lending_mut());
         let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, seed), key));
         if is_ordered {
-            rows.keep_in_order(cell);
+            rows.keep_in_order(cell, row.is_some());
         }
         rows.set(cell, row);
     }
@@ -178,13 +177,6 @@ impl Generations {
     #[inline]
     pub fn is_ordered(&self, table: TableId) -> bool {
         self.is_ordered[usize::from(table.0)]
-    }
-
-    /// Each key's last write within a scan's bounds that the state store may lack, in the scan's order.
-    pub fn writes_within<'a>(&'a self, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
-        let frozen = self.frozen.iter().filter(|_| !planted!("a-scan-misses-a-frozen-generation"));
-        let generations = frozen.map(|(_, rows)| &**rows).chain([self.lending()]);
-        scan::merge(generations.map(|rows| rows.writes_within(scan)), scan.is_descending)
     }
 
     /// The writes to a table that the state store may lack, oldest first. No rows may be lent.

@@ -1,27 +1,30 @@
 //! Scanning an ordered table: the state store's rows, under the writes that it may lack.
 //!
 //! Replicas' state stores hold different checkpoints, and may take in another at any moment. Yet a
-//! page must be the same everywhere. So a scan *pins* a copy of what the generations have written
-//! within its bounds. That overrules the state store, whichever of those generations it holds by
-//! the time it is read. Deletes and expiry apply before the limits do.
+//! page must be the same everywhere. So a scan *pins* the generations, which overrule the state store
+//! whichever of them it holds by the time it is read. Deletes and expiry apply before the limits do.
 //!
 //! The state store must take in nothing later while the scan is under way. A later checkpoint waits
 //! for the scan's epoch to be done, and a flush for [`Rows::make_room`].
 
 use std::fmt;
+use std::iter::Peekable;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, table_of};
-use ledgerline_protocol::codec::{Put, Reader};
+use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
+use ledgerline_protocol::codec::Put;
 use ledgerline_protocol::{Epoch, Scan};
 
+use super::generation::Generation;
 use super::{Fetch, Fetched, Rows};
 use crate::Output;
 use crate::context::Context;
 
 /// A key and its stored row, or `None` if that was deleted.
 pub(super) type Write<'a> = (&'a [u8], Option<&'a [u8]>);
+type Copied = (Box<[u8]>, Option<Box<[u8]>>);
+type Run<'a> = Box<dyn Iterator<Item = Write<'a>> + 'a>;
 
 /// A scan, with all that it needs but the state store's rows.
 #[derive(Clone)]
@@ -33,8 +36,10 @@ pub struct PinnedScan {
     index: usize,
     time: LedgerTime,
     application: Arc<Application>,
-    /// Each key's newest [`Write`] in the scan's order, as far as the page can reach.
-    pinned: Vec<u8>,
+    /// Oldest first.
+    frozen: Vec<Arc<Generation>>,
+    /// The writes since those, by rising key, as far as any of the epoch's pages can reach.
+    newest: Arc<[Copied]>,
 }
 
 impl fmt::Debug for PinnedScan {
@@ -44,33 +49,62 @@ impl fmt::Debug for PinnedScan {
 }
 
 impl Rows {
-    /// Starts a scan of the rows as they are now. Returns the size of what it has pinned.
-    pub fn start_scan(
+    /// Starts an epoch's scans, of the rows as they are now.
+    pub fn start_scans(
         &mut self,
-        scan: Scan,
-        (epoch, index): (Epoch, usize),
-        time: LedgerTime,
+        scans: Vec<Scan>,
+        (epoch, time): (Epoch, LedgerTime),
         context: &mut Context,
-    ) -> usize {
+    ) {
         assert!(!self.is_flushing, "no epoch reserves during a flush");
-        let (range, application) =
-            (context.layout().range_of(&scan.start), context.setup.application.clone());
-        let mut scan = PinnedScan { scan, epoch, index, time, application, pinned: Vec::new() };
-        // The state store's rows can only make the page end sooner than these alone do.
-        let (mut pinned, mut alone) = (Vec::new(), PageWriter::new(&scan));
-        for (key, row) in self.range(range).generations.writes_within(&scan.scan) {
-            if row.is_some() || !planted!("a-scan-misses-a-delete") {
-                pinned.put_bytes(key);
-                pinned.put_optional(row);
-            }
-            if !alone.push((key, row)) {
-                break;
-            }
+        let application = context.setup.application.clone();
+        let newest = self.copy_newest(&scans, time, context);
+        self.scanning += scans.len();
+        for (index, scan) in scans.into_iter().enumerate() {
+            let frozen = self.range(context.layout().range_of(&scan.start)).generations.frozen();
+            let frozen = frozen.filter(|_| !planted!("a-scan-misses-a-frozen-generation"));
+            let frozen = frozen.map(|(_, rows)| rows.clone()).collect();
+            let (application, newest) = (application.clone(), newest.clone());
+            let scan = PinnedScan { scan, epoch, index, time, application, frozen, newest };
+            context.output(Output::Fetch(Fetch {
+                epoch,
+                scan: Some(scan.into()),
+                ..Fetch::default()
+            }));
         }
-        let bytes = pinned.len();
-        (scan.pinned, self.scanning) = (pinned, self.scanning + 1);
-        context.output(Output::Fetch(Fetch { epoch, scan: Some(scan.into()), ..Fetch::default() }));
-        bytes
+    }
+
+    /// Copies the writes that any of these pages can reach from the generations that still change.
+    /// Pages may pass very many deletes, so each write is copied once.
+    fn copy_newest(
+        &mut self,
+        scans: &[Scan],
+        time: LedgerTime,
+        context: &Context,
+    ) -> Arc<[Copied]> {
+        let (mut copy, mut copied_to) = (Vec::new(), Vec::new());
+        let mut reaches = Vec::from_iter(scans.iter().map(|scan| {
+            let rows = self.range(context.layout().range_of(&scan.start)).generations.lending();
+            // Older rows can only make the page end sooner than these alone do.
+            let mut alone = PageWriter::new(scan, &context.setup.application, time);
+            let mut reach = Scan { is_descending: false, ..scan.clone() };
+            match rows.rows_within(scan).find(|&write| !alone.push(write)) {
+                Some((last, _)) if scan.is_descending => reach.start_at(last),
+                Some((last, _)) => reach.end_at(last),
+                None => {}
+            }
+            reach
+        }));
+        reaches.sort_unstable_by(|one, other| one.start.cmp(&other.start));
+        for mut reach in reaches {
+            reach.start_at(&copied_to);
+            let rows = self.range(context.layout().range_of(&reach.start)).generations.lending();
+            copy.extend(
+                rows.writes_within(&reach).map(|(key, row)| (key.into(), row.map(Box::from))),
+            );
+            copied_to = copied_to.max(reach.end);
+        }
+        copy.into()
     }
 
     /// The state store has answered a scan.
@@ -95,25 +129,43 @@ pub(super) fn merge<'a>(
 impl PinnedScan {
     /// Begins the answer.
     pub fn merge(&self) -> Merge<'_> {
-        Merge { page: PageWriter::new(self), pinned: Reader(&self.pinned) }
+        let PinnedScan { scan, newest, .. } = self;
+        let [start, end] =
+            [&scan.start, &scan.end].map(|bound| newest.partition_point(|it| *it.0 < **bound));
+        let copied = newest[start..end].iter().map(|(key, row)| (&key[..], row.as_deref()));
+        let frozen = self.frozen.iter().map(|rows| Box::new(rows.writes_within(scan)) as Run);
+        let runs = frozen.chain([Box::new(in_order_of(scan, copied)) as Run]);
+        let pinned: Run = Box::new(merge(runs, scan.is_descending));
+        let page = PageWriter::new(scan, &self.application, self.time);
+        Merge { of: self, page, pinned: pinned.peekable() }
     }
+}
+
+/// Turns rising items round, if the scan descends.
+pub(super) fn in_order_of<T>(
+    scan: &Scan,
+    mut rising: impl DoubleEndedIterator<Item = T>,
+) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if scan.is_descending { rising.next_back() } else { rising.next() })
 }
 
 /// A page, while the state store gives it its rows.
 pub struct Merge<'a> {
+    of: &'a PinnedScan,
     page: PageWriter<'a>,
-    pinned: Reader<'a>,
+    pinned: Peekable<Run<'a>>,
 }
 
-impl<'a> Merge<'a> {
+impl Merge<'_> {
     /// Takes the state store's next row within the scan's bounds, in the scan's order, and says
     /// whether it needs more.
     pub fn push(&mut self, key: &[u8], row: &[u8]) -> bool {
-        let is_descending = self.page.of.scan.is_descending;
-        let is_due = |pinned: &[u8]| if is_descending { pinned >= key } else { pinned <= key };
-        while let Some(write) = self.next_pinned_if(is_due) {
+        let is_descending = self.of.scan.is_descending;
+        let is_due = |&(it, _): &Write| if is_descending { it >= key } else { it <= key };
+        while let Some(write) = self.pinned.next_if(is_due) {
             let needs_more = self.page.push(write);
-            if !needs_more || write.0 == key {
+            let overrules = write.1.is_some() || !planted!("a-scan-misses-a-delete");
+            if !needs_more || write.0 == key && overrules {
                 return needs_more;
             }
         }
@@ -122,39 +174,34 @@ impl<'a> Merge<'a> {
 
     /// The page needs no more rows, or the state store has no more.
     pub fn finish(mut self) -> Fetched {
-        while self.next_pinned_if(|_| true).is_some_and(|write| self.page.push(write)) {}
-        let PageWriter { of, mut bytes, has_more, .. } = self.page;
+        while self.pinned.next().is_some_and(|write| self.page.push(write)) {}
+        let PageWriter { mut bytes, has_more, .. } = self.page;
         bytes.put_bytes(&[]);
         bytes.push(has_more.into());
-        Fetched { epoch: of.epoch, cells: Vec::new(), scan: Some(of.index), rows: bytes }
-    }
-
-    fn next_pinned_if(&mut self, is_due: impl Fn(&[u8]) -> bool) -> Option<Write<'a>> {
-        let mut rest = self.pinned;
-        let write = (rest.bytes().ok().filter(|key| is_due(key))?, rest.optional().ok()?);
-        self.pinned = rest;
-        Some(write)
+        Fetched { epoch: self.of.epoch, cells: Vec::new(), scan: Some(self.of.index), rows: bytes }
     }
 }
 
 /// Applies deletes, expiry and then the limits.
 struct PageWriter<'a> {
-    of: &'a PinnedScan,
+    scan: &'a Scan,
+    table: &'a TableSchema,
+    time: LedgerTime,
     bytes: Vec<u8>,
     rows: usize,
     has_more: bool,
 }
 
 impl<'a> PageWriter<'a> {
-    fn new(of: &'a PinnedScan) -> PageWriter<'a> {
-        PageWriter { of, bytes: Vec::new(), rows: 0, has_more: false }
+    fn new(scan: &'a Scan, application: &'a Application, time: LedgerTime) -> PageWriter<'a> {
+        let table = &application.tables()[usize::from(table_of(&scan.start).0)];
+        PageWriter { scan, table, time, bytes: Vec::new(), rows: 0, has_more: false }
     }
 
     /// Takes the next key's last write, and says whether it needs more.
     fn push(&mut self, (key, stored): Write) -> bool {
-        let PinnedScan { scan, time, application, .. } = self.of;
-        let table = &application.tables()[usize::from(table_of(key).0)];
-        let Some(row) = stored.and_then(|stored| table.live_row(stored, *time)) else {
+        let PageWriter { scan, table, time, .. } = *self;
+        let Some(row) = stored.and_then(|stored| table.live_row(stored, time)) else {
             self.rows += usize::from(stored.is_some() && planted!("expired-rows-fill-a-page"));
             return !self.has_more;
         };

@@ -1,0 +1,62 @@
+# Ordered tables, and pages that no executor sees
+
+## The problem
+
+A ledger could not list an account's entries. Keys were postcard, whose varints do not sort (256 is `80 02`, and 129 is `81 01`), generations are hash maps, and a read named its keys.
+A history that was built by hand took a busy account from 2,435 events/s to 124.
+
+## Keys
+
+| option | for | against |
+| --- | --- | --- |
+| a second serde format, ours or a crate's | one pass | It cannot write a prefix, since a key's type cannot be built from some of its columns. The parent's slot would need postcard as well. |
+| **recode postcard column by column** | The check that a key reads back stays as it is. The parent's postcard bytes give the slot, so entries live with their account. A prefix is the first columns of the same. | a second pass, and an allocation |
+
+The slot follows from the key's bytes and from no code of the application, so no shard checks it again, as it must under `placed_by`.
+Numbers are a length and then big-endian digits, so small ids stay small. Types with two serde forms, such as `Ipv4Addr`, are refused: nothing says how a prefix's text becomes their bytes.
+
+## Where a page runs
+
+Only the last of these was built. The others lost on reasoning, and have no numbers.
+
+| option | why not |
+| --- | --- |
+| as a transaction on an executor | Every write to an ordered table would have to declare its parent, so that the page joins its group. A page of the hot merchant would then put a disk read into the serial step. |
+| outside the log, after an empty read as a barrier | Only one replica would scan, which is cheaper. But no receipt would cover the page and no sibling compare it, so it needs its own rules for builds, verdicts and resizes. |
+| **in the log, answered by the owner before the epoch's transactions** | |
+
+A page at the start of its epoch is still linearizable. No result of epoch *e* exists before every lane's batch of *e*, and one of those holds the scan.
+
+## The same bytes everywhere
+
+Replicas' RocksDBs hold different checkpoints. Between the last return of *e* − 1 and the first of *e*, the owner pins its generations for all the epoch's scans. Frozen ones are shared.
+Of the one that still changes, it copies once what any page can reach. A page reaches no further than that generation's own live rows would fill it.
+A fetch thread merges those over RocksDB, drops what has expired by the epoch's time, and only then applies the limits. Later epochs run meanwhile. Two things must wait:
+
+- **A later checkpoint.** The scan's epoch is not done before its pages, and a part is saved only after its epoch.
+- **A flush,** which would put later writes into RocksDB.
+
+**A wrong guess.** At first (`db1754ab`) each scan copied its own writes, and further scans waited once the copies filled a budget. The deletes before a page's first row are unbounded, and cannot end the page, as they differ between replicas.
+With a tiny budget, `simulate 24 --pages --expiry --reconfigure` ran hundreds of scans one at a time, and an epoch took over 30 s. A queue's deletes would have done the same to the real budget. With one copy for all, nothing waits.
+
+A generation keeps its written keys of ordered tables in two B-trees, one for rows and one for deletes. Such a table is never resident, and keeps about 10 sorted runs where a table of inserts keeps up to 1,024, since a scan seeks in each.
+
+## The plan for transactions
+
+None of this is built. Each step can land alone.
+
+1. **Declare a prefix.** `keys.read_under(TABLE, &parent)` and `write_under` add one key: table, slot and the parent's columns. No row has that key, as a parent leaves at least one column.
+   Declaring a whole key of an ordered table must then declare its parent too, as written if the row is, or a scan could miss it. That joins all writers of a parent into one group,
+   and changes plans, so do it only for tables that opt in. `Conflicts` needs no change.
+2. **Lend nothing for it.** `SlotRange::reserve` gives a prefix no cell, and `Loan::write` lends it as absent. It stays in the loan, so that its owner awaits that executor's return.
+3. **Append.** `put` and `delete` accept any key whose parent is declared as written. `Effects` gains writes by key, which count toward `MAX_KEYS`, the receipt's digest and the change feed.
+   The executor keeps them in one sorted map, and a `Return` gains a section of keys and rows. `Generations::set` takes a key without a cell already.
+   *Trap:* a later epoch may have reserved or fetched that key. `set` must then also fill the open generation's cell, and a late fetch must not overwrite it.
+   It is simpler never to prefetch or forward a row of such a table, and to lend it only when its epoch is the oldest.
+4. **Scan.** `transaction.first(TABLE, &parent, n)` and `last` end the attempt with a need, which is a `Scan`. So does a `get` of a computed key. The executor passes over that transaction,
+   gathers the needs of later ones, asks for them as a sorted set with a new `Ask`, and runs again from the first. The owner answers with `Rows::start_scan`, once the epoch is the oldest.
+5. **Merge the executor's own writes** over the lent page with `scan::merge`. Own deletes can leave too few rows. If `has_more` is set, the need continues after the page's last key.
+   Keep pages for the rest of the slice, as covered ranges, so that a hot parent costs one round an epoch.
+6. **Bounds.** More than `Scan::MAX_ROWS` rows, or a page that ends by its bytes, rejects the event. It must never look like the end of the prefix.
+
+Plant a phantom (a whole key that does not declare its parent), a prefetch that overwrites an append, and a page that misses the executor's own insert.

@@ -49,6 +49,7 @@ extern crate ledgerline_planted;
 mod application;
 mod captured;
 mod columns;
+mod decimal;
 pub mod erased;
 mod event;
 mod harness;
@@ -62,10 +63,12 @@ mod rejection;
 mod source_record;
 mod stored;
 mod table;
+mod timestamp;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
 pub use captured::{Change, Emitted};
+pub use decimal::{Decimal, ParseDecimalError};
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;
@@ -73,4 +76,7 @@ pub use output::Output;
 pub use rejection::Rejection;
 pub use source_record::SourceRecord;
 pub use table::{Placement, Record, Table};
+pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;
+#[doc(no_inline)]
+pub use uuid::Uuid;

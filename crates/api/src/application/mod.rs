@@ -46,17 +46,22 @@ impl Application {
     }
 
     /// A hash of the name, the version, the streams, the outputs, and the tables with their columns,
-    /// lifetimes and placements.
+    /// lifetimes, placements and orders.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
         }));
         let streams = Vec::from_iter(self.streams.iter().map(|it| (&it.name, it.partitions)));
         let definition = postcard::to_stdvec(&(&self.name, self.version, tables, streams));
-        let definition = definition.and_then(|bytes| {
-            self.outputs.iter().try_fold(bytes, |bytes, it| postcard::to_extend(it, bytes))
-        });
-        xxh3_64(&definition.expect("names and numbers can be serialized"))
+        let mut definition = definition.expect("names and numbers can be serialized");
+        for table in &self.tables {
+            definition
+                .extend(table.parent_columns().iter().flat_map(|&it| [table.id().0, it as u8]));
+        }
+        for output in &self.outputs {
+            definition.extend(postcard::to_stdvec(output).expect("it is a name and a number"));
+        }
+        xxh3_64(&definition)
     }
 
     /// A hash of how each column is stored, which the [fingerprint](Self::fingerprint) leaves out.

@@ -118,10 +118,22 @@ fn fields(columns: &[Column]) -> Vec<Value> {
 }
 
 fn schema_of(column: &Column) -> Value {
-    let kind = match column.kind {
-        ColumnKind::Bool => "boolean",
-        ColumnKind::I64 | ColumnKind::U64 => "int64",
-        ColumnKind::Text => "string",
+    let named = |kind, name| json!({ "type": kind, "name": name, "version": 1 });
+    let mut schema = match column.kind {
+        ColumnKind::Bool => json!({ "type": "boolean" }),
+        _ if column.fits_i64() => json!({ "type": "int64" }),
+        ColumnKind::I64 | ColumnKind::U64 | ColumnKind::I128 | ColumnKind::U128 => {
+            let mut whole = named("bytes", "org.apache.kafka.connect.data.Decimal");
+            whole["parameters"] = json!({ "scale": "0" });
+            whole
+        }
+        ColumnKind::Text | ColumnKind::Decimal(_) => json!({ "type": "string" }),
+        ColumnKind::Timestamp => named("string", "io.debezium.time.ZonedTimestamp"),
+        ColumnKind::Uuid => named("string", "io.debezium.data.Uuid"),
+        ColumnKind::Bytes => json!({ "type": "bytes" }),
+        ColumnKind::List(item) => json!({ "type": "array", "items": schema_of(item) }),
+        ColumnKind::Struct(columns) => json!({ "type": "struct", "fields": fields(columns) }),
     };
-    json!({ "type": kind, "optional": column.nullable })
+    schema["optional"] = column.nullable.into();
+    schema
 }

@@ -72,6 +72,10 @@ impl Config {
             require(is_address(&node.http), "http", index, || "write it as host:port".into())?;
             let reachable = node.mesh.as_deref().map_or(!self.is_cluster(), is_address);
             require(reachable, "mesh", index, || format!("give `{name}` one, as host:port"))?;
+            let is_like_others = node.kafka.as_deref().map_or(!self.serves_topics(), is_address);
+            require(is_like_others, "kafka", index, || {
+                format!("give `{name}` one, as host:port; either every node serves topics or none")
+            })?;
             let replicas = replicas_of(node.shard);
             let even = replicas == replicas_of(node.shard.saturating_sub(1));
             require(even && replicas <= 3, "shard", index, || {

@@ -64,6 +64,12 @@ pub struct Member {
     pub mesh: Option<String>,
     /// Its HTTP address, likewise.
     pub http: String,
+    /// Its address for Kafka clients, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kafka: Option<String>,
+    /// See [`Configuration::number_of`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<u16>,
     /// Its folder, for when it starts with a file that no longer lists it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dir: Option<String>,
@@ -83,11 +89,14 @@ impl Member {
         if self.former.contains(&node.http) {
             node.http.clone_from(&self.http);
         }
+        if node.kafka.as_ref().is_some_and(|kafka| self.former.contains(kafka)) {
+            node.kafka.clone_from(&self.kafka);
+        }
         node
     }
 
     fn addresses(&self) -> impl Iterator<Item = &String> {
-        self.mesh.iter().chain([&self.http])
+        self.mesh.iter().chain([&self.http]).chain(&self.kafka)
     }
 }
 
@@ -111,16 +120,19 @@ impl Configuration {
             .iter()
             .map(|node| take(&|id| id.shard.0 == node.shard && self.id_of(&node.name) == Some(id)));
         let kept: Vec<_> = kept.collect();
+        let taken = BTreeSet::from_iter(self.members.iter().map(|it| self.number_of(&it.name)));
+        let mut free_numbers = (0..=u16::MAX).filter(|&number| !taken.contains(&Some(number)));
         let members = config.nodes.iter().zip(kept).map(|(node, kept)| {
             let id = kept.or_else(|| take(&|id| id.shard.0 == node.shard));
             let id = id.expect("a shard has an id for each of its nodes");
             let known = self.member(&node.name);
-            let NodeConfig { name, dir, mesh, http, .. } =
+            let NodeConfig { name, dir, mesh, http, kafka, .. } =
                 known.map_or_else(|| node.clone(), |known| known.update(node));
             let dir = dir.to_str().filter(|_| config.is_cluster()).map(str::to_owned);
             let former = known.map(|known| known.former.clone()).unwrap_or_default();
             let zone = node.zone.clone().or_else(|| known?.zone.clone());
-            Member { id, name, zone, mesh, http, dir, former }
+            let number = self.number_of(&name).or_else(|| free_numbers.next());
+            Member { id, name, zone, mesh, http, kafka, number, dir, former }
         });
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|member| member.id);
@@ -170,6 +182,13 @@ impl Configuration {
     /// The part that the node of this name has, if any.
     pub fn id_of(&self, name: &str) -> Option<NodeId> {
         self.member(name).map(|member| member.id)
+    }
+
+    /// The number by which Kafka clients know a node. They cache it, so a node keeps its own for as
+    /// long as it stays, and a new one never gets that of a node which it replaces.
+    pub fn number_of(&self, name: &str) -> Option<u16> {
+        let (place, member) = (0..).zip(&self.members).find(|(_, member)| member.name == name)?;
+        Some(member.number.unwrap_or(place))
     }
 
     /// Whether both have the same nodes in the same parts and zones, wherever they listen.
@@ -305,9 +324,9 @@ impl Identity {
         let nodes = self.configuration.members.iter().map(|member| {
             let listed = config.nodes.iter().find(|node| node.name == member.name);
             let node = listed.map(|node| member.update(node)).unwrap_or_else(|| {
-                let Member { name, mesh, http, dir, .. } = member.clone();
+                let Member { name, mesh, http, kafka, dir, .. } = member.clone();
                 let dir = dir.unwrap_or_default().into();
-                NodeConfig { name, shard: 0, zone: None, dir, mesh, http }
+                NodeConfig { name, shard: 0, zone: None, dir, mesh, http, kafka }
             });
             NodeConfig { shard: member.id.shard.0, zone: member.zone.clone().or(node.zone), ..node }
         });

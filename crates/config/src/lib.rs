@@ -32,7 +32,7 @@ use crate::security::SecurityConfig;
 pub struct Config {
     /// Where checkpoints go.
     pub checkpoints: CheckpointsConfig,
-    /// Left out for an embedded ledger, and for a cluster that only takes posted events.
+    /// An outside Kafka. Left out for a ledger that serves its own topics, or only takes posted events.
     pub kafka: Option<KafkaConfig>,
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
@@ -183,9 +183,18 @@ pub struct NodeConfig {
     pub mesh: Option<String>,
     /// The `host:port` of its HTTP API.
     pub http: String,
+    /// The `host:port` at which Kafka clients reach it, if the ledger serves its own topics. Give it
+    /// to every node or to none, and leave out `[kafka]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kafka: Option<String>,
 }
 
 impl Config {
+    /// Whether the nodes themselves serve the ledger's topics to Kafka clients.
+    pub fn serves_topics(&self) -> bool {
+        self.kafka.is_none() && self.nodes.iter().any(|node| node.kafka.is_some())
+    }
+
     /// The ledger's shape.
     pub fn layout(&self, application: &Application) -> Layout {
         let shards = self.shards();

@@ -20,6 +20,7 @@ const DEAD: &str = "127.0.0.1:1";
 fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let (folder, application) = (tempfile::tempdir().unwrap(), tallyway::application());
     let nodes = addresses.iter().map(|&http| NodeConfig {
+        kafka: None,
         name: format!("node-{http}"),
         shard: 0,
         zone: None,

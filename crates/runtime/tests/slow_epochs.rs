@@ -30,7 +30,17 @@ struct Node {
 impl Node {
     fn used_to(usual_ms: u64) -> Node {
         let (mesh, http, dir, former) = Default::default();
-        let peer = Member { id: PEER, name: "node-1".into(), zone: None, mesh, http, dir, former };
+        let peer = Member {
+            id: PEER,
+            name: "node-1".into(),
+            zone: None,
+            mesh,
+            http,
+            kafka: None,
+            number: None,
+            dir,
+            former,
+        };
         let mut node = Node { slow_epochs: SlowEpochs::new(vec![peer]), now: Duration::ZERO };
         (0..10).for_each(|_| assert_eq!(node.run(usual_ms), None));
         node

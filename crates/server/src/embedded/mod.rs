@@ -171,7 +171,7 @@ fn first_config() -> Config {
         log_servers: Vec::new(),
         security: SecurityConfig::default(),
         tuning: Tuning::default(),
-        nodes: vec![NodeConfig { name, shard: 0, zone: None, dir, mesh: None, http }],
+        nodes: vec![NodeConfig { name, shard: 0, zone: None, dir, mesh: None, http, kafka: None }],
     }
 }
 

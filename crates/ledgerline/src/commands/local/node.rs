@@ -59,6 +59,7 @@ impl Node {
             dir: self.name.clone().into(),
             mesh: Some(self.mesh.to_string()),
             http: self.http.to_string(),
+            kafka: None,
         }
     }
 }

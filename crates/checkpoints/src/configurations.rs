@@ -185,7 +185,13 @@ impl CheckpointStore {
     /// Turns the manifest of a configuration's last checkpoint into the next configuration's first.
     pub(super) async fn open_next_configuration(&self, last: Manifest) -> Result<Manifest> {
         let Manifest {
-            mut checkpoint, configuration, layout, tables: earlier_tables, lineage, ..
+            mut checkpoint,
+            configuration,
+            layout,
+            tables: earlier_tables,
+            lineage,
+            topics,
+            ..
         } = last;
         let (number, proposal) = self.find_proposal(configuration).await?;
         let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
@@ -209,6 +215,7 @@ impl CheckpointStore {
             tables,
             expiring,
             lineage,
+            topics,
         })
     }
 

@@ -134,6 +134,7 @@ impl CheckpointStore {
         checkpoint.lanes[0].time = *time;
         let manifest = Manifest {
             lineage: Default::default(),
+            topics: Vec::new(),
             checkpoint,
             configuration: 0,
             layout: layout.clone(),

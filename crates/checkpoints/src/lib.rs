@@ -14,7 +14,8 @@
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers
-//! data/SLOTS/    row files, results files and key files
+//! data/SLOTS/    row files, results files, key files, and the catalogs and producers of topics
+//! topics/        the records of native topics, in segments
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
@@ -182,6 +183,7 @@ pub struct CheckpointStore {
     upload_failure: Arc<Mutex<Option<String>>>,
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
+    topic_notes: Arc<Mutex<topics::TopicNotes>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -204,6 +206,7 @@ impl CheckpointStore {
             upload_failure: Arc::default(),
             damage,
             spares,
+            topic_notes: Arc::default(),
             threads: 1,
         })
     }

@@ -4,6 +4,7 @@ use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout};
 use serde::{Deserialize, Serialize};
 
+use super::topics::TopicsFile;
 use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result, document};
 
 /// A complete checkpoint: all that is needed to resume from it, or to find its rows.
@@ -21,6 +22,9 @@ pub struct Manifest {
     pub expiring: Vec<TableId>,
     /// Which history it belongs to.
     pub lineage: Lineage,
+    /// Where the catalogs and the producers of its native topics are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub topics: Vec<TopicsFile>,
 }
 
 impl Manifest {
@@ -29,10 +33,10 @@ impl Manifest {
         self.checkpoint.epoch
     }
 
-    /// Retries may need the keys and results of the parts from this epoch on.
+    /// Retries may need the keys, results and producers of the parts from this epoch on.
     pub(super) fn oldest_epoch_with_keys(&self) -> Epoch {
         let oldest = self.checkpoint.lanes.iter().filter_map(|lane| lane.keys.oldest_epoch());
-        oldest.min().unwrap_or(self.epoch().next())
+        oldest.chain(self.topics.first().map(|_| self.epoch())).min().unwrap_or(self.epoch().next())
     }
 }
 

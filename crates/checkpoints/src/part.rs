@@ -8,9 +8,10 @@ use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{KeyRecords, Part};
+use futures::future::{OptionFuture, try_join};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use ledgerline_engine::{KeyRecords, Part, TopicsPart};
+use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneState, Results, ShardId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
+use super::topics::{TopicsFile, digest_topics};
 use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
 
 /// How many parts an uploader must find one by one before it lists them all.
@@ -43,6 +45,8 @@ pub struct SortedPart {
     pub results: Vec<Results>,
     /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
     pub keys: Vec<KeyRecords>,
+    /// As [`Part::topics`].
+    pub topics: Option<Arc<TopicsPart>>,
     /// As [`Part::build`].
     pub build: Option<Build>,
     /// The rows changed since `previous`.
@@ -59,6 +63,7 @@ impl SortedPart {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
+            topics: part.topics.clone(),
             build: part.build,
             delta: Arc::new(Delta::of(&part.rows, threads)),
         }
@@ -79,6 +84,8 @@ pub(super) struct PartRecord {
     pub files: Vec<(u8, RowFile)>,
     pub results: Vec<ResultsSegment>,
     pub keys: Vec<KeysFile>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    topics: Option<TopicsFile>,
 }
 
 /// What all replicas must agree on.
@@ -89,6 +96,8 @@ struct Summary {
     rows_digest: u64,
     results_digest: u64,
     keys_digest: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    topics_digest: Option<u64>,
 }
 
 impl Summary {
@@ -98,6 +107,7 @@ impl Summary {
             (self.rows_digest != other.rows_digest, "the changed rows"),
             (self.results_digest != other.results_digest, "the results"),
             (self.keys_digest != other.keys_digest, "the keys of posted requests"),
+            (self.topics_digest != other.topics_digest, "the producers of topics"),
         ];
         checks.into_iter().find_map(|(differs, what)| differs.then_some(what))
     }
@@ -143,12 +153,15 @@ impl CheckpointStore {
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part.previous, part.epoch);
         let path = name.index_path();
         let (results, keys) = (part.results.clone(), part.keys.clone());
+        let topics_digest =
+            part.topics.clone().map(|it| spawn_blocking(move || digest_topics(&it)));
         let summary = Summary {
             previous: part.previous,
             lanes: part.lanes.clone(),
             rows_digest: part.delta.digest(),
             results_digest: spawn_blocking(move || digest_results(&results)).await,
             keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
+            topics_digest: OptionFuture::from(topics_digest).await,
         };
         let first: PartRecord = match self.objects.find(&path).await {
             Ok(Some(first)) => first,
@@ -156,9 +169,14 @@ impl CheckpointStore {
             _ if is_complete => return Ok(true),
             found => {
                 self.save_marks().await?;
+                let topics =
+                    part.topics.clone().map(|it| self.save_topics((&newest, shard), &name, it));
+                let topics = OptionFuture::from(topics).map(Option::transpose);
                 let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
                 let name = name.clone();
-                let own = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
+                let record = spawn_blocking(move || write(&this, &name, &part, summary));
+                let (record, topics) = try_join(record, topics).await?;
+                let own = document::encode(&PartRecord { topics, ..record });
                 if let Err(error) = found {
                     tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
                     self.objects.put(&path, own.clone()).await?;
@@ -231,6 +249,7 @@ impl CheckpointStore {
         };
         let summaries: Vec<_> = records.iter().map(|part| &part.summary).collect();
         previous.lineage.extend(epoch, &document::encode(&summaries));
+        previous.topics = records.iter().filter_map(|part| part.topics.clone()).collect();
         let mut lanes: Vec<_> = records.into_iter().flat_map(|part| part.summary.lanes).collect();
         lanes.sort_by_key(|state| state.lane);
         if !lanes.iter().map(|state| state.lane).eq(previous.layout.all_lanes()) {
@@ -279,7 +298,7 @@ fn write(
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
-) -> Result<Bytes> {
+) -> Result<PartRecord> {
     let (ends_configuration, (files, results, keys)) =
         (Some(part.ends_configuration), Default::default());
     let record = Mutex::new(PartRecord {
@@ -289,7 +308,13 @@ fn write(
         files,
         results,
         keys,
+        topics: None,
     });
+    // Native topics keep their own results. Retries of posted requests still look for theirs here.
+    let is_shelved =
+        |it: &Results| part.topics.is_some() && PartitionId::of_output(it.partition).is_some();
+    let unshelved = part.results.iter().filter(|it| it.partition.is_posted() || !is_shelved(it));
+    let unshelved = Vec::from_iter(unshelved.cloned());
     // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
     let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
     background::share(*threads, 0..*threads, |_| {
@@ -302,7 +327,7 @@ fn write(
                         spares.lock().results.keep(part.epoch, path, file);
                     }
                 };
-                let results = write_results(&mut writer.uploads, name, &part.results, keep)?;
+                let results = write_results(&mut writer.uploads, name, &unshelved, keep)?;
                 let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
                 let record = &mut *record.lock();
                 (record.results, record.keys) = (results, keys);
@@ -318,5 +343,5 @@ fn write(
     })?;
     let mut record = record.into_inner();
     record.files.sort_by_key(|(table, _)| *table);
-    Ok(document::encode(&record))
+    Ok(record)
 }

@@ -129,6 +129,12 @@ impl Budget {
         (self.memory_bytes / 24, (self.memory_bytes / 64).min(64 << 20))
     }
 
+    /// The newest records of native topics that checkpoints hold too, and likewise the old ones that
+    /// were read last, get a sixty-fourth each.
+    pub fn topics_bytes(self) -> usize {
+        self.buffer_bytes(2).min(256 << 20)
+    }
+
     /// Results that Kafka has yet to take get a sixteenth.
     pub fn publisher(self) -> publisher::Settings {
         let ample = publisher::Settings::default();

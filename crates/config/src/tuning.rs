@@ -136,6 +136,7 @@ impl Config {
         let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
         budget.fit(Settings {
             publishes: self.kafka.is_some(),
+            serves_topics: self.serves_topics(),
             batch_events: (epoch_events / lanes).clamp(1, usual.busy_batch_events),
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),

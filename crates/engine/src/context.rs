@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 use crate::builds::Builds;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
-use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Trace};
+use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Shown, Trace};
 
 pub(crate) struct Context {
     pub setup: Arc<Setup>,
@@ -44,6 +44,8 @@ pub(crate) struct OpenEpoch {
     pub running_jobs: usize,
     /// When something last came for it.
     pub moved_at: Duration,
+    /// Its records of native topics.
+    pub shown: Vec<Shown>,
 }
 
 impl Context {

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{Epoch, LaneId, Name, Spillable, Step};
 
-use crate::context::Urgency;
+use crate::context::{Context, Urgency};
 use crate::exchange::Gather;
 use crate::executor::borrower::Borrower;
 use crate::executor::holder::Holder;
@@ -64,6 +64,14 @@ impl Groups {
         };
         self.epochs.insert(epoch, duties);
         self.holders_for(epoch).for_each(|holder| holder.await_requests(epoch, shard));
+    }
+
+    /// The newest open or done epoch that is sure to run in this configuration. The plans of all
+    /// before it are here, and none of those ends the configuration.
+    pub fn last_final(&self, context: &Context) -> Epoch {
+        let unplanned = self.epochs.iter().find(|(_, duties)| duties.plan.is_some());
+        let newest = unplanned.or(self.epochs.last_key_value()).map_or(context.done, |it| *it.0);
+        context.last.map_or(newest, |last| last.min(newest))
     }
 
     /// One of this sequencer's batches is declared.

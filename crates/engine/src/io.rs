@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use ledgerline_api::erased::{StreamId, TableId};
 use ledgerline_protocol::mark::Published;
+use ledgerline_protocol::topics::{Produced, Verdict};
 use ledgerline_protocol::{
     Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Pedigree, Position,
     Post, PostReply, Proposal, Read, Reply, Results, Seal,
 };
 
-use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, Trace};
+use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, Shown, Trace};
 
 /// Something that happened.
 pub enum Input {
@@ -50,6 +51,9 @@ pub enum Input {
     },
     /// The client of the posted request with this ticket number has given up. It may still run.
     Withdraw(u64),
+    /// Clients of this node have produced these batches, for source partitions of the layout. Each has
+    /// a ticket of this node with a higher number than any before, and gets one [`Output::Produced`].
+    Produce(Vec<Produced>),
     /// A posted request has expired. The reply may never come; then give another seal.
     Seal(Seal),
     /// An operator has decided something. The reply may never come; then propose it again.
@@ -101,6 +105,11 @@ pub enum Output {
     /// Answers to this replica's [`Input::Post`]s. A request gets its lines' results once each and
     /// in order, until it has them all or is refused.
     Posted(Vec<PostReply>),
+    /// The final verdicts on this replica's [`Input::Produce`]d batches, by their tickets' numbers.
+    /// `None` if it has [given up](crate::PRODUCE_PATIENCE) on one, which may still have been taken.
+    Produced(Vec<(u64, Option<Verdict>)>),
+    /// Consumers of native topics may see these records. They follow those of the checkpoint.
+    Shown(Shown),
     /// Upload this part. Once its checkpoint is complete, put it into the state store and answer
     /// with [`Input::CheckpointStored`]. Keep the part until after that answer.
     Save(Part),

@@ -5,7 +5,8 @@
 //! passes them in this order:
 //!
 //! 1. The `sequencer` cuts it into a batch, reads that batch back from the order log, and has the
-//!    application declare its keys. An event that comes over HTTP is first `posted` to its lane.
+//!    application declare its keys. An event that comes over HTTP is first `posted` to its lane,
+//!    and one from a Kafka client comes through `topics`.
 //! 2. The `planner` forms the epoch's conflict groups.
 //! 3. Each `owner` lends its rows.
 //! 4. An `executor` runs the event's group, and returns the rows.
@@ -41,6 +42,7 @@ mod setup;
 mod shard;
 mod spill;
 mod threads;
+mod topics;
 mod transaction;
 
 pub use executor::schedule::MOST_TRACKS;
@@ -58,3 +60,5 @@ pub use report::{Awaited, Report, Trace, Wait};
 pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use threads::Threads;
+pub use topics::courier::PRODUCE_PATIENCE;
+pub use topics::{Shown, TopicsPart};

@@ -1,9 +1,11 @@
 //! What a replica hands over when the order log names a checkpoint.
 
+use std::sync::Arc;
+
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::{Build, Epoch, LaneState, Results};
 
-use crate::{Changes, KeyRecords};
+use crate::{Changes, KeyRecords, TopicsPart};
 
 /// One shard's share of a checkpoint. Its content is the same on all of the shard's replicas.
 ///
@@ -25,6 +27,8 @@ pub struct Part {
     pub results: Vec<Results>,
     /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
     pub keys: Vec<KeyRecords>,
+    /// Those lanes' native topics, if they serve any.
+    pub topics: Option<Arc<TopicsPart>>,
     /// The shard's other replicas that this one has not heard from of late, which need not be given
     /// time to upload. It is only a hint.
     pub silent_replicas: Vec<u8>,

@@ -120,6 +120,8 @@ pub struct Trace {
     pub epoch: Epoch,
     /// The ledger's time in it.
     pub time: LedgerTime,
+    /// Its calendar time, in milliseconds since 1970.
+    pub calendar: u64,
     /// Events of this shard's lanes.
     pub events: u32,
     /// How many of them were rejected, by reason.

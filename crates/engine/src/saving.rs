@@ -8,16 +8,17 @@ use ledgerline_protocol::{Epoch, LaneState, Results};
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::{KeyRecords, MeshCommand, Output, Part};
+use crate::{KeyRecords, MeshCommand, Output, Part, Shown, topics};
 
 pub(crate) struct Saving {
     /// The checkpoint in the state store.
     pub stored: Epoch,
     /// The last checkpoint that this replica has passed.
     passed: Epoch,
-    /// The results and the keys since then, and their size.
+    /// The results, the keys and the records of native topics since then, and their size.
     results: Vec<Results>,
     keys: Vec<KeyRecords>,
+    shown: Vec<Shown>,
     results_bytes: u64,
     /// Parts that some lane may yet contradict, oldest first.
     held: VecDeque<Part>,
@@ -34,11 +35,25 @@ impl Saving {
             passed: checkpoint,
             results: Vec::new(),
             keys: Vec::new(),
+            shown: Vec::new(),
             results_bytes: 0,
             held: VecDeque::new(),
             incomplete: VecDeque::new(),
             stuck_since: None,
         }
+    }
+
+    /// Keeps the records of the epoch that is about to be done.
+    pub fn keep_shown(&mut self, shown: Vec<Shown>) {
+        self.results_bytes += shown.iter().map(topics::own_bytes).sum::<usize>() as u64;
+        self.shown.extend(shown);
+    }
+
+    /// The part that this epoch has just ended in, with its records, if it has native topics.
+    pub fn part_with_topics(&mut self, epoch: Epoch) -> Option<(&mut Part, Vec<Shown>)> {
+        let part = self.held.back_mut().filter(|part| part.epoch == epoch)?;
+        let has_topics = part.lanes.iter().any(|lane| lane.topics_history.is_some());
+        has_topics.then(|| (part, std::mem::take(&mut self.shown)))
     }
 
     /// Notes the epoch that was just done, and says whether it ends in a checkpoint.
@@ -79,6 +94,7 @@ impl Saving {
                 lanes,
                 results,
                 keys,
+                topics: None,
                 silent_replicas,
                 rows,
             };

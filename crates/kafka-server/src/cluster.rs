@@ -56,8 +56,6 @@ pub struct Topic {
     pub is_source: bool,
     /// For each partition, the numbers of the nodes that hold it. The first that is up leads.
     pub replicas: Vec<Vec<u16>>,
-    /// For each earlier history, where each partition ended in it. Later offsets were used again.
-    pub earlier_ends: Vec<Vec<u64>>,
 }
 
 impl Cluster {

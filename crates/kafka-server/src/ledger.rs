@@ -30,12 +30,12 @@ pub trait Ledger: Send + Sync {
     /// An id that [fits a client](ProducerId::to_kafka), and that no node has given out before.
     fn new_producer(&self) -> Reply<ProducerId>;
 
-    /// Orders a batch. Any node takes any source partition.
+    /// Orders a request's batches, and gives a reply for each. Any node takes any source partition.
     ///
-    /// The batch is under way when this returns, whether or not the reply is ever polled. One
+    /// A batch is under way when this returns, whether or not the reply is ever polled. One
     /// producer's batches for a partition are judged in the order of these calls, and the node sends
     /// them again itself until they are. The reply comes only once its verdict is final.
-    fn produce(&self, batch: ProducedBatch) -> Reply<Verdict>;
+    fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>>;
 
     /// The offsets that this node can serve. `None` if it does not hold the partition.
     fn extent(&self, partition: PartitionId) -> Option<Extent>;
@@ -59,6 +59,9 @@ pub trait Ledger: Send + Sync {
     /// shown before this call. Results share their events' offsets, so theirs is their source's.
     fn end(&self, partition: PartitionId) -> Reply<u64>;
 
+    /// The first offset that the partition took in a later history than this, or else its end.
+    fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64>;
+
     /// A consumer group, with every write that any node had confirmed before this call.
     fn read_group(&self, group: &str) -> Reply<GroupRecord>;
 
@@ -78,6 +81,8 @@ pub struct ProducedBatch {
     pub stamp: Stamp,
     /// The newest timestamp among its records.
     pub newest_timestamp_ms: i64,
+    /// About its size once it is decompressed.
+    pub expanded_bytes: u64,
     /// The batch as it was sent. It shares its request's buffer, so whoever keeps it beyond the
     /// reply should copy it.
     pub bytes: Bytes,

@@ -156,17 +156,9 @@ async fn end_of_epoch(
     name: &str,
     ask: &OffsetForLeaderPartition,
 ) -> Result<Option<u64>, ResponseError> {
-    let (topic, partition) = asker.grant.partition(cluster, name, ask.partition)?;
+    let (_, partition) = asker.grant.partition(cluster, name, ask.partition)?;
     check_leader_epoch(cluster, ask.current_leader_epoch)?;
-    if ask.leader_epoch == cluster.leader_epoch() {
-        return asker.broker.ledger.end(partition).await.map(Some).map_err(|_| ASK_AGAIN);
-    }
-    // A later loss can reach back into an earlier history.
-    let since = usize::try_from(ask.leader_epoch).ok().and_then(|it| topic.earlier_ends.get(it..));
-    Ok(since
-        .into_iter()
-        .flatten()
-        .filter_map(|ends| ends.get(partition.index as usize))
-        .min()
-        .copied())
+    let history = u32::try_from(ask.leader_epoch).ok().filter(|&it| it <= cluster.history);
+    let Some(history) = history else { return Ok(None) };
+    asker.broker.ledger.end_of_history(partition, history).await.map(Some).map_err(|_| ASK_AGAIN)
 }

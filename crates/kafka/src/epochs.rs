@@ -50,7 +50,7 @@ impl Connection {
             if let Some(batch) = wrong {
                 *fetched = fetched.before(batch.end_offset() - 1);
                 return match fetched.next == fetched.from {
-                    true => Err(batch.damaged("its leader epoch is out of place")),
+                    true => Err(batch.damaged("its leader epoch is out of place").into()),
                     false => Ok(()),
                 };
             }

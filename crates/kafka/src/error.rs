@@ -1,7 +1,7 @@
 //! Errors, grouped by what the caller should do: try again, or stop.
 
-use crate::ErrorCode;
 use crate::transport::TOO_LARGE;
+use crate::{BatchError, ErrorCode};
 
 /// Why no answer came from a broker that has neither refused nor broken a connection.
 pub(crate) const TIMED_OUT: &str = "the request timed out";
@@ -107,4 +107,14 @@ pub(crate) fn check(subject: impl ToString, code: i16, message: Option<&str>) ->
     let Some(code) = ErrorCode::try_from_code(code) else { return Ok(()) };
     let message = message.filter(|text| !text.is_empty()).map_or(code.to_string(), str::to_owned);
     Err(Error::Refused { subject: subject.to_string(), code, message })
+}
+
+impl From<BatchError> for Error {
+    fn from(error: BatchError) -> Error {
+        match error {
+            BatchError::Invalid(why) => Error::Invalid(why),
+            BatchError::Damaged(why) => Error::Damaged(why),
+            BatchError::Unsupported(why) => Error::Unsupported(why),
+        }
+    }
 }

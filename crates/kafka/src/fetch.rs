@@ -149,7 +149,7 @@ impl Fetched {
         let mut upcoming = self.aborted.iter().peekable();
         let mut aborting: Vec<i64> = Vec::new();
         Batches::new(&self.bytes).filter_map(move |batch| {
-            let Ok(batch) = batch else { return Some(batch) };
+            let Ok(batch) = batch else { return Some(batch.map_err(Error::from)) };
             while let Some((_, producer)) = upcoming.next_if(|it| it.0 < batch.end_offset()) {
                 aborting.push(*producer);
             }
@@ -161,7 +161,7 @@ impl Fetched {
                 _ => {}
             }
             // The flags that say to leave a batch out must be as trustworthy as its records.
-            batch.verify().err().map(Err)
+            batch.verify().err().map(|error| Err(error.into()))
         })
     }
 
@@ -197,11 +197,11 @@ impl Connection {
     ) -> Result<Vec<Result<FetchOutcome>>> {
         let check_batch = |asked: &FetchPartition, batch: &Batch| match batch.leader_epoch() {
             // It would pass for an old format's, and a healthy copy of it for a new batch.
-            ..-1 => Err(batch.damaged("its leader epoch is negative")),
+            ..-1 => Err(batch.damaged("its leader epoch is negative").into()),
             epoch if (0..epoch).contains(&asked.current_leader_epoch) => {
-                Err(batch.damaged("its leader epoch has not begun yet"))
+                Err(batch.damaged("its leader epoch has not begun yet").into())
             }
-            _ => batch.verify(),
+            _ => Ok(batch.verify()?),
         };
         let mut outcomes = match self.fetch_checked(partitions, limits, check_batch).await {
             Err(error) if error.is_too_large() && partitions.len() == 1 => {
@@ -352,7 +352,7 @@ fn readable_part(
     let (mut kept, mut next, mut trouble) = (0..0, from, None);
     let mut batches = Batches::new(bytes);
     while let (start, Some(batch)) = (bytes.len() - batches.rest_bytes(), batches.next()) {
-        let batch = batch.and_then(|batch| {
+        let batch = batch.map_err(Error::from).and_then(|batch| {
             check(&batch)?;
             check_place(&batch, batches.clone(), next.offset, high_watermark).map(|()| batch)
         });
@@ -398,6 +398,6 @@ fn check_place(batch: &Batch, mut rest: Batches, expected: i64, high_watermark: 
     let following = rest.next().and_then(|next| next.ok()?.first_offset());
     match batch.end_offset() <= following.unwrap_or(high_watermark) {
         true => Ok(()),
-        false => Err(batch.damaged("its offset is out of place")),
+        false => Err(batch.damaged("its offset is out of place").into()),
     }
 }

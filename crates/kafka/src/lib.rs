@@ -36,7 +36,6 @@
 //! ```
 
 mod admin;
-mod batch;
 mod client;
 mod connection;
 mod consumer;
@@ -63,10 +62,6 @@ mod transport;
 mod versions;
 
 pub use admin::{NewTopic, TRANSACTION_STATE_TOPIC};
-pub use batch::{
-    Batch, BatchWriter, Batches, Compression, Ending, Produced, ProducedLimits, ProducerSequence,
-    Record, Refusal, Scratch, number_batch,
-};
 pub use client::Client;
 pub use connection::Connection;
 pub use consumer::{Consumer, ConsumerOptions, Content, Deliveries, Delivery};
@@ -77,6 +72,10 @@ pub use guarded::Guarded;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use landmark::Landmark;
 pub use leaders::ReplicaOrders;
+pub use ledgerline_record_batch::{
+    Batch, BatchError, BatchWriter, Batches, Compression, Ending, Produced, ProducedLimits,
+    ProducerSequence, Record, Refusal, Scratch, number_batch,
+};
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;

@@ -193,7 +193,7 @@ fn examine(fetched: &Fetched) -> Stretch {
             });
             match ending {
                 Ok(Ending::Complete) => found.push(next..batch.end_offset()),
-                Err(Error::Unsupported(why)) if next == start => {
+                Err(crate::BatchError::Unsupported(why)) if next == start => {
                     let trouble = Some(Cause::Unsupported(why));
                     return Stretch { end: batch.end_offset(), gaps: Vec::new(), trouble };
                 }

@@ -98,6 +98,9 @@ pub struct LaneState {
     /// Which of their requests' keys it remembers.
     #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
     pub keys: KeyWindow,
+    /// Once it serves native topics, how many losses of the order log came before that batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topics_history: Option<u32>,
     /// The retired lanes whose results its sequencer publishes, and whose records it trims.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<RetiredLane>,

@@ -58,6 +58,7 @@ impl Checkpoint {
                 replacements: replacements_among(&old, is_its),
                 posted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),
+                topics_history: old.iter().filter_map(|it| it.topics_history).max(),
                 retired: Vec::new(),
             });
         }

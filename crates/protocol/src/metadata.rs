@@ -31,11 +31,18 @@ impl<'a> Metadata<'a> {
         (0..count).map_while(move |_| Some((string(&mut reader).ok()??, string(&mut reader).ok()?)))
     }
 
+    /// As much of it as is kept.
+    #[inline]
+    pub(crate) fn bounded(self) -> Metadata<'a> {
+        match self.key.map_or(0, <[u8]>::len) + self.raw_headers.len() > MAX_METADATA_BYTES {
+            true => Metadata { time_ms: self.time_ms, is_cut: true, ..Metadata::default() },
+            false => self,
+        }
+    }
+
     #[inline]
     pub(crate) fn write(mut self, out: &mut Vec<u8>) {
-        if self.key.map_or(0, <[u8]>::len) + self.raw_headers.len() > MAX_METADATA_BYTES {
-            self = Metadata { time_ms: self.time_ms, is_cut: true, ..Metadata::default() };
-        }
+        self = self.bounded();
         out.put_number(self.time_ms.map_or(0, |time_ms| time_ms.saturating_add(1)));
         out.put_optional(self.key);
         out.put_optional((!self.is_cut).then_some(self.raw_headers));

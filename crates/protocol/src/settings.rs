@@ -77,6 +77,9 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// Whether results go to Kafka, and not only to clients. All nodes must agree on this one.
     pub publishes: bool,
+    /// Whether this node makes the ledger serve native topics. Its batches say so, and a lane that
+    /// has had one of those keeps its records from then on.
+    pub serves_topics: bool,
 }
 
 impl Default for Settings {
@@ -112,6 +115,7 @@ impl Default for Settings {
             unsaved_bytes: 4 << 30,
             checkpoint_bytes: 256 << 20,
             publishes: true,
+            serves_topics: false,
         }
     }
 }

@@ -112,6 +112,7 @@ async fn fill(
                 ends_configuration: false,
                 lanes,
                 results: Vec::new(),
+                topics: None,
                 keys: Vec::new(),
                 delta,
             };

@@ -20,6 +20,7 @@ mod spill;
 mod state_stores;
 pub mod status;
 pub mod stored_rows;
+pub mod topics;
 
 pub use driver::SlowEpochs;
 pub use memory::MemoryGauge;

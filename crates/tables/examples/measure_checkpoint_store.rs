@@ -85,6 +85,7 @@ fn time_delta(checkpoint_store: &CheckpointStore, table: &TableSchema, one_in: u
     let (previous, lanes, start) = (newest.epoch(), newest.checkpoint.lanes, Instant::now());
     let part = SortedPart {
         build: Some(Default::default()),
+        topics: None,
         keys: Vec::new(),
         epoch: previous.next(),
         previous,

@@ -82,6 +82,8 @@ pub struct Scenario {
     pub has_verdicts: bool,
     /// Whether gateways seal some requests at any age, as one with a wrong clock would.
     pub has_seals: bool,
+    /// Whether clients produce to the ledger itself, and not to Kafka.
+    pub has_native_topics: bool,
     /// Whether to print every input and output.
     pub prints_trace: bool,
 
@@ -192,6 +194,7 @@ impl Scenario {
             wrong_clock: None,
             has_verdicts: false,
             has_seals: false,
+            has_native_topics: false,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
             course: Course::Storm,
@@ -329,6 +332,12 @@ impl Scenario {
         let upgrades = self.reconfigurations.iter().any(|it| it.upgrades);
         let from_version = 1 + u32::from(upgrades && dice.one_in(2));
         Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
+    }
+
+    /// The same scenario with native topics in place of Kafka's, and no flaw.
+    pub fn with_native_topics(mut self) -> Scenario {
+        self.faults.retain(|fault| !Fault::OF_OTHER_WRITERS.contains(fault));
+        Scenario { has_native_topics: true, flaw: None, ..self }
     }
 
     /// The same storm, which only one replica of each shard survives, and no flaw.

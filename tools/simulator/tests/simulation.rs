@@ -100,6 +100,23 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn native_topics_keep_every_promise_through_faults_new_lanes_deploys_and_lone_survivors() {
+    let coverage = run_all((0..1200).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_native_topics();
+        match seed % 4 {
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_builds(),
+            _ => scenario.with_lane_changes().with_expiry().with_lone_survivors(),
+        }
+    }));
+    for what in ["produced batches repeated", "lanes retired", "partitions moved", "state syncs"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 100, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn an_id_keeps_its_outcome_though_the_engine_rejects_it_as_poison_or_too_large() {
     let coverage = run_all((0..200).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_reconfigurations().with_resends();

@@ -41,13 +41,16 @@ impl TopicLog {
         self.recent_bytes + self.recent.len() * size_of::<TopicBatch>()
     }
 
-    /// Adds the next batch. One that it has already, as after a replay, is ignored.
+    /// Adds the next batch. One that it has already, as after a replay, is ignored. A log
+    /// that is empty begins anew at a batch without records.
     ///
     /// # Panics
     /// If the batch would leave a gap, or overlap the end.
     pub fn append(&mut self, batch: TopicBatch) {
-        let end = self.extent().end;
-        if batch.end() > end {
+        let Extent { start, end, .. } = self.extent();
+        if batch.count == 0 && start == end && batch.first > end {
+            self.catalog = Arc::new(Catalog::new(self.catalog.partition(), batch.first));
+        } else if batch.end() > end {
             assert_eq!(batch.first, end, "a partition's batches follow one another");
             self.recent_bytes += batch.bytes.len();
             self.recent.push_back(batch);

@@ -21,6 +21,7 @@ mod cache;
 mod catalog;
 mod log;
 mod retention;
+mod saved;
 mod segment;
 
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub use self::catalog::Catalog;
 use self::catalog::Link;
 pub use self::log::TopicLog;
 pub use self::retention::TopicRetention;
+pub use self::saved::TopicsFile;
+pub(crate) use self::saved::{TopicNotes, digest_topics};
 use self::segment::SegmentWriter;
 use crate::objects::{Objects, REQUESTS_AT_ONCE, spawn_blocking};
 use crate::uploads::Uploads;

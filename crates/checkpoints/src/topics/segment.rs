@@ -8,9 +8,9 @@
 //! ```
 
 use bytes::Bytes;
-use ledgerline_protocol::Epoch;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::topics::{PartitionId, TopicBatch};
+use ledgerline_protocol::{Epoch, Spillable};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::{Link, offset};
@@ -95,7 +95,8 @@ impl SegmentWriter {
             out.put_number(batch.epoch.0);
             out.put_number(batch.history.into());
             out.put_fixed(batch.newest_timestamp_ms.cast_unsigned());
-            out.put_bytes(&batch.bytes);
+            // Large results may lie in a spill file, which is checked as it is read.
+            Spillable::from(batch.bytes.clone()).read(|bytes| out.put_bytes(bytes));
         });
         self.write_piece(0, batches.iter().map(|it| (it.first, it.end(), it.newest_timestamp_ms)))
     }

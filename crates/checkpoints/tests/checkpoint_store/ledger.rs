@@ -168,6 +168,7 @@ impl Ledger {
                     ends_configuration,
                     lanes,
                     results,
+                    topics: None,
                     keys: Vec::new(),
                     delta,
                 },

@@ -1,11 +1,12 @@
 //! One replica of one shard, which opens epochs, steps them on, and closes them in order.
 //!
 //! `route` hands each input to the part that it concerns, `posting` carries posted requests,
-//! `naming` acts on the standing of its build, and `describe` makes the report.
+//! `producing` carries produced batches, `naming` acts on the standing of its build, and `describe` makes the report.
 
 mod describe;
 mod naming;
 mod posting;
+mod producing;
 mod route;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
+use crate::topics::courier::ProduceCourier;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
 
 /// A replica that has done no further epoch for this long tells its progress out of turn. A lane
@@ -41,6 +43,7 @@ pub struct Replica {
     shard: Shard,
     lanes: Vec<Lane>,
     gateway: Courier,
+    producers: ProduceCourier,
     groups: Groups,
     saving: Saving,
     cadence: Cadence,
@@ -96,6 +99,7 @@ impl Replica {
         let mut replica = Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect(),
             gateway: Courier::default(),
+            producers: ProduceCourier::default(),
             groups: Groups::new(done),
             cadence: Cadence::default(),
             saving: Saving::new(done),
@@ -182,6 +186,7 @@ impl Replica {
         lanes
             .chain(others)
             .chain([self.gateway.deadline(), self.stands_still_at, self.beat_at()])
+            .chain([self.producers.deadline()])
             .fold(self.tell_progress_at, Duration::min)
     }
 
@@ -191,6 +196,9 @@ impl Replica {
             return Ok(true);
         }
         self.open_epochs();
+        if self.carry_produced() {
+            return Ok(true);
+        }
         let Shard { batches, context, .. } = &mut self.shard;
         self.lanes.iter().for_each(|lane| batches.declare(lane.id(), context));
         if let Some(epoch) = self.shard.exchange.next_news() {
@@ -230,7 +238,10 @@ impl Replica {
                 break;
             }
             let trace = Trace { epoch, begun: Some(context.now), ..Trace::default() };
-            context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0, moved_at: context.now });
+            context.open.insert(
+                epoch,
+                OpenEpoch { trace, running_jobs: 0, moved_at: context.now, shown: Vec::new() },
+            );
             self.groups.open(epoch, shard);
         }
     }
@@ -250,8 +261,9 @@ impl Replica {
         {
             return false;
         }
-        let mut trace = oldest.remove().trace;
-        let time = trace.time;
+        let OpenEpoch { mut trace, shown, .. } = oldest.remove();
+        self.saving.keep_shown(shown);
+        let (time, calendar) = (trace.time, trace.calendar);
         trace.held_back = std::mem::take(&mut self.held_back);
         let (lanes, results) = batches.close(epoch);
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
@@ -268,6 +280,7 @@ impl Replica {
             // Every shard's part waits to hear of this.
             self.tell_everyone_of_progress();
         }
+        self.close_topics(epoch, calendar);
         self.saving.hand_over(self.vouched(), &mut self.shard.context);
         // The sequencer that names checkpoints may have more memory, and see no need for one yet.
         if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {

@@ -58,6 +58,7 @@ impl Replica {
             }
             Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
             Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
+            Input::Produce(batches) => self.producers.handle_batches(batches, context),
             Input::Seal(seal) => {
                 let sequencer =
                     context.layout().sequencer_of(context.layout().lane_of_key(seal.key));
@@ -148,6 +149,9 @@ impl Replica {
             Message::Post(post) => self.queue_post(post),
             Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
+            Message::Produce(_) | Message::ProduceInquiry(..) | Message::ProduceReplies(..) => {
+                self.handle_produce_message(from, message);
+            }
             Message::Seal(seal) => self.queue_seal(seal),
             Message::Propose(proposal) => self.queue_proposal(proposal),
             Message::WantCheckpoint(epoch) => {
@@ -236,7 +240,7 @@ impl Replica {
     }
 }
 
-fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
+pub(super) fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
     lanes.iter_mut().find(|lane| lane.id() == id)
 }
 

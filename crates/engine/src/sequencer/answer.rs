@@ -67,7 +67,7 @@ pub(crate) fn answer(
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
     let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
-    let (mut lines, publishes) = (Lines::new(&declared.pieces), setup.settings.publishes);
+    let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
         let posted = partition.is_posted().then(|| posted_runs.next()).flatten();

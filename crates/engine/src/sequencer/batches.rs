@@ -222,6 +222,7 @@ impl Batches {
                 context.trace(epoch).answered = Some(context.now);
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
+                context.show_results(&answers.results, stay.state_after.topics_history);
                 stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
             }
             epoch = epoch.next();

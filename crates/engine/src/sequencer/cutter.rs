@@ -159,7 +159,7 @@ impl Sequencer {
         if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
         }
-        let bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+        let bytes: usize = batch.runs.iter().map(|run| run.bytes()).sum();
         let had_room =
             batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2;
         let ordered = Ordered { batch, is_ours: ours.is_some(), had_room };

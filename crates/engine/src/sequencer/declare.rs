@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
-use ledgerline_protocol::batch::{Batch, Header};
+use ledgerline_protocol::batch::{Batch, Header, Run, Scratch};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::source::Record;
@@ -37,6 +37,8 @@ pub(crate) struct Declared {
     pub event_bytes: usize,
     /// The size of the batch's record.
     pub batch_bytes: usize,
+    /// Whether its results go to topics, in Kafka or in the ledger itself.
+    pub(crate) publishes: bool,
     pub(crate) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event.
     pub(crate) envelopes: Vec<u8>,
@@ -115,13 +117,13 @@ impl<'a> Envelope<'a> {
 }
 
 pub(crate) fn declare(
-    Setup { application, layout, .. }: &Setup,
+    Setup { application, layout, settings, .. }: &Setup,
     batch: &Batch,
     guard: &dyn Guard,
 ) -> Result<Declared, Unfinished> {
     let spare = MaybeUninit::<[u8; SPARE_STACK_BYTES]>::uninit();
     std::hint::black_box(&spare);
-    let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+    let record_bytes: usize = batch.runs.iter().map(Run::bytes).sum();
     let mut out = Buffers {
         keys: Vec::with_capacity(record_bytes / 2),
         transactions: Vec::with_capacity(record_bytes),
@@ -134,14 +136,12 @@ pub(crate) fn declare(
     out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
     out.keys.push(false.into());
     let keys_start = out.keys.len();
+    let mut scratch = Scratch::default();
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
             return Err(Malformed("a batch holds events of an unknown stream").into());
         }
-        let mut reader = Reader(&run.records);
-        for _ in 0..run.count {
-            out.add_event(application, guard, batch, run.partition, Record::read(&mut reader)?)?;
-        }
+        run.read(&mut scratch, |it| out.add_event(application, guard, batch, run.partition, it))?;
     }
     for read in &batch.reads {
         out.count += 1;
@@ -169,6 +169,7 @@ pub(crate) fn declare(
         event_keys: out.event_keys,
         event_bytes: out.event_bytes,
         batch_bytes: batch.bytes,
+        publishes: settings.publishes || batch.topics.is_some(),
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: batch.reads.iter().map(|read| read.ticket).collect(),

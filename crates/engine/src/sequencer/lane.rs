@@ -150,7 +150,9 @@ impl Lane {
 
     fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {
         let is_ours = |partition| layout.knows(partition) && layout.lane_of(partition) == self.id();
-        if batch.runs.iter().all(|run| is_ours(run.partition)) {
+        if batch.runs.iter().all(|run| is_ours(run.partition))
+            && batch.produced().iter().all(|it| it.is_sound(layout) && is_ours(it.partition))
+        {
             return Ok(());
         }
         let (lane, epoch) = (self.id(), batch.header.epoch);
@@ -173,6 +175,7 @@ impl Lane {
             state.claim = self.claim;
         }
         state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
+        self.sequencer.intakes.produced.judge(&mut batch, state);
         let first_results = batch.runs.iter().map(|run| {
             if run.partition.is_posted() {
                 return state.posted.get(&run.partition.stream).copied().unwrap_or(0);

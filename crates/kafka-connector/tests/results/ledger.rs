@@ -172,6 +172,7 @@ impl Ledger {
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {
             build: Some(Default::default()),
+            topics: None,
             keys: Vec::new(),
             ends_configuration: false,
             epoch: Epoch(epoch),

@@ -64,7 +64,8 @@ pub(crate) fn may_produce(grant: &Grant) -> bool {
 impl Producing {
     pub fn begin(asker: &Asker, call: Call, request: ProduceRequest, flows: &mut Flows) -> Self {
         let (cluster, mut seen) = (asker.broker.ledger.cluster(), BTreeSet::new());
-        let mut hand_over = |name: &TopicName, data: PartitionProduceData| {
+        let mut sound = Vec::new();
+        let mut check = |name: &TopicName, data: PartitionProduceData| {
             if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
                 return Err(NO_TRANSACTIONS);
             } else if !(-1..=1).contains(&request.acks) {
@@ -77,20 +78,26 @@ impl Producing {
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
             let checked = SCRATCH.with_borrow_mut(|it| Produced::check(&bytes, limits, it));
             let checked = checked.map_err(explain)?;
-            let (stamp, newest_timestamp_ms) =
-                (flows.stamp(partition, &checked), checked.newest_timestamp_ms);
-            let batch = ProducedBatch { partition, stamp, newest_timestamp_ms, bytes };
-            Ok(HandedOver {
+            let Produced { newest_timestamp_ms, expanded_bytes, .. } = checked;
+            let stamp = flows.stamp(partition, &checked);
+            sound.push(ProducedBatch {
                 partition,
                 stamp,
-                verdict: maybe_done(asker.broker.ledger.produce(batch)),
-            })
+                newest_timestamp_ms,
+                expanded_bytes,
+                bytes,
+            });
+            Ok(HandedOver { partition, stamp, verdict: MaybeDone::Gone })
         };
         let (mut topics, mut batches) = (Vec::new(), Vec::new());
         for topic in request.topic_data {
             let (name, all) = (topic.name, topic.partition_data);
             topics.push((name.clone(), all.len()));
-            batches.extend(all.into_iter().map(|data| (data.index, hand_over(&name, data))));
+            batches.extend(all.into_iter().map(|data| (data.index, check(&name, data))));
+        }
+        let handed_over = batches.iter_mut().filter_map(|(_, batch)| batch.as_mut().ok());
+        for (batch, verdict) in handed_over.zip(asker.broker.ledger.produce(sound)) {
+            batch.verdict = maybe_done(verdict);
         }
         Producing { call, wants_answer: request.acks != 0, topics, batches, settled: 0 }
     }

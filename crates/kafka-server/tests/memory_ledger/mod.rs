@@ -60,6 +60,8 @@ pub struct State {
     /// Every source record's value, by its offset.
     pub values: BTreeMap<PartitionId, Vec<String>>,
     pub groups: BTreeMap<String, GroupRecord>,
+    /// For each earlier history, where every partition ended in it.
+    pub earlier_ends: Vec<u64>,
     /// A node that lags, and where its partitions end.
     lagging: Option<(u16, BTreeMap<PartitionId, u64>)>,
     uncommitted: Vec<Step>,
@@ -89,7 +91,6 @@ impl MemoryLedger {
             stream: name.trim_end_matches(".results").into(),
             is_source: number % 2 == 0,
             replicas: (0..PARTITIONS as u16).map(|it| vec![it % NODES, (it + 1) % NODES]).collect(),
-            earlier_ends: Vec::new(),
         };
         let cluster = Arc::new(Cluster {
             ledger: 77,
@@ -193,8 +194,9 @@ impl State {
     }
 
     fn run(&mut self, batch: ProducedBatch, first: u64) {
-        let ProducedBatch { partition, stamp: Stamp { count, .. }, newest_timestamp_ms, bytes } =
-            batch;
+        let ProducedBatch {
+            partition, stamp: Stamp { count, .. }, newest_timestamp_ms, bytes, ..
+        } = batch;
         let (values, mut results) =
             (self.values.entry(partition).or_default(), BatchWriter::default());
         let events = Batches::new(&bytes).next().unwrap().unwrap();
@@ -236,8 +238,8 @@ impl Ledger for NodeView {
         })
     }
 
-    fn produce(&self, batch: ProducedBatch) -> Reply<Verdict> {
-        self.ledger.order(|state| state.produce(batch))
+    fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>> {
+        batches.into_iter().map(|batch| self.ledger.order(|state| state.produce(batch))).collect()
     }
 
     fn extent(&self, partition: PartitionId) -> Option<Extent> {
@@ -282,6 +284,13 @@ impl Ledger for NodeView {
 
     fn end(&self, partition: PartitionId) -> Reply<u64> {
         self.ledger.order(move |state| Ok(state.logs[&partition].extent().end))
+    }
+
+    fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
+        self.ledger.order(move |state| {
+            let earlier = state.earlier_ends.iter().skip(history as usize).min().copied();
+            Ok(earlier.unwrap_or(state.logs[&partition].extent().end))
+        })
     }
 
     fn read_group(&self, group: &str) -> Reply<GroupRecord> {

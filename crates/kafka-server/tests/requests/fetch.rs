@@ -187,9 +187,8 @@ fn a_time_finds_the_first_record_that_is_no_older_even_within_a_batch() {
 fn after_a_loss_a_consumer_is_fenced_and_told_where_its_history_ended() {
     let rig = Rig::new();
     fill(&rig, 0, 9);
-    rig.ledger.edit_cluster(|cluster| {
-        (cluster.history, cluster.topics[0].earlier_ends) = (3, vec![vec![5], vec![4], vec![7]]);
-    });
+    rig.ledger.edit_cluster(|cluster| cluster.history = 3);
+    rig.ledger.state.lock().earlier_ends = vec![5, 4, 7];
     let mut client = rig.connect(0);
     for (known, expected) in
         [(2, Err(FencedLeaderEpoch)), (3, Ok(vec![8])), (4, Err(UnknownLeaderEpoch))]

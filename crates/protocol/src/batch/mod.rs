@@ -7,17 +7,20 @@
 //!
 //! Each kind of input has one of the tagged `sections`.
 
+mod run;
 mod sections;
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::run::{Run, Scratch};
 pub use self::sections::Sections;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::Pieces;
-use crate::{Epoch, LaneId, Partition, Position, Proposal, Read};
+use crate::topics::{Produced, TopicsSection};
+use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
 const VERSION: u8 = 4;
@@ -65,18 +68,8 @@ pub struct Batch {
     pub proposals: Vec<Proposal>,
     /// Which requests its posted events belong to.
     pub posted: Pieces,
-}
-
-/// A batch's records from one partition; possibly none, if only the position moved.
-pub struct Run {
-    /// The partition that the events come from.
-    pub partition: Partition,
-    /// The position after the last of them. The record holds only what is new in its trail.
-    pub to: Position,
-    /// How many events there are.
-    pub count: u32,
-    /// The events, each as a [`Record`](crate::source::Record).
-    pub records: Bytes,
+    /// What was produced to the ledger itself. The lane adds a run for each partition that takes any.
+    pub topics: Option<TopicsSection>,
 }
 
 impl Batch {
@@ -131,7 +124,8 @@ impl Batch {
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }
-        if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
+        let produced: usize = batch.produced().iter().map(|it| it.stamp.count as usize).sum();
+        if batch.events() + produced + batch.reads.len() > POSITIONS_PER_LANE {
             return Err(Malformed("it holds too many events"));
         }
         Ok(Some(batch))
@@ -155,6 +149,11 @@ impl Batch {
                 >= dealt_in.saturating_sub(planted!("a-batch-outlives-its-deal").into())
             && self.header.epoch == epoch.next()
             && self.header.follows == digest
+    }
+
+    /// The producers' batches that it holds, whether or not they count.
+    pub fn produced(&self) -> &[Produced] {
+        self.topics.as_ref().map_or(&[], |section| &section.produced)
     }
 
     /// How many events it holds.

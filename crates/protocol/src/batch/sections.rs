@@ -13,6 +13,7 @@ use bytes::Bytes;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
+use crate::topics::{Produced, TopicsSection};
 use crate::{Chunk, Position, Proposal, Read, Trail};
 
 mod tag {
@@ -20,6 +21,7 @@ mod tag {
     pub const READS: u8 = 2;
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
+    pub const TOPICS: u8 = 5;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -37,6 +39,8 @@ pub struct Sections<'a> {
     pub proposals: &'a [Proposal],
     /// Which requests its posted events belong to.
     pub posted: Option<&'a Pieces>,
+    /// What was produced to the ledger itself, if it serves topics.
+    pub topics: Option<&'a TopicsSection>,
 }
 
 impl Sections<'_> {
@@ -44,7 +48,8 @@ impl Sections<'_> {
     pub(super) fn bytes(&self) -> usize {
         let record_bytes: usize = self.runs.iter().flatten().map(Chunk::bytes).sum();
         let pieces = self.posted.map_or(0, |it| it.pieces.len());
-        record_bytes + 32 + 56 * self.runs.len() + Piece::BYTES * pieces
+        let produced = self.topics.iter().flat_map(|it| &it.produced).map(Produced::sent_bytes);
+        record_bytes + produced.sum::<usize>() + 32 + 56 * self.runs.len() + Piece::BYTES * pieces
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -53,6 +58,9 @@ impl Sections<'_> {
         put_list(out, tag::PROPOSALS, self.proposals, |out, proposal| proposal.write(out));
         if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
             put_section(out, tag::POSTED, |out| posted.write(out));
+        }
+        if let Some(topics) = self.topics {
+            put_section(out, tag::TOPICS, |out| topics.write(out));
         }
     }
 }
@@ -97,6 +105,7 @@ impl Batch {
             tag::READS => self.reads = reader.list(Read::decode)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
+            tag::TOPICS => self.topics = Some(TopicsSection::read(reader, record)?),
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }
         Ok(())
@@ -143,5 +152,11 @@ fn read_run(version: u8, reader: &mut Reader, record: &Bytes) -> Result<Run, Mal
         })?);
     }
     let count = reader.number()?;
-    Ok(Run { partition, to, count, records: record.slice_ref(reader.bytes()?) })
+    Ok(Run {
+        partition,
+        to,
+        count,
+        records: record.slice_ref(reader.bytes()?),
+        produced: Vec::new(),
+    })
 }

@@ -6,15 +6,17 @@
 mod wire;
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::wire::{check_count, copied};
+pub(crate) use self::wire::{check_count, copied, sliced};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::posted::Seal;
+use crate::topics::{ProduceReply, Produced};
 use crate::{
     Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId,
     Spillable, Ticket,
@@ -167,6 +169,8 @@ pub struct Read {
 impl Read {
     /// The most keys in one read.
     pub const MAX_KEYS: usize = 1000;
+    /// The most reads that a replica cuts into one batch.
+    pub const MOST_IN_A_BATCH: usize = 4096;
 
     /// Appends its encoding to `out`.
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -263,4 +267,10 @@ pub enum Message {
     Diverged(String),
     /// From one shell to all others. No engine sends or sees it.
     Bulletin(#[serde(with = "copied")] Bytes),
+    /// To a sequencer: order these batches of producers.
+    Produce(Arc<[Produced]>),
+    /// To a sequencer: what has become of these ticket numbers and attempts of the sender?
+    ProduceInquiry(LaneId, Vec<(u64, u32)>),
+    /// To a gateway: this is what has become of its batches for this lane.
+    ProduceReplies(LaneId, Vec<ProduceReply>),
 }

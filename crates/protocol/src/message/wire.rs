@@ -77,3 +77,16 @@ pub(crate) mod copied {
         <&[u8]>::deserialize(deserializer).map(Bytes::copy_from_slice)
     }
 }
+
+/// Bytes that stay where they are in their message.
+pub(crate) mod sliced {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer};
+
+    pub use super::copied::serialize;
+    use crate::Spillable;
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Bytes, D::Error> {
+        Spillable::deserialize(deserializer).map(Spillable::into_memory)
+    }
+}

@@ -1,7 +1,10 @@
 //! Who sent a batch, where it belongs in that producer's sequence, and what became of it.
 
-use crate::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
+use crate::{Epoch, Read, ReadAnswer};
 
 /// Kafka's 63 bits hold a serial number of this many, and above it an epoch: 87 years of them, at a
 /// hundred a second.
@@ -10,7 +13,7 @@ const SERIAL_BITS: u32 = 25;
 pub(super) const LAST_SEQUENCE: u32 = i32::MAX as u32;
 
 /// A producer. Its birth shows whether a table may have forgotten it, or has just never met it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProducerId {
     /// No later than the epoch of any of its batches.
     pub birth: Epoch,
@@ -30,6 +33,17 @@ impl ProducerId {
         fits.then_some((self.birth.0 << SERIAL_BITS | self.serial) as i64)
     }
 
+    /// The id that stands for a read's place in the serial order, which no other read has.
+    ///
+    /// A batch's reads have consecutive positions. An epoch is used again only in a later `history`,
+    /// whose lanes count on from 257 higher.
+    pub fn of_read(read: &ReadAnswer, history: u32) -> ProducerId {
+        let (lane, most) =
+            (read.position / POSITIONS_PER_LANE as u64, Read::MOST_IN_A_BATCH as u64);
+        let serial = (lane + 257 * u64::from(history)) * most + read.position % most;
+        ProducerId { birth: read.epoch, serial: serial % (1 << SERIAL_BITS) }
+    }
+
     /// A connection whose batches its node numbers. No client can name it.
     pub fn of_connection(birth: Epoch, random: u64) -> ProducerId {
         ProducerId { birth, serial: random | 1 << 63 }
@@ -46,7 +60,7 @@ impl ProducerId {
 }
 
 /// A batch's place in its producer's sequence for one partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// Who sent it.
     pub producer: ProducerId,
@@ -74,6 +88,10 @@ impl Stamp {
         (1..=LAST_SEQUENCE / 2).contains(&distance(sequence, self.sequence))
     }
 
+    pub(super) fn is_valid(&self) -> bool {
+        self.sequence <= LAST_SEQUENCE && self.count > 0
+    }
+
     /// Appends what [`Stamp::read`] reads. The enclosing format has the version and the checksum.
     pub fn encode(&self, out: &mut Vec<u8>) {
         self.producer.encode(out);
@@ -93,8 +111,7 @@ impl Stamp {
             unanswered: reader.byte()?,
             is_oldest: reader.flag()?,
         };
-        let is_valid = stamp.sequence <= LAST_SEQUENCE && stamp.count > 0;
-        is_valid.then_some(stamp).ok_or(Malformed("a producer's sequence is out of range"))
+        stamp.is_valid().then_some(stamp).ok_or(Malformed("a producer's sequence is out of range"))
     }
 }
 
@@ -104,7 +121,7 @@ pub(super) fn distance(from: u32, to: u32) -> u32 {
 }
 
 /// What became of a produced batch. Only the first of these adds records to the partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// Its records have the offsets from this one on.
     Taken(u64),

@@ -22,6 +22,7 @@ use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
 pub(crate) use self::imager::Imager;
 use self::pool::Pool;
@@ -61,6 +62,8 @@ pub(crate) struct Shell {
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
+    /// It ends with the replica.
+    pub _topics_upkeep: JoinSet<()>,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -316,6 +319,8 @@ impl Shell {
             Output::Evicted(table) => self.state_store.take_back(table),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
+            Output::Produced(verdicts) => self.gateway.producers.deliver(verdicts),
+            Output::Shown(shown) => self.gateway.topics.show(&shown),
             Output::Save(part) => self.checkpointer.save(part),
             Output::Flush(rows) => self.checkpointer.flush(rows),
             Output::Complete(epoch) => {
@@ -326,6 +331,7 @@ impl Shell {
             }
             Output::Done(mut trace) => {
                 self.gateway.note_logged(trace.epoch);
+                self.gateway.topics.note_done(trace.epoch);
                 let answered = std::mem::take(&mut trace.sources);
                 if let Some(sources) = &self.log.sources {
                     sources.answered(answered);

@@ -11,7 +11,7 @@ mod stored;
 mod tickets;
 mod window;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,7 @@ use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
 use crate::samples::Samples;
 use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall};
+use crate::topics::{Logs, Producers};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
@@ -106,6 +107,8 @@ pub struct Gateway {
     application: Arc<Application>,
     pub(crate) tickets: Tickets,
     pub(crate) posts: WaitingClients,
+    pub(crate) producers: Producers,
+    pub(crate) topics: Arc<Logs>,
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
@@ -146,6 +149,8 @@ impl Gateway {
             application,
             tickets: Tickets::new(),
             posts: WaitingClients::default(),
+            producers: Producers::default(),
+            topics: Arc::default(),
             window: Arc::default(),
             disk: Arc::default(),
             stored: StoredAnswers::new(),
@@ -170,6 +175,7 @@ impl Gateway {
     pub(crate) fn open(&self, running: Running) {
         self.has_caught_up.send_replace(false);
         self.posts.hand_over(running.node, &running.inputs);
+        self.producers.hand_over(running.node, &running.inputs);
         self.state.send_replace(State::Running(running));
     }
 
@@ -186,7 +192,11 @@ impl Gateway {
                 other => other,
             }
         });
-        while !self.tickets.are_all_settled() || !self.posts.are_all_settled() {
+        self.producers.hold();
+        while !self.tickets.are_all_settled()
+            || !self.posts.are_all_settled()
+            || !self.producers.are_all_settled()
+        {
             sleep(DRAIN_POLL).await;
         }
     }
@@ -226,6 +236,16 @@ impl Gateway {
             State::Running(running) | State::Draining(running) => running.mesh.clone(),
             State::Waiting(_) => None,
         }
+    }
+
+    /// The newest epoch that every lane is known to have logged.
+    pub(crate) fn logged(&self) -> Epoch {
+        Epoch(self.logged.load(Relaxed))
+    }
+
+    /// Follows the newest checkpoint that is known to be complete.
+    pub(crate) fn completions(&self) -> watch::Receiver<Epoch> {
+        self.newest_complete.subscribe()
     }
 
     pub(crate) fn note_complete(&self, epoch: Epoch) {

@@ -169,6 +169,7 @@ impl Node {
         self.gateway.close(Phase::Stopping);
         self.gateway.tickets.abandon_all();
         self.gateway.posts.abandon_all();
+        self.gateway.producers.abandon_all();
         let _ = tokio::join!(
             timeout(SHUTDOWN_STEP, drain()),
             timeout(SHUTDOWN_STEP, ledger.state_stores.clone().close()),

@@ -19,7 +19,6 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
-use crate::checkpoint;
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -28,6 +27,7 @@ use crate::log::order::HaltedLog;
 use crate::log::{Log, cluster};
 use crate::poison::{Sentry, Tenure};
 use crate::spill::Spiller;
+use crate::{checkpoint, topics};
 
 /// How many requests for a report may wait for the engine's thread.
 const MAX_QUESTIONS: usize = 256;
@@ -82,6 +82,18 @@ impl Node {
         }
 
         let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
+        let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
+        let place = (checkpoint.epoch, node.shard);
+        let sequences = topics::restore(logs, checkpoint_store, place, issuer.losses, topics_bytes);
+        let Some(sequences) = sequences.await? else { return Ok(None) };
+        let upkeep = topics::Upkeep {
+            logs: logs.clone(),
+            store: checkpoint_store.clone(),
+            configuration,
+            shard: node.shard,
+            retention: Default::default(),
+            room_bytes: topics_bytes,
+        };
         let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
@@ -102,6 +114,7 @@ impl Node {
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
+            _topics_upkeep: upkeep.start(self.gateway.completions()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),
@@ -155,7 +168,8 @@ impl Node {
             checkpoint_store: checkpoint_store.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
+        let replica =
+            Replica::resume(setup, &checkpoint, keys, Duration::ZERO).with_sequences(sequences);
         Ok(Some((
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,
@@ -234,7 +248,14 @@ async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Resu
     let verdicts = rejected.map(|case| case.call.epoch).collect();
     let is_fenced = cases.last().is_some_and(|case| case.finding.is_none());
     let build = Build(crate::poison::build().await?);
-    Ok(Issuer { build, has_regrouped, waivers: changes + losses, verdicts, is_fenced })
+    Ok(Issuer {
+        build,
+        has_regrouped,
+        waivers: changes + losses,
+        losses: losses as u32,
+        verdicts,
+        is_fenced,
+    })
 }
 
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.

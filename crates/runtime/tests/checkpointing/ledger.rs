@@ -22,6 +22,7 @@ const NUMBERS: u64 = 4000;
 /// A part of the checkpoint at `epoch` that has no lanes and no rows.
 pub fn empty_part(epoch: u64) -> Part {
     Part {
+        topics: None,
         build: Some(Default::default()),
         epoch: Epoch(epoch),
         previous: Epoch(epoch - 1),

@@ -48,6 +48,9 @@ struct Arguments {
     /// Rolls a second build out under steady traffic, on 1 to 4 shards, in one of three orders.
     #[arg(long, conflicts_with_all = ["failover", "builds"])]
     rollout: bool,
+    /// Has clients produce to the ledger itself, and checks what its topics show.
+    #[arg(long)]
+    native: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -116,6 +119,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.wrong_clock {
         scenario = scenario.with_wrong_clock();
+    }
+    if arguments.native {
+        scenario = scenario.with_native_topics();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

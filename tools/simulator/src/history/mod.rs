@@ -23,7 +23,7 @@ type Point = (Epoch, u64);
 /// One source record or posted event. Its index is its script's id, unless it is a resend.
 pub struct Event {
     pub partition: Partition,
-    /// `None` if it was posted.
+    /// `None` if it was posted, or was produced to the ledger and has no number yet.
     pub offset: Option<i64>,
     /// Whether it is a later line of a request, and so must run after the event before it.
     follows: bool,
@@ -73,6 +73,8 @@ pub struct History {
     events: Vec<Event>,
     /// The events whose results have no id, or that of an earlier event. Of those at one offset, only the first may be such.
     nameless: BTreeMap<(Partition, i64), usize>,
+    /// The events that were produced to the ledger, by the offsets that it gave them.
+    numbered: BTreeMap<(Partition, i64), usize>,
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
     answers: Vec<(Question, ReadAnswer)>,
@@ -114,6 +116,29 @@ impl History {
         }
         self.unanswered += 1;
         self.add(partition, Some(offset), content, now);
+    }
+
+    pub fn produced(&mut self, partition: Partition, content: Content, now: Duration) {
+        self.unanswered += 1;
+        self.add(partition, None, content, now);
+    }
+
+    /// A replica said that these produced events have the offsets from `first` on.
+    pub fn numbered(&mut self, events: &[usize], first: u64) -> Verdict {
+        for (offset, &id) in (first.cast_signed()..).zip(events) {
+            let event = &mut self.events[id];
+            let (own, place) = (*event.offset.get_or_insert(offset), (event.partition, offset));
+            check!(own == offset, ExactlyOnce, "event {id} has the offsets {own} and {offset}");
+            let holder = *self.numbered.entry(place).or_insert(id);
+            check!(holder == id, Durable, "{place:?} was event {holder}, and is now event {id}");
+            self.nameless.insert(place, id);
+        }
+        Ok(())
+    }
+
+    /// Rises with the events of a source partition.
+    fn turn_of(&self, id: usize) -> Option<i64> {
+        if self.numbered.is_empty() { Some(id as i64) } else { self.events[id].offset }
     }
 
     pub fn posted(&mut self, partition: Partition, follows: bool, content: Content, now: Duration) {
@@ -243,9 +268,11 @@ impl History {
         };
         let known = self.published.entry(partition).or_default();
         check!(!known.contains(&id), ExactlyOnce, "event {id} has a second result {}", text(json));
-        let is_in_turn = partition.is_posted() || known.last() < Some(&id);
-        check!(is_in_turn, InputOrder, "event {id} is published after a later one");
+        let last = known.last().copied();
         known.push(id);
+        let is_in_turn =
+            partition.is_posted() || last.and_then(|it| self.turn_of(it)) < self.turn_of(id);
+        check!(is_in_turn, InputOrder, "event {id} is published after a later one");
         Ok(id)
     }
 

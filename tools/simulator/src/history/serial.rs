@@ -52,7 +52,7 @@ impl History {
                         true => {
                             !event.follows || self.point_of(id - 1).is_some_and(|it| it < point)
                         }
-                        false => last_id < Some(id),
+                        false => last_id.and_then(|it| self.turn_of(it)) < self.turn_of(id),
                     };
                     let rival = event.rival.and_then(|rival| self.point_of(rival));
                     check!(rival.is_none(), ExactlyOnce, "event {id} ran under a key in use");

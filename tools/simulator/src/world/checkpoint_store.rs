@@ -17,6 +17,7 @@ use ledgerline_publisher as publisher;
 
 use super::World;
 use super::machine::MachineId;
+use super::native_topics::SavedTopics;
 use super::process::ProcessId;
 use crate::dice::millis;
 use crate::model::{Tables, money};
@@ -52,6 +53,7 @@ struct Content {
     lanes: Vec<LaneState>,
     results: Vec<Results>,
     keys: Vec<KeyRecords>,
+    topics: Option<SavedTopics>,
     changes: BTreeMap<Bytes, Option<Bytes>>,
 }
 
@@ -174,6 +176,7 @@ impl World<'_> {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
+            topics: part.topics.as_deref().map(SavedTopics::of),
             changes: flushed.chain(own.clone()).collect(),
         };
         let ever_resident = &self.process(id).residence.ever_resident;
@@ -190,7 +193,7 @@ impl World<'_> {
         }
         let is_excused = self.scenario.flaw.is_some();
         check!(agrees || is_excused, Agreement, "{node} saved another part of {epoch} than before");
-        if !self.publishes() {
+        if !self.publishes() && !self.scenario.has_native_topics {
             part.results.iter().try_for_each(|results| self.history.saving(results))?;
         }
         let saved = Saved { content, build: part.build, is_uploaded: false };
@@ -276,6 +279,12 @@ impl World<'_> {
         let is_whole = lanes.iter().map(|state| state.lane).eq(self.layout.all_lanes());
         check!(is_whole, Conduct, "checkpoint {epoch} does not hold each lane once");
         self.check_checkpointed_results(&lanes)?;
+        if self.scenario.has_native_topics {
+            let parts =
+                self.layout.all_shards().map(|it| &self.checkpoint_store.parts[&(epoch, it)]);
+            let parts = parts.filter_map(|part| part.content.topics.clone()).collect();
+            self.topics.complete(epoch, parts, &lanes)?;
+        }
         let mut checkpoint = Checkpoint { epoch, lanes };
         let mut parts =
             self.layout.all_shards().map(|shard| &self.checkpoint_store.parts[&(epoch, shard)]);

@@ -68,6 +68,10 @@ impl World<'_> {
         });
     }
 
+    fn has_sources(&self) -> bool {
+        self.publishes() || self.scenario.has_native_topics
+    }
+
     fn add_partition(&mut self) {
         self.coverage.note("late partitions");
         let stream = self.any_partition().stream;
@@ -78,10 +82,10 @@ impl World<'_> {
 
     /// Some bursts come with a posted batch. An embedded ledger has no sources, and only those.
     pub(super) fn send_burst(&mut self, count: u64) {
-        if count > 0 && (!self.publishes() || self.dice.one_in(4)) {
-            self.post_request(count.min(if self.publishes() { 30 } else { 1_000 }));
+        if count > 0 && (!self.has_sources() || self.dice.one_in(4)) {
+            self.post_request(count.min(if self.has_sources() { 30 } else { 1_000 }));
         }
-        if !self.publishes() {
+        if !self.has_sources() {
             return;
         }
         let only = self.dice.one_in(3).then(|| self.any_partition());
@@ -92,7 +96,7 @@ impl World<'_> {
     }
 
     fn send_event(&mut self, partition: Partition) {
-        if !self.publishes() {
+        if !self.has_sources() {
             return self.post_request(1);
         }
         let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));

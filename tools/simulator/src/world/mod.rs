@@ -17,6 +17,7 @@ mod filter;
 mod forgery;
 mod liveness;
 mod machine;
+mod native_topics;
 mod network;
 mod order_log;
 mod other_writers;
@@ -43,6 +44,7 @@ use self::clients::Clients;
 use self::configurations::{Configuration, all_configurations};
 use self::fan_out::Tally;
 use self::machine::{Machine, MachineId};
+use self::native_topics::NativeTopics;
 use self::network::Network;
 use self::order_log::Lane;
 use self::posting::Posting;
@@ -96,6 +98,7 @@ pub struct World<'a> {
     checkpoint_store: CheckpointStore,
     clients: Clients,
     posting: Posting,
+    topics: NativeTopics,
 
     history: History,
     sizes: Sizes,
@@ -134,6 +137,7 @@ impl<'a> World<'a> {
             checkpoint_store: CheckpointStore::default(),
             clients: Clients::default(),
             posting: Posting::default(),
+            topics: NativeTopics::default(),
             history,
             sizes: Sizes::default(),
             coverage: Coverage::default(),
@@ -154,9 +158,9 @@ impl<'a> World<'a> {
         model
     }
 
-    /// Whether results go to results partitions. An embedded ledger has none.
+    /// Whether results go to results partitions in Kafka. An embedded ledger has none.
     fn publishes(&self) -> bool {
-        !self.scenario.is_embedded()
+        !self.scenario.is_embedded() && !self.scenario.has_native_topics
     }
 
     fn after(&mut self, delay: Duration, action: impl FnOnce(&mut World) -> Verdict + 'static) {

@@ -127,6 +127,7 @@ impl World<'_> {
         let (mut settings, publishing) =
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();
+        settings.serves_topics = scenario.has_native_topics;
         if scenario.flaw.is_some() {
             // A replica whose state sync skipped the flawed event would have nothing to disagree
             // about.
@@ -160,13 +161,16 @@ impl World<'_> {
             filter: filter.for_replica(),
             issuer: Issuer { build: pedigree.build, has_regrouped, waivers, ..Issuer::default() },
         };
+        self.topics.start(id, &checkpoint.lanes);
+        let sequences = self.topics.sequences_at.entry(checkpoint.epoch).or_default().clone();
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
             machine,
             node,
             configuration,
             pedigree,
-            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead),
+            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead)
+                .with_sequences(sequences),
             publisher,
             holds: BTreeMap::new(),
             clock_lead,
@@ -288,6 +292,12 @@ impl World<'_> {
             Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
             Output::Replies(replies) => return self.replied(node, replies),
             Output::Posted(replies) => return self.posts_replied(id, replies),
+            Output::Produced(all) => {
+                return all
+                    .into_iter()
+                    .try_for_each(|(number, it)| self.take_verdict(id, number, it));
+            }
+            Output::Shown(shown) => return self.take_shown(id, &shown),
             Output::Save(part) => {
                 if part.rows.have_spilled() {
                     self.coverage.note("rows spilled");

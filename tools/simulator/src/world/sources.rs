@@ -67,7 +67,7 @@ impl World<'_> {
     }
 
     pub(super) fn announce(&mut self, id: ProcessId, partition: Partition) {
-        if !self.knows(id, partition) {
+        if !self.knows(id, partition) || self.scenario.has_native_topics {
             return;
         }
         let delay = self.delay(self.scenario.latencies.kafka * 4);
@@ -87,6 +87,9 @@ impl World<'_> {
     pub(super) fn produce(&mut self, partition: Partition, content: Content) {
         let record = Record { id: self.history.next_id(), value: value_of(&content) };
         self.sizes.note_event(&content);
+        if self.scenario.has_native_topics {
+            return self.produce_to_ledger(partition, content);
+        }
         self.history.sent(partition, self.sources[&partition].end.offset, content, self.now);
         self.extend(partition, 1, Some(record));
         if self.dice.one_in(15) {

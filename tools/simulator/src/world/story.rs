@@ -143,10 +143,11 @@ impl World<'_> {
         self.expect_rest()?;
         self.expect_time_to_pass()?;
 
-        if self.publishes() {
+        if self.publishes() || self.scenario.has_native_topics {
             self.history.check_all_published()?;
         }
         self.check_refusals()?;
+        self.check_producers_order()?;
         let (model, checkpoints) = (self.starting_model(), self.checkpoint_store.all_tables());
         let version_of = |epoch: Epoch| {
             self.configurations[self.configuration_after(epoch.minus(1))].application.clone()
@@ -287,7 +288,7 @@ impl World<'_> {
     }
 
     fn replies_left(&self) -> u64 {
-        self.unanswered_lines()
+        self.unanswered_lines() + self.verdicts_left()
     }
 
     pub(super) fn catching_up_left(&self) -> u64 {

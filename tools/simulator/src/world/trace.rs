@@ -101,6 +101,7 @@ fn describe_input(input: &Input) -> String {
         Input::Read(read) => format!("Read, ticket {}", read.ticket.number),
         Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
         Input::Post { post, is_new } => format!("Post, new {is_new}, {:?}", post.request),
+        Input::Produce(batches) => format!("{batches:?}"),
         Input::Withdraw(number) => format!("Withdraw {number}"),
         Input::Seal(seal) => format!("{seal:?}"),
         Input::Propose(proposal) => format!("{proposal:?}"),
@@ -136,6 +137,11 @@ fn describe_output(output: &Output) -> String {
         }
         Output::Replies(replies) => format!("{replies:?}"),
         Output::Posted(replies) => format!("{replies:?}"),
+        Output::Produced(verdicts) => format!("Produced {verdicts:?}"),
+        Output::Shown(shown) => format!(
+            "Shown {:?}",
+            Vec::from_iter(shown.iter().map(|(id, it)| (id, it.first..it.end())))
+        ),
         Output::Save(part) => format!("Save {} after {}", part.epoch, part.previous),
         Output::Flush(rows) => format!("Flush {} rows", rows.iter().count()),
         Output::Complete(epoch) => format!("Complete {epoch}"),

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
+use ledgerline_protocol::topics::TopicsSection;
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
 use self::decisions::Decisions;
@@ -23,6 +24,7 @@ use crate::context::Context;
 use crate::posted::posts::Posts;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::head::Head;
+use crate::topics::intake::ProducedIntake;
 
 /// One kind of input, at one replica of one lane.
 ///
@@ -100,12 +102,13 @@ pub(crate) struct Draft {
     pub reads: Arc<[Read]>,
     pub proposals: Vec<Proposal>,
     pub posted: Pieces,
+    pub topics: Option<TopicsSection>,
 }
 
 impl Draft {
     pub fn sections(&self) -> Sections<'_> {
         let Draft { runs, reads, proposals, posted, .. } = self;
-        Sections { runs, reads, proposals, posted: Some(posted) }
+        Sections { runs, reads, proposals, posted: Some(posted), topics: self.topics.as_ref() }
     }
 }
 
@@ -113,6 +116,7 @@ pub(crate) struct Intakes {
     pub reads: Reads,
     pub decisions: Decisions,
     pub posts: Posts,
+    pub produced: ProducedIntake,
     pub sources: Sources,
 }
 
@@ -122,17 +126,24 @@ impl Intakes {
             reads: Reads::new(context.settings().read_buffer_bytes),
             decisions: Decisions::default(),
             posts: Posts::new(keys, state),
+            produced: ProducedIntake::default(),
             sources: Sources::new(state),
         }
     }
 
     /// In the order in which they get room.
-    pub fn all(&self) -> [&dyn Intake; 4] {
-        [&self.reads, &self.decisions, &self.posts, &self.sources]
+    pub fn all(&self) -> [&dyn Intake; 5] {
+        [&self.reads, &self.decisions, &self.posts, &self.produced, &self.sources]
     }
 
-    pub fn all_mut(&mut self) -> [&mut dyn Intake; 4] {
-        [&mut self.reads, &mut self.decisions, &mut self.posts, &mut self.sources]
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 5] {
+        [
+            &mut self.reads,
+            &mut self.decisions,
+            &mut self.posts,
+            &mut self.produced,
+            &mut self.sources,
+        ]
     }
 
     pub fn queued_events(&self) -> usize {

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::sequencer::head::Head;
 
 /// The most reads that wait, and the most in one batch.
-pub(crate) const MOST_READS: usize = 4096;
+pub(crate) const MOST_READS: usize = Read::MOST_IN_A_BATCH;
 
 /// A gateway has given up on a read by this time.
 const ABANDONED_AFTER: Duration = Duration::from_secs(16);

@@ -19,8 +19,8 @@ pub(crate) struct Sources {
 
 impl Sources {
     pub fn new(state: &LaneState) -> Sources {
-        let queues =
-            state.sources.iter().map(|it| (it.partition, Queue::new(it.partition, it.position)));
+        let outside = state.sources.iter().filter(|_| state.topics_history.is_none());
+        let queues = outside.map(|it| (it.partition, Queue::new(it.partition, it.position)));
         Sources { queues: queues.collect(), under_way: VecDeque::new() }
     }
 
@@ -64,7 +64,9 @@ impl Intake for Sources {
     fn handle_ordered(&mut self, ordered: Ordered, head: &mut Head, context: &mut Context) {
         let (Ordered { batch, is_ours, .. }, state) = (ordered, &mut head.state);
         self.under_way.pop_front_if(|_| is_ours);
-        for run in batch.runs.iter().filter(|run| !run.partition.is_posted()) {
+        for run in
+            batch.runs.iter().filter(|run| !run.partition.is_posted() && run.produced.is_empty())
+        {
             // A batch may be cut just before a topic is replaced, and run after that. Its events count,
             // but its offsets mean nothing in the new topic.
             let since = state.topic_since(StreamTopic::Source(run.partition.stream));

@@ -14,7 +14,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use super::codecs::{Codec, Decoder};
 use super::record::{self, IN_MEMORY_BYTES, INVALID, MISSING, Parsed};
 use super::{Batch, Flaw, HEADER_BYTES, Record, legacy, varint};
-use crate::{Error, Result};
+use crate::{BatchError, Result};
 
 /// How many half-read batches a [`Scratch`] keeps. Each holds a decoder's window.
 const MOST_UNFINISHED: usize = 8;
@@ -112,7 +112,7 @@ impl Batch<'_> {
         match self.read_within(scratch, from_offset, &mut { u64::MAX }, visit)? {
             Ending::Complete => Ok(Continue(())),
             Ending::Paused => Ok(Break(())),
-            Ending::Fault { why, .. } => Err(Error::Invalid(self.describe(why))),
+            Ending::Fault { why, .. } => Err(BatchError::Invalid(self.describe(why))),
         }
     }
 

@@ -11,7 +11,7 @@ use super::{HEADER_BYTES, MAGIC, at, checksum, varint};
 /// A broker appends a batch only if it continues that producer's sequence.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ProducerSequence {
-    /// From [`Client::new_producer_id`](crate::Client::new_producer_id).
+    /// A broker gives it out.
     pub producer_id: i64,
     /// A higher epoch restarts the sequence at 0.
     pub producer_epoch: i16,
@@ -29,6 +29,11 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
+    /// A writer with room for about this many bytes of records.
+    pub fn with_capacity(bytes: usize) -> BatchWriter {
+        BatchWriter { buffer: BytesMut::with_capacity(HEADER_BYTES + bytes), ..Self::default() }
+    }
+
     /// Shifts the timestamps of later batches, as a producer with a wrong clock would.
     pub fn set_clock_error_ms(&mut self, error_ms: i64) {
         self.clock_error_ms = error_ms;

@@ -25,6 +25,8 @@ pub struct Produced {
     pub count: u32,
     /// The newest of their timestamps. Some producers leave the header's field for it unset.
     pub newest_timestamp_ms: i64,
+    /// About its size once it is decompressed.
+    pub expanded_bytes: u64,
     /// Its place in its producer's sequence, if the producer is idempotent.
     pub sequence: Option<ProducerSequence>,
 }
@@ -85,11 +87,14 @@ impl Produced {
             Continue(())
         });
         let newest_timestamp_ms = batch.first_timestamp_ms().saturating_add(newest_delta_ms);
+        let expanded_bytes = (limits.expanded_bytes - budget_bytes).max(bytes.len() as u64);
         match ending {
             Ok(Ending::Complete) if scratch.met_unusual_record => {
                 Err(Refusal::Invalid("a record has a wrong offset delta, or an overlong number"))
             }
-            Ok(Ending::Complete) => Ok(Produced { count, newest_timestamp_ms, sequence }),
+            Ok(Ending::Complete) => {
+                Ok(Produced { count, newest_timestamp_ms, expanded_bytes, sequence })
+            }
             Ok(Ending::Paused) => {
                 // Nobody will resume this reading.
                 drop(scratch.split_off());

@@ -1,7 +1,7 @@
 //! Finds the batches in fetched bytes, and reads their headers. No input makes it panic.
 
 use super::{HEADER_BYTES, MAGIC, at, attribute, checksum, legacy};
-use crate::{Error, Result};
+use crate::{BatchError, Result};
 
 /// The whole batches in some fetched bytes. Brokers cut a response at a byte limit, so a partial
 /// batch at the end is normal, and is left out.
@@ -17,7 +17,7 @@ impl<'a> Batches<'a> {
     }
 
     /// The size of what has not been read.
-    pub(crate) fn rest_bytes(&self) -> usize {
+    pub fn rest_bytes(&self) -> usize {
         self.rest.len()
     }
 }
@@ -70,17 +70,17 @@ impl<'a> Batch<'a> {
     }
 
     /// Whether compaction may have removed some of its records.
-    pub(crate) fn may_have_gaps(&self) -> bool {
+    pub fn may_have_gaps(&self) -> bool {
         self.first_offset().is_none() || self.record_count() - 1 != self.last_offset_delta()
     }
 
     /// Whether compaction may have changed its bytes.
-    pub(crate) fn may_be_rewritten(&self) -> bool {
+    pub fn may_be_rewritten(&self) -> bool {
         self.may_have_gaps() || self.attributes() & attribute::DELETE_HORIZON != 0
     }
 
     /// The checksum that a batch of format 2 carries.
-    pub(crate) fn checksum(&self) -> Option<u32> {
+    pub fn checksum(&self) -> Option<u32> {
         self.modern(at::CRC).map(u32::from_be_bytes)
     }
 
@@ -144,14 +144,15 @@ impl<'a> Batch<'a> {
         if is_intact { Ok(()) } else { Err(self.damaged("its checksum is wrong")) }
     }
 
+    /// The error which says that it is damaged, and why.
     #[cold]
-    pub(crate) fn damaged(&self, why: &str) -> Error {
-        Error::Damaged(self.describe(why))
+    pub fn damaged(&self, why: &str) -> BatchError {
+        BatchError::Damaged(self.describe(why))
     }
 
     #[cold]
-    pub(super) fn unsupported(&self, why: impl std::fmt::Display) -> Error {
-        Error::Unsupported(self.describe(why))
+    pub(super) fn unsupported(&self, why: impl std::fmt::Display) -> BatchError {
+        BatchError::Unsupported(self.describe(why))
     }
 
     pub(super) fn describe(&self, why: impl std::fmt::Display) -> String {

@@ -24,6 +24,22 @@ pub use writer::{BatchWriter, ProducerSequence};
 const MAGIC: u8 = 2;
 const HEADER_BYTES: usize = 61;
 
+/// Why a batch cannot be read.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum BatchError {
+    /// It breaks a rule of the format.
+    #[error("invalid data from Kafka: {0}")]
+    Invalid(String),
+    /// It is not as it was written.
+    #[error("{0}")]
+    Damaged(String),
+    /// It may well be valid, but this crate cannot read it.
+    #[error("{0}")]
+    Unsupported(String),
+}
+
+type Result<T, E = BatchError> = std::result::Result<T, E>;
+
 /// Why the reading of a batch with a valid checksum goes no further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Flaw {

@@ -1,0 +1,213 @@
+//! What a checkpoint holds of native topics, beside their segments.
+//!
+//! ```text
+//! file = "LLP" version | count | catalog* | count | (partition sequences)*
+//! ```
+//!
+//! Each shard's part has one such file with all of its partitions, and the manifest lists them. A
+//! shard reads whichever files hold its partitions, so a new layout copies nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use ledgerline_engine::TopicsPart;
+use ledgerline_protocol::codec::{Malformed, Put, Reader};
+use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
+use ledgerline_protocol::{Epoch, Partition, ShardId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Catalog, Shelf, TopicRetention};
+use crate::layer::LayerName;
+use crate::objects::spawn_blocking;
+use crate::{CheckpointStore, Manifest, Result};
+
+const HEAD: &[u8] = b"LLP\x01";
+const SHELF: &str = "records";
+/// A part's records are compressed by one thread for each so many bytes, up to a limit.
+const BYTES_PER_THREAD: usize = 96 << 20;
+const MOST_THREADS: usize = 4;
+
+/// One shard's catalogs and producers at a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicsFile {
+    path: String,
+    checksum: u64,
+    /// The outputs that it covers. One of results stands for its source too.
+    partitions: Vec<Partition>,
+    /// None of its catalogs needs a segment of an earlier checkpoint than this.
+    cut: Epoch,
+}
+
+/// What a process remembers of topics between two checkpoints.
+#[derive(Default)]
+pub(crate) struct TopicNotes {
+    /// The files that it has read last, by their paths. The next checkpoint is made from them, even
+    /// if the store has lost them since.
+    files: BTreeMap<String, Bytes>,
+    /// The oldest checkpoint whose records the retention keeps.
+    cut: Epoch,
+    /// The segments before this checkpoint are known to be deleted.
+    deleted: Epoch,
+}
+
+impl Manifest {
+    fn holds(&self, shard: ShardId, partition: Partition) -> bool {
+        let layout = &self.layout;
+        layout.knows(partition) && layout.sequencer_of(layout.lane_of(partition)) == shard
+    }
+
+    fn topic_files_of(&self, shard: ShardId) -> impl Iterator<Item = &TopicsFile> {
+        let is_needed =
+            move |it: &&TopicsFile| it.partitions.iter().any(|&it| self.holds(shard, it));
+        self.topics.iter().filter(is_needed)
+    }
+}
+
+impl CheckpointStore {
+    /// Where the records of the ledger's topics are. It keeps up to `cache_bytes` of what it has read.
+    pub fn topics_shelf(&self, cache_bytes: usize) -> Shelf {
+        self.shelf(SHELF, cache_bytes)
+    }
+
+    /// The catalogs of the partitions that `shard` has from this checkpoint on.
+    pub async fn catalogs_at(&self, manifest: &Manifest, shard: ShardId) -> Result<Vec<Catalog>> {
+        let mut all = self.read_topics(manifest, shard, |it| it.list(Catalog::read)).await?;
+        all.retain(|it| it.partition().partition().is_some_and(|it| manifest.holds(shard, it)));
+        Ok(all)
+    }
+
+    /// The producers of the source partitions that `shard` has from this checkpoint on.
+    pub async fn sequences_at(
+        &self,
+        manifest: &Manifest,
+        shard: ShardId,
+    ) -> Result<BTreeMap<Partition, Sequences>> {
+        let read = |reader: &mut Reader| {
+            reader.list(Catalog::read)?;
+            reader.list(|reader| Ok((reader.partition()?, Sequences::read(reader)?)))
+        };
+        let all = self.read_topics(manifest, shard, read).await?;
+        Ok(all.into_iter().filter(|(partition, _)| manifest.holds(shard, *partition)).collect())
+    }
+
+    /// Finds the records that `retention` no longer keeps at the calendar time `now_ms`, so that this
+    /// process's next part leaves them out. Deletes those that no kept checkpoint has any more.
+    pub async fn retain_topics(&self, retention: TopicRetention, now_ms: u64) -> Result<()> {
+        let (shelf, kept) = (self.topics_shelf(0), self.checkpoints().await?);
+        let Some((&oldest, &newest)) = kept.first().zip(kept.last()) else { return Ok(()) };
+        let unneeded = self.manifest(oldest).await?.topics.iter().map(|file| file.cut).min();
+        let deleted = self.topic_notes.lock().deleted;
+        if let Some(unneeded) = unneeded.filter(|&it| it > deleted) {
+            shelf.delete_before(unneeded).await?;
+            self.topic_notes.lock().deleted = unneeded;
+        }
+        let cut = shelf.find_cut(retention, now_ms, newest).await?;
+        self.topic_notes.lock().cut = cut;
+        Ok(())
+    }
+
+    /// Durably adds a part's records to the catalogs of the checkpoint before it.
+    pub(crate) async fn save_topics(
+        &self,
+        (previous, shard): (&Manifest, ShardId),
+        name: &LayerName,
+        part: Arc<TopicsPart>,
+    ) -> Result<TopicsFile> {
+        let (shelf, mut catalogs) =
+            (self.topics_shelf(0), self.catalogs_at(previous, shard).await?);
+        let wanted_cut = self.topic_notes.lock().cut.min(name.to);
+        let mut cut = previous.topic_files_of(shard).map(|it| it.cut).min().unwrap_or(wanted_cut);
+        if wanted_cut > cut {
+            let trimmed = try_join_all(catalogs.iter().map(|it| shelf.trim(it, wanted_cut))).await;
+            match trimmed {
+                Err(error) if error.is_damage() => {
+                    tracing::warn!("old records of topics are kept for longer: {error}");
+                }
+                trimmed => (catalogs, cut) = (trimmed?, wanted_cut),
+            }
+        }
+        let time_ms = part.time_ms;
+        let (shares, sequences) =
+            spawn_blocking(move || (share_out(catalogs, &part), encode_sequences(&part))).await;
+        let saves = shares.into_iter().map(|share| shelf.save(name.to, time_ms, share));
+        let catalogs = try_join_all(saves).await?.concat();
+        let mut file = HEAD.to_vec();
+        file.put_list(&catalogs, |out, catalog| catalog.encode(out));
+        file.extend(sequences);
+        let mut partitions =
+            Vec::from_iter(catalogs.iter().filter_map(|it| it.partition().partition()));
+        partitions.sort();
+        partitions.dedup();
+        let checksum = xxh3_64(&file);
+        let path = name.file_path(checksum, "topics");
+        self.objects.upload(&path, file.into()).await?;
+        Ok(TopicsFile { path, checksum, partitions, cut })
+    }
+
+    async fn read_topics<T>(
+        &self,
+        manifest: &Manifest,
+        shard: ShardId,
+        read: impl Fn(&mut Reader) -> Result<Vec<T>, Malformed>,
+    ) -> Result<Vec<T>> {
+        let (mut items, mut files) = (Vec::new(), BTreeMap::new());
+        for TopicsFile { path, checksum, .. } in Vec::from_iter(manifest.topic_files_of(shard)) {
+            let noted = self.topic_notes.lock().files.get(path).cloned();
+            let bytes = match noted {
+                Some(bytes) => bytes,
+                None => self.objects.get(path).await?.ok_or_else(|| self.objects.missing(path))?,
+            };
+            if xxh3_64(&bytes) != *checksum {
+                return Err(self.objects.corrupt(path, "it fails its checksum"));
+            }
+            let unknown = Malformed("it is in a format that this binary does not read");
+            let found =
+                bytes.strip_prefix(HEAD).ok_or(unknown).and_then(|it| read(&mut Reader(it)));
+            items.extend(found.map_err(|error| self.objects.corrupt(path, error))?);
+            self.spares.lock().keys.keep(manifest.epoch(), path, &bytes);
+            files.insert(path.clone(), bytes);
+        }
+        self.topic_notes.lock().files = files;
+        Ok(items)
+    }
+}
+
+/// What replicas compare. Their lanes' states and their results cover the offsets and the records.
+pub(crate) fn digest_topics(part: &TopicsPart) -> u64 {
+    xxh3_64(&encode_sequences(part))
+}
+
+fn encode_sequences(part: &TopicsPart) -> Vec<u8> {
+    let mut out = Vec::new();
+    out.put_count(part.sequences.len());
+    for (&partition, table) in &part.sequences {
+        out.put_partition(partition);
+        table.encode(&mut out);
+    }
+    out
+}
+
+/// Every catalog with its new batches, in one share for each thread.
+fn share_out(catalogs: Vec<Catalog>, part: &TopicsPart) -> Vec<Vec<(Catalog, Vec<TopicBatch>)>> {
+    let mut all =
+        BTreeMap::from_iter(catalogs.into_iter().map(|it| (it.partition(), (it, Vec::new()))));
+    let mut bytes = 0;
+    for (id, batch) in part.shown.iter().flat_map(|shown| shown.iter()) {
+        let (_, batches) =
+            all.entry(*id).or_insert_with(|| (Catalog::new(*id, batch.first), Vec::new()));
+        batches.extend((batch.count > 0).then(|| batch.clone()));
+        bytes += batch.bytes.len();
+    }
+    // A partition may have met producers and taken nothing, and its file must still be found.
+    for (&partition, table) in &part.sequences {
+        let id = PartitionId::of_events(partition);
+        all.entry(id).or_insert_with(|| (Catalog::new(id, table.next_offset()), Vec::new()));
+    }
+    let threads = bytes.div_ceil(BYTES_PER_THREAD).clamp(1, MOST_THREADS);
+    let mut shares = vec![Vec::new(); threads];
+    all.into_values().enumerate().for_each(|(index, it)| shares[index % threads].push(it));
+    shares
+}

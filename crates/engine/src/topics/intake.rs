@@ -1,0 +1,254 @@
+//! The intake for produced batches, with the tables by which one lane judges them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_protocol::batch::{Batch, Run};
+use ledgerline_protocol::topics::{
+    Moment, PartitionId, ProduceReply, Produced, SequenceLimits, Sequences, TopicBatch,
+    TopicsSection, Verdict,
+};
+use ledgerline_protocol::{Epoch, LaneState, NodeId, Partition, Position, Ticket};
+
+use super::queues::{Queued, Queues};
+use crate::context::Context;
+use crate::sequencer::head::Head;
+use crate::sequencer::intake::{Draft, Intake, Ordered, Room, Turn};
+
+/// A copy is dropped once it has waited between one and two of these. That is far less than the time
+/// after which its producer may be forgotten, and its first batch taken a second time.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
+/// How many verdicts are remembered, for copies that come after the log has brought them, and for
+/// gateways that have missed a reply. A forgotten one costs only a repeat in the log.
+const REMEMBERED_VERDICTS: usize = 16_384;
+/// A replica takes over for a gateway that is left out, after this many times the allowed silence.
+const LEFT_OUT_AFTER: u32 = 4;
+/// A smaller record of the order log may be part of a large buffer.
+const LEAST_SHARED_BYTES: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct ProducedIntake {
+    /// Each table with the epoch that it was made or restored in.
+    pub sequences: BTreeMap<Partition, (Epoch, Sequences)>,
+    /// For the gateways, until the replica sends them.
+    pub replies: BTreeMap<NodeId, Vec<ProduceReply>>,
+    queues: Queues,
+    /// The copies in each batch under way, oldest first.
+    under_way: VecDeque<Vec<Queued>>,
+    /// The batches that are judged and not yet final, oldest first.
+    unsure: VecDeque<Judged>,
+    verdicts: BTreeMap<(Ticket, u32), (Epoch, Verdict)>,
+    verdicts_by_age: VecDeque<(Ticket, u32)>,
+    swept_at: Duration,
+}
+
+#[derive(Default)]
+struct Judged {
+    epoch: Epoch,
+    replies: Vec<(NodeId, ProduceReply)>,
+    shown: Vec<(PartitionId, TopicBatch)>,
+}
+
+impl ProducedIntake {
+    /// Queues a copy if there is room. Its gateway inquires after one that is dropped.
+    pub fn push(&mut self, copy: Produced, context: &Context) {
+        if self.has_room(context) && !self.verdicts.contains_key(&(copy.ticket, copy.attempt)) {
+            self.queues.push(Queued { copy, arrived_at: context.now }, context.now);
+        }
+    }
+
+    /// Repeats the verdicts that are final, and asks for the copies that it lacks.
+    pub fn handle_inquiry(
+        &mut self,
+        node: NodeId,
+        copies: Vec<(u64, u32)>,
+        last_final: Epoch,
+        context: &Context,
+    ) {
+        let under_way = self.under_way.iter().flatten().map(|it| (it.copy.ticket, it.copy.attempt));
+        let (under_way, has_room) = (BTreeSet::from_iter(under_way), self.has_room(context));
+        for (number, attempt) in copies {
+            let copy = (Ticket { node, number }, attempt);
+            let verdict = match self.verdicts.get(&copy) {
+                Some(&(epoch, verdict)) if epoch <= last_final => Some(verdict),
+                None if has_room
+                    && !under_way.contains(&copy)
+                    && !self.queues.has(copy.0, attempt) =>
+                {
+                    None
+                }
+                _ => continue,
+            };
+            self.replies.entry(node).or_default().push(ProduceReply { number, attempt, verdict });
+        }
+    }
+
+    /// Judges the copies in a batch that counts, and gives it a run for each partition that takes any.
+    pub fn judge(&mut self, batch: &mut Batch, state: &mut LaneState) {
+        let now = Moment { epoch: batch.header.epoch, time: batch.header.time };
+        let mut judged = Judged { epoch: now.epoch, ..Judged::default() };
+        let claimed = batch.topics.as_ref().map(|section| section.history);
+        let Some(history) = claimed.max(state.topics_history) else { return };
+        let at = |first| TopicBatch {
+            first,
+            count: 0,
+            epoch: now.epoch,
+            history,
+            newest_timestamp_ms: -1,
+            bytes: Bytes::new(),
+        };
+        if state.topics_history.replace(history).is_none() {
+            for (partition, count) in state.result_counts() {
+                judged.shown.extend(PartitionId::all_of(partition).map(|id| (id, at(count))));
+            }
+        }
+        let mut taken = Vec::new();
+        for copy in &batch.topics.get_or_insert_default().produced {
+            let mut inherited = || match state.source_mut(copy.partition).results {
+                0 => Sequences::default(),
+                results => Sequences::inherited(results, now.epoch),
+            };
+            let (_, table) =
+                self.sequences.entry(copy.partition).or_insert_with(|| (now.epoch, inherited()));
+            let verdict = table.admit(&copy.stamp, now, &SequenceLimits::default());
+            if let Verdict::Taken(first) = verdict {
+                taken.push((copy, first));
+            }
+            self.remember(copy, now.epoch, verdict);
+            let (number, attempt) = (copy.ticket.number, copy.attempt);
+            let reply = ProduceReply { number, attempt, verdict: Some(verdict) };
+            judged.replies.push((copy.ticket.node, reply));
+        }
+        // Shown records stay until a checkpoint, and must not keep much more alive than themselves.
+        let taken_bytes: usize = taken.iter().map(|(copy, _)| copy.bytes.len()).sum();
+        let shares_record = taken_bytes >= LEAST_SHARED_BYTES.max(batch.bytes / 2);
+        taken.sort_by_key(|(copy, _)| copy.partition);
+        for run in taken.chunk_by(|a, b| a.0.partition == b.0.partition) {
+            let (partition, first) = (run[0].0.partition, run[0].1);
+            let count = run.iter().map(|(copy, _)| copy.stamp.count).sum();
+            let to = Position::new(history.cast_signed(), (first + u64::from(count)).cast_signed());
+            state.source_mut(partition).position = to;
+            let produced = run.iter().map(|(it, _)| (it.stamp.count, it.bytes.clone())).collect();
+            batch.runs.push(Run { partition, to, count, records: Bytes::new(), produced });
+        }
+        judged.shown.extend(taken.into_iter().map(|(copy, first)| {
+            let Produced { partition, stamp, newest_timestamp_ms, ref bytes, .. } = *copy;
+            let bytes = if shares_record { bytes.clone() } else { Bytes::copy_from_slice(bytes) };
+            let records =
+                TopicBatch { count: stamp.count, newest_timestamp_ms, bytes, ..at(first) };
+            (PartitionId::of_events(partition), records)
+        }));
+        if planted!("a-producer-is-acknowledged-at-the-raft-commit") {
+            self.send(std::mem::take(&mut judged.replies));
+        }
+        self.unsure.push_back(judged);
+    }
+
+    /// Lets out the verdicts and the records up to this epoch.
+    pub fn release(&mut self, last_final: Epoch, context: &mut Context) {
+        if planted!("an-offset-is-shown-before-it-is-final") {
+            for judged in self.unsure.iter_mut() {
+                if context.open.contains_key(&judged.epoch) {
+                    context.show(judged.epoch, std::mem::take(&mut judged.shown));
+                }
+            }
+        }
+        while let Some(judged) = self.unsure.pop_front_if(|it| it.epoch <= last_final) {
+            context.show(judged.epoch, judged.shown);
+            self.send(judged.replies);
+        }
+    }
+
+    /// The tables for a checkpoint at this epoch. One whose first batch came later is left out, as
+    /// another replica may not have read that far.
+    pub fn sequences_at(&self, epoch: Epoch) -> impl Iterator<Item = (Partition, Sequences)> {
+        let tables = self.sequences.iter().filter(move |(_, (made, _))| *made <= epoch);
+        tables.map(move |(&partition, (_, table))| (partition, table.as_of(epoch)))
+    }
+
+    /// Notes that no checkpoint will be taken at this epoch or before it.
+    pub fn settle(&mut self, epoch: Epoch) {
+        self.sequences.values_mut().for_each(|(_, table)| table.settle(epoch));
+    }
+
+    fn send(&mut self, replies: Vec<(NodeId, ProduceReply)>) {
+        replies.into_iter().for_each(|(node, it)| self.replies.entry(node).or_default().push(it));
+    }
+
+    fn remember(&mut self, copy: &Produced, epoch: Epoch, verdict: Verdict) {
+        self.verdicts.entry((copy.ticket, copy.attempt)).or_insert((epoch, verdict));
+        self.verdicts_by_age.push_back((copy.ticket, copy.attempt));
+        let is_full = self.verdicts_by_age.len() > REMEMBERED_VERDICTS;
+        if let Some(oldest) = self.verdicts_by_age.pop_front_if(|_| is_full) {
+            self.verdicts.remove(&oldest);
+        }
+    }
+
+    fn has_room(&self, context: &Context) -> bool {
+        self.queues.size.bytes < context.settings().post_buffer_bytes
+    }
+}
+
+impl Intake for ProducedIntake {
+    fn is_due(&self, turn: &Turn, _: &Context) -> bool {
+        turn.takes_sources && self.queues.size.bytes > 0
+    }
+
+    /// A producer's batch is never split, so the last may take more than the room that is left.
+    fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
+        let (mut taken, room) = (Vec::new(), &mut draft.room);
+        while turn.takes_sources
+            && (taken.is_empty() || room.events > 0 && room.bytes > 0)
+            && let Some(queued) = self.queues.pop()
+        {
+            let bytes = queued.copy.sent_bytes().max(queued.copy.expanded_bytes as usize);
+            room.events = room.events.saturating_sub(queued.copy.stamp.count as usize);
+            room.bytes = room.bytes.saturating_sub(bytes);
+            taken.push(queued);
+        }
+        if context.settings().serves_topics
+            || turn.head.state.topics_history.is_some()
+            || !taken.is_empty()
+        {
+            let produced = taken.iter().map(|it| it.copy.clone()).collect();
+            draft.topics = Some(TopicsSection { history: context.setup.issuer.losses, produced });
+        }
+        self.under_way.push_back(taken);
+    }
+
+    fn handle_ordered(&mut self, ordered: Ordered, _: &mut Head, context: &mut Context) {
+        self.under_way.pop_front_if(|_| ordered.is_ours);
+        self.queues.handle_ordered(ordered.batch.produced(), ordered.had_room, context.now);
+    }
+
+    fn give_up_under_way(&mut self, now: Duration) {
+        let lost = std::mem::take(&mut self.under_way).into_iter().flatten();
+        let recent = lost.filter(|it| now < it.arrived_at + QUEUE_PATIENCE);
+        recent.for_each(|queued| self.queues.push(queued, now));
+    }
+
+    fn advance(&mut self, context: &mut Context) {
+        if self.swept_at + QUEUE_PATIENCE <= context.now {
+            self.swept_at = context.now;
+            self.queues.drop_arrivals_before(context.now - QUEUE_PATIENCE);
+        }
+    }
+
+    fn backlog(&self) -> Room {
+        self.queues.size
+    }
+
+    /// A leading replica that does not hear a gateway leaves its batches out for `patience`, or from
+    /// more batches than can have been under way.
+    fn is_neglected(&self, patience: Duration, turn: &Turn, context: &Context) -> bool {
+        let settings = context.settings();
+        let is_left_out = |(served_at, passed_over)| {
+            let waited = context.now - served_at;
+            waited >= patience
+                || passed_over > settings.epochs_in_flight
+                    && waited >= settings.takeover_after * LEFT_OUT_AFTER
+        };
+        turn.takes_sources && self.queues.waits().any(is_left_out)
+    }
+}

@@ -1,0 +1,108 @@
+//! A producer's batch on its way from a gateway into the order log, and the answer on its way back.
+//!
+//! ```text
+//! section = history | count | entry*
+//! entry   = ticket | attempt | partition | stamp | newest timestamp | expanded size | the batch as it was sent
+//! ```
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Stamp, Verdict};
+use crate::codec::{Malformed, Put, Reader};
+use crate::message::sliced;
+use crate::{Layout, OutputKind, Partition, Ticket};
+
+/// One copy of a producer's batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Produced {
+    /// Where its verdict goes. A gateway's numbers rise in the order in which it took the batches.
+    pub ticket: Ticket,
+    /// How often the gateway has asked for the batch to be judged again.
+    pub attempt: u32,
+    /// A source partition.
+    pub partition: Partition,
+    /// Its place in its producer's sequence.
+    pub stamp: Stamp,
+    /// The newest timestamp among its records.
+    pub newest_timestamp_ms: i64,
+    /// Its size once it is decompressed.
+    pub expanded_bytes: u32,
+    /// One Kafka batch, as the producer sent it.
+    #[serde(with = "sliced")]
+    pub bytes: Bytes,
+}
+
+impl Produced {
+    /// The most records in one. Far more would not fit among a lane's positions.
+    pub const MOST_RECORDS: u32 = 200_000;
+    /// More than an entry takes beside its batch.
+    const OVERHEAD_BYTES: usize = 96;
+
+    /// About what it takes in a queue, a message or the order log.
+    pub fn sent_bytes(&self) -> usize {
+        self.bytes.len() + Self::OVERHEAD_BYTES
+    }
+
+    /// Whether a ledger of this layout can judge it.
+    pub fn is_sound(&self, layout: &Layout) -> bool {
+        self.partition.output == OutputKind::Results
+            && layout.knows(self.partition)
+            && self.stamp.is_valid()
+            && self.stamp.count <= Self::MOST_RECORDS
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.ticket.to_bytes());
+        out.put_number(self.attempt.into());
+        out.put_partition(self.partition);
+        self.stamp.encode(out);
+        out.put_fixed(self.newest_timestamp_ms.cast_unsigned());
+        out.put_number(self.expanded_bytes.into());
+        out.put_bytes(&self.bytes);
+    }
+
+    fn read(reader: &mut Reader, record: &Bytes) -> Result<Produced, Malformed> {
+        Ok(Produced {
+            ticket: reader.ticket()?,
+            attempt: reader.number()?,
+            partition: reader.partition()?,
+            stamp: Stamp::read(reader)?,
+            newest_timestamp_ms: reader.fixed()?.cast_signed(),
+            expanded_bytes: reader.number()?,
+            bytes: record.slice_ref(reader.bytes()?),
+        })
+    }
+}
+
+/// A lane's batch has this section if the ledger serves its own topics, even if nothing was produced.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TopicsSection {
+    /// How many losses of the order log operators had accepted when the batch was cut.
+    pub history: u32,
+    /// The producers' batches, which are judged in this order.
+    pub produced: Vec<Produced>,
+}
+
+impl TopicsSection {
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        out.put_number(self.history.into());
+        out.put_list(&self.produced, |out, it| it.write(out));
+    }
+
+    pub(crate) fn read(reader: &mut Reader, record: &Bytes) -> Result<TopicsSection, Malformed> {
+        let history = reader.number()?;
+        Ok(TopicsSection { history, produced: reader.list(|it| Produced::read(it, record))? })
+    }
+}
+
+/// What one of a lane's replicas tells a gateway of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProduceReply {
+    /// The ticket's number.
+    pub number: u64,
+    /// As [`Produced::attempt`].
+    pub attempt: u32,
+    /// The final verdict, or `None` if the replica lacks the copy and has room for it.
+    pub verdict: Option<Verdict>,
+}

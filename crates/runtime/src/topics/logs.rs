@@ -1,0 +1,135 @@
+//! The partitions that a node can serve. Every record in them is final, so they are served also while
+//! the node has no replica.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use ledgerline_checkpoints::Manifest;
+use ledgerline_checkpoints::topics::{Catalog, Shelf, TopicLog};
+use ledgerline_engine::Shown;
+use ledgerline_protocol::topics::PartitionId;
+use ledgerline_protocol::{Epoch, LaneState, Layout, ShardId};
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+/// One partition behind a lock of its own, with those who wait for it to grow.
+pub(super) type Log = watch::Sender<TopicLog>;
+
+#[derive(Default)]
+pub(crate) struct Logs {
+    /// `None` until the first replica starts.
+    state: RwLock<Option<State>>,
+    shown_through: AtomicU64,
+    are_in_use: AtomicBool,
+}
+
+struct State {
+    layout: Layout,
+    shard: ShardId,
+    shelf: Shelf,
+    history: u32,
+    /// The newest checkpoint whose catalogs they have.
+    adopted: Epoch,
+    /// A partition of this shard that is missing has had no record.
+    logs: BTreeMap<PartitionId, Log>,
+}
+
+impl Logs {
+    /// Takes up the partitions that `shard` has after a checkpoint, and lets go of all others.
+    pub(super) fn open(
+        &self,
+        (manifest, shard): (&Manifest, ShardId),
+        catalogs: Vec<Catalog>,
+        shelf: Shelf,
+        history: u32,
+    ) {
+        let mut guard = self.state.write();
+        let (adopted, logs) = guard.take().map(|it| (it.adopted, it.logs)).unwrap_or_default();
+        let (layout, is_news) = (manifest.layout.clone(), manifest.epoch() > adopted);
+        let adopted = adopted.max(manifest.epoch());
+        let state =
+            guard.insert(State { layout, shard, shelf, history, adopted, logs: BTreeMap::new() });
+        // A lane that has served no topics so far begins them after the results that it has had.
+        let counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
+        let empty = counts
+            .flat_map(|(it, count)| PartitionId::all_of(it).map(move |id| Catalog::new(id, count)));
+        for (id, catalog) in
+            BTreeMap::from_iter(empty.chain(catalogs).map(|it| (it.partition(), it)))
+        {
+            match logs.get(&id) {
+                _ if !state.holds(id) => {}
+                // Its lane has begun to serve topics since that checkpoint.
+                Some(log) if log.borrow().extent().start > catalog.offsets().start => {}
+                Some(log) if is_news => log.send_modify(|log| log.adopt(catalog)),
+                Some(_) => {}
+                None => {
+                    _ = state.logs.insert(id, Log::new(TopicLog::new(state.shelf.clone(), catalog)))
+                }
+            }
+        }
+        let kept = Vec::from_iter(logs.into_iter().filter(|(id, _)| state.holds(*id)));
+        state.logs.extend(kept);
+        self.shown_through.store(manifest.epoch().0, SeqCst);
+        self.are_in_use.fetch_or(!manifest.topics.is_empty(), SeqCst);
+    }
+
+    /// A partition's log, if this node holds it.
+    pub(super) fn get(&self, id: PartitionId) -> Option<Log> {
+        if let Some(log) = self.state.read().as_ref()?.logs.get(&id) {
+            return Some(log.clone());
+        }
+        let mut guard = self.state.write();
+        let state = guard.as_mut().filter(|state| state.holds(id))?;
+        let empty = || Log::new(TopicLog::new(state.shelf.clone(), Catalog::new(id, 0)));
+        Some(state.logs.entry(id).or_insert_with(empty).clone())
+    }
+
+    pub(super) fn history(&self) -> u32 {
+        self.state.read().as_ref().map_or(0, |state| state.history)
+    }
+
+    /// Whether the ledger is known to serve topics.
+    pub(super) fn are_in_use(&self) -> bool {
+        self.are_in_use.load(SeqCst)
+    }
+
+    /// The last epoch of which they have every record.
+    pub(super) fn shown_through(&self) -> Epoch {
+        Epoch(self.shown_through.load(SeqCst))
+    }
+
+    pub fn note_done(&self, epoch: Epoch) {
+        self.shown_through.store(epoch.0, SeqCst);
+    }
+
+    /// Carries out [`Output::Shown`](ledgerline_engine::Output::Shown).
+    pub fn show(&self, shown: &Shown) {
+        self.are_in_use.store(true, SeqCst);
+        for batches in shown.chunk_by(|a, b| a.0 == b.0) {
+            let log = self.get(batches[0].0).expect("a replica shows only its own partitions");
+            log.send_modify(|log| batches.iter().for_each(|(_, batch)| log.append(batch.clone())));
+        }
+    }
+
+    /// Takes the catalogs of a complete checkpoint, and keeps about `room_bytes` of what they hold.
+    pub(super) fn adopt(&self, checkpoint: Epoch, catalogs: Vec<Catalog>, room_bytes: usize) {
+        let mut guard = self.state.write();
+        let Some(state) = guard.as_mut().filter(|state| state.adopted < checkpoint) else { return };
+        state.adopted = checkpoint;
+        for catalog in catalogs {
+            let new = || Log::new(TopicLog::new(state.shelf.clone(), catalog.clone()));
+            let log = state.logs.entry(catalog.partition()).or_insert_with(new);
+            log.send_modify(|log| log.adopt(catalog));
+        }
+        let logs = Vec::from_iter(state.logs.values().cloned());
+        drop(guard);
+        logs.iter().for_each(|log| log.send_modify(|log| log.shrink_to(room_bytes / logs.len())));
+    }
+}
+
+impl State {
+    fn holds(&self, id: PartitionId) -> bool {
+        let known = id.partition().filter(|&partition| self.layout.knows(partition));
+        known.is_some_and(|it| self.layout.sequencer_of(self.layout.lane_of(it)) == self.shard)
+    }
+}

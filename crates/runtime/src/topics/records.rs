@@ -1,0 +1,218 @@
+//! Producing to a ledger's topics and reading them, through whichever replica a node runs.
+//!
+//! The methods keep the contract of their namesakes in [`Ledger`](ledgerline_kafka_server::Ledger).
+//! What needs the word of the whole ledger gets it from a read of no rows, which is ordered like any.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::{self, BoxFuture, select_all};
+use futures::{FutureExt, TryFutureExt};
+use ledgerline_kafka::{BatchWriter, Compression};
+use ledgerline_kafka_server::{ProducedBatch, Reply, Unavailable};
+use ledgerline_protocol::topics::{Extent, PartitionId, Produced, ProducerId, TopicBatch, Verdict};
+use ledgerline_protocol::{Epoch, Partition, Results, Ticket};
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::gateway::Gateway;
+
+/// An epoch that a read has run in is done here within a few of these, unless this node lags.
+const DONE_POLL: Duration = Duration::from_millis(2);
+const LAG_PATIENCE: Duration = Duration::from_secs(8);
+
+/// A node's way to the records of its ledger's topics. Cloning is cheap.
+#[derive(Clone)]
+pub struct Records {
+    gateway: Arc<Gateway>,
+    rounds: Arc<Rounds>,
+}
+
+/// The rounds of [`Records::catch_up`], numbered from 1.
+#[derive(Default)]
+struct Rounds {
+    begun: AtomicU64,
+    /// The last that has succeeded. It is locked while one runs.
+    succeeded: Mutex<u64>,
+}
+
+impl Records {
+    /// The records of the node that has this gateway.
+    pub fn new(gateway: Arc<Gateway>) -> Records {
+        Records { gateway, rounds: Arc::default() }
+    }
+
+    /// How often operators have accepted a loss from the order log.
+    pub fn history(&self) -> u32 {
+        self.gateway.topics.history()
+    }
+
+    /// A recent epoch that is final. No batch that is produced from now on gets an earlier one.
+    pub fn epoch(&self) -> Epoch {
+        self.gateway.logged()
+    }
+
+    /// An id that no node has given out before.
+    pub fn new_producer(&self) -> Reply<ProducerId> {
+        let this = self.clone();
+        Box::pin(async move {
+            let read = this.gateway.read(&[]).await.or(Err(Unavailable))?;
+            Ok(ProducerId::of_read(&read, this.history()))
+        })
+    }
+
+    /// Orders some batches, and returns the final verdict on each.
+    ///
+    /// # Panics
+    /// If one is not for a source partition.
+    pub fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>> {
+        let copy = |batch: ProducedBatch| Produced {
+            ticket: Ticket::FIRST,
+            attempt: 0,
+            partition: batch.partition.partition().expect("only sources are produced to"),
+            stamp: batch.stamp,
+            newest_timestamp_ms: batch.newest_timestamp_ms,
+            expanded_bytes: batch.expanded_bytes.try_into().unwrap_or(u32::MAX),
+            bytes: batch.bytes,
+        };
+        let verdicts = self.gateway.producers.send(batches.into_iter().map(copy).collect());
+        verdicts.into_iter().map(|verdict| verdict.map_err(|_| Unavailable).boxed()).collect()
+    }
+
+    /// The offsets that this node can serve. `None` if it does not hold the partition.
+    pub fn extent(&self, partition: PartitionId) -> Option<Extent> {
+        Some(self.gateway.topics.get(partition)?.borrow().extent())
+    }
+
+    /// Ends once one of these partitions no longer ends here where the list says.
+    pub fn grown(&self, ends: Vec<(PartitionId, u64)>) -> BoxFuture<'static, ()> {
+        let wait = |(partition, end)| {
+            let log = self.gateway.topics.get(partition).map(|log| log.subscribe());
+            async move {
+                if let Some(mut log) = log {
+                    drop(log.wait_for(|log| log.extent().end != end).await);
+                }
+            }
+            .boxed()
+        };
+        select_all(ends.into_iter().map(wait).chain([future::pending().boxed()])).map(drop).boxed()
+    }
+
+    /// Consecutive Kafka batches, from the one that holds `offset`: the first, and more while they
+    /// fit into `most_bytes`. Empty if the offset is outside this node's extent.
+    pub fn read(&self, id: PartitionId, offset: u64, most_bytes: usize) -> Reply<Vec<TopicBatch>> {
+        let serve = move |stored: Vec<TopicBatch>| {
+            let mut bytes = 0;
+            let fits = |batch: &TopicBatch| {
+                let is_first = bytes == 0;
+                bytes += batch.bytes.len();
+                is_first || bytes <= most_bytes
+            };
+            stored.into_iter().map(|batch| served(id, batch)).take_while(fits).collect()
+        };
+        self.stored(id, offset, most_bytes).map_ok(serve).boxed()
+    }
+
+    /// As [`Records::read`], for a reader of an output that is no Kafka client.
+    pub fn results(
+        &self,
+        output: Partition,
+        offset: u64,
+        most_bytes: usize,
+    ) -> Reply<Vec<Results>> {
+        let Some(id) = PartitionId::of_output(output) else {
+            return future::err(Unavailable).boxed();
+        };
+        let unwrap = move |all: Vec<_>| all.into_iter().map(|it| results_in(output, it)).collect();
+        self.stored(id, offset, most_bytes).map_ok(unwrap).boxed()
+    }
+
+    /// The first batch in this node's extent with a record of this timestamp or a later one.
+    pub fn first_since(&self, id: PartitionId, timestamp_ms: i64) -> Reply<Option<TopicBatch>> {
+        let Some(log) = self.gateway.topics.get(id) else {
+            return future::err(Unavailable).boxed();
+        };
+        let found = log.borrow().first_since(timestamp_ms);
+        found.map_ok(move |found| found.map(|batch| served(id, batch))).map_err(unreadable).boxed()
+    }
+
+    /// The end of a partition that this node holds, beyond every offset that any node had shown or
+    /// acknowledged before this call.
+    pub fn end(&self, partition: PartitionId) -> Reply<u64> {
+        let (this, asked_after) = (self.clone(), self.rounds.begun.load(SeqCst));
+        Box::pin(async move {
+            // Others wait for this round, so it must go on while nobody polls this reply.
+            let round = AbortOnDropHandle::new(tokio::spawn(this.clone().catch_up(asked_after)));
+            round.await.or(Err(Unavailable))??;
+            Ok(this.extent(partition).ok_or(Unavailable)?.end)
+        })
+    }
+
+    /// The first offset of a partition that was written in a later history, or else its end.
+    pub fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
+        let this = self.clone();
+        Box::pin(async move {
+            let mut high = this.end(partition).await?;
+            let mut low = this.extent(partition).ok_or(Unavailable)?.start;
+            while low < high && history < this.history() {
+                let found = this.stored(partition, low.midpoint(high), 0).await?.pop();
+                match found.ok_or(Unavailable)? {
+                    batch if batch.history > history => high = batch.first,
+                    batch => low = batch.end(),
+                }
+            }
+            Ok(high)
+        })
+    }
+
+    fn stored(&self, id: PartitionId, offset: u64, most_bytes: usize) -> Reply<Vec<TopicBatch>> {
+        match self.gateway.topics.get(id) {
+            Some(log) => log.borrow().read(offset, most_bytes).map_err(unreadable).boxed(),
+            None => future::ok(Vec::new()).boxed(),
+        }
+    }
+
+    /// Returns once this node has done every epoch that was final anywhere when a round after
+    /// `asked_after` began. Callers that come during one round share the next.
+    async fn catch_up(self, asked_after: u64) -> Result<(), Unavailable> {
+        let mut succeeded = self.rounds.succeeded.lock().await;
+        if *succeeded <= asked_after {
+            let round = self.rounds.begun.fetch_add(1, SeqCst) + 1;
+            let epoch = self.gateway.read(&[]).await.or(Err(Unavailable))?.epoch;
+            let done = async {
+                while self.gateway.topics.shown_through() < epoch {
+                    sleep(DONE_POLL).await;
+                }
+            };
+            timeout(LAG_PATIENCE, done).await.or(Err(Unavailable))?;
+            *succeeded = round;
+        }
+        Ok(())
+    }
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Unavailable {
+    tracing::warn!("cannot read old records of a topic: {error}");
+    Unavailable
+}
+
+fn results_in(partition: Partition, batch: TopicBatch) -> Results {
+    let TopicBatch { first, count, epoch, bytes, .. } = batch;
+    Results { partition, epoch, first, count, records: bytes.into() }
+}
+
+/// A stored batch in Kafka's format. Results are put into it only here, so that the replicas that no
+/// consumer reads pay nothing for it.
+fn served(id: PartitionId, batch: TopicBatch) -> TopicBatch {
+    let Some(output) = id.partition().filter(|_| !id.is_source()) else { return batch };
+    let mut writer = BatchWriter::with_capacity(batch.bytes.len() + 12 * batch.count as usize);
+    for (key, value) in results_in(output, batch.clone()).iter() {
+        writer.push(key, Some(value), &[]);
+    }
+    TopicBatch {
+        bytes: writer.finish_at(batch.newest_timestamp_ms, None, Compression::None),
+        ..batch
+    }
+}

@@ -1,0 +1,100 @@
+//! Keeping a node's logs in step with the checkpoints, and the checkpoint store within its retention.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use ledgerline_checkpoints::topics::TopicRetention;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
+use ledgerline_protocol::topics::Sequences;
+use ledgerline_protocol::{Epoch, Partition, ShardId};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::Logs;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Applying the retention lists every segment, so it rests for this many times as long as it took.
+const REST_PER_LISTING: u32 = 200;
+const LONGEST_REST: Duration = Duration::from_secs(3600);
+
+/// Opens `shard`'s logs at a checkpoint, and returns its partitions' producers. `None` if that
+/// checkpoint is no longer kept.
+pub(crate) async fn restore(
+    logs: &Logs,
+    store: &CheckpointStore,
+    (checkpoint, shard): (Epoch, ShardId),
+    history: u32,
+    cache_bytes: usize,
+) -> Result<Option<BTreeMap<Partition, Sequences>>> {
+    let read = || async {
+        let manifest = store.manifest(checkpoint).await?;
+        let catalogs = store.catalogs_at(&manifest, shard).await?;
+        Ok((store.sequences_at(&manifest, shard).await?, catalogs, manifest))
+    };
+    let read = patiently(read).await;
+    if read.is_err() && !patiently(|| store.checkpoints()).await?.contains(&checkpoint) {
+        return Ok(None);
+    }
+    let (sequences, catalogs, manifest) = read.context("cannot restore the native topics")?;
+    logs.open((&manifest, shard), catalogs, store.topics_shelf(cache_bytes), history);
+    Ok(Some(sequences))
+}
+
+/// The background work for one replica's topics.
+pub(crate) struct Upkeep {
+    pub logs: Arc<Logs>,
+    pub store: CheckpointStore,
+    pub configuration: u32,
+    pub shard: ShardId,
+    pub retention: TopicRetention,
+    /// How much of what checkpoints hold stays in memory too.
+    pub room_bytes: usize,
+}
+
+impl Upkeep {
+    /// Works whenever `complete` changes, until the tasks are dropped.
+    pub fn start(self, complete: watch::Receiver<Epoch>) -> JoinSet<()> {
+        let (mut tasks, (adopted, adoptions)) = (JoinSet::new(), watch::channel(()));
+        tasks.spawn(retain(self.store.clone(), self.retention, adoptions));
+        tasks.spawn(self.follow(complete, adopted));
+        tasks
+    }
+
+    async fn follow(self, mut complete: watch::Receiver<Epoch>, adopted: watch::Sender<()>) {
+        while complete.changed().await.is_ok() {
+            while self.logs.are_in_use() {
+                let checkpoint = *complete.borrow_and_update();
+                let Err(error) = self.adopt(checkpoint).await else {
+                    adopted.send_replace(());
+                    break;
+                };
+                tracing::warn!("the records of topics stay in memory for now: {error}");
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    async fn adopt(&self, checkpoint: Epoch) -> Result<(), CheckpointStoreError> {
+        let manifest = self.store.manifest(checkpoint).await?;
+        if manifest.configuration == self.configuration {
+            let catalogs = self.store.catalogs_at(&manifest, self.shard).await?;
+            let (logs, room_bytes) = (self.logs.clone(), self.room_bytes);
+            let adopt = spawn_blocking(move || logs.adopt(checkpoint, catalogs, room_bytes));
+            adopt.await.expect("a later checkpoint's catalogs continue the earlier ones");
+        }
+        Ok(())
+    }
+}
+
+async fn retain(store: CheckpointStore, retention: TopicRetention, mut turns: watch::Receiver<()>) {
+    while turns.changed().await.is_ok() {
+        let (began, now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        match store.retain_topics(retention, now.as_millis() as u64).await {
+            Ok(()) => sleep(LONGEST_REST.min(began.elapsed() * REST_PER_LISTING)).await,
+            Err(error) => tracing::warn!("old records of topics are kept for longer: {error}"),
+        }
+    }
+}

@@ -53,7 +53,8 @@ struct Judged {
 impl ProducedIntake {
     /// Queues a copy if there is room. Its gateway inquires after one that is dropped.
     pub fn push(&mut self, copy: Produced, context: &Context) {
-        if self.has_room(context) && !self.verdicts.contains_key(&(copy.ticket, copy.attempt)) {
+        let is_judged = self.verdicts.contains_key(&(copy.ticket, copy.attempt));
+        if !is_judged && !self.answer_repeat(&copy) && self.has_room(context) {
             self.queues.push(Queued { copy, arrived_at: context.now }, context.now);
         }
     }
@@ -172,6 +173,20 @@ impl ProducedIntake {
         self.sequences.values_mut().for_each(|(_, table)| table.settle(epoch));
     }
 
+    /// Answers a copy of a batch that is taken already, and says whether it is one. If those waited
+    /// for the log, clients that time out and retry could fill a slow lane with nothing else.
+    fn answer_repeat(&mut self, copy: &Produced) -> bool {
+        let verdict =
+            self.sequences.get(&copy.partition).and_then(|it| it.1.repeat_of(&copy.stamp));
+        let reply = ProduceReply { number: copy.ticket.number, attempt: copy.attempt, verdict };
+        match self.unsure.back_mut().filter(|_| !planted!("a-repeat-is-acknowledged-at-once")) {
+            _ if verdict.is_none() => return false,
+            Some(newest) => newest.replies.push((copy.ticket.node, reply)),
+            None => self.replies.entry(copy.ticket.node).or_default().push(reply),
+        }
+        true
+    }
+
     fn send(&mut self, replies: Vec<(NodeId, ProduceReply)>) {
         replies.into_iter().for_each(|(node, it)| self.replies.entry(node).or_default().push(it));
     }
@@ -202,6 +217,9 @@ impl Intake for ProducedIntake {
             && (taken.is_empty() || room.events > 0 && room.bytes > 0)
             && let Some(queued) = self.queues.pop()
         {
+            if self.answer_repeat(&queued.copy) {
+                continue;
+            }
             let bytes = queued.copy.sent_bytes().max(queued.copy.expanded_bytes as usize);
             room.events = room.events.saturating_sub(queued.copy.stamp.count as usize);
             room.bytes = room.bytes.saturating_sub(bytes);
@@ -220,6 +238,9 @@ impl Intake for ProducedIntake {
     fn handle_ordered(&mut self, ordered: Ordered, _: &mut Head, context: &mut Context) {
         self.under_way.pop_front_if(|_| ordered.is_ours);
         self.queues.handle_ordered(ordered.batch.produced(), ordered.had_room, context.now);
+        let mut queues = std::mem::take(&mut self.queues);
+        queues.drop_first(|copy| self.answer_repeat(copy));
+        self.queues = queues;
     }
 
     fn give_up_under_way(&mut self, now: Duration) {

@@ -76,6 +76,17 @@ impl Queues {
         }
     }
 
+    /// Drops copies from the front of each queue for as long as they are `needless`.
+    pub fn drop_first(&mut self, mut needless: impl FnMut(&Produced) -> bool) {
+        self.gateways.retain(|_, queue| {
+            while let Some(first) = queue.copies.first_entry().filter(|it| needless(&it.get().copy))
+            {
+                first.remove().leave(&mut self.size);
+            }
+            !queue.copies.is_empty()
+        });
+    }
+
     pub fn drop_arrivals_before(&mut self, limit: Duration) {
         for queue in self.gateways.values_mut() {
             let stale = queue.copies.extract_if(.., |_, it| it.arrived_at < limit);

@@ -141,6 +141,12 @@ impl Sequences {
         verdict
     }
 
+    /// The verdict on a batch, if that is already taken. It changes nothing.
+    pub fn repeat_of(&self, stamp: &Stamp) -> Option<Verdict> {
+        let verdict = self.producers.get(&stamp.producer)?.judge(stamp);
+        verdict.filter(|verdict| matches!(verdict, Verdict::Repeat(_)))
+    }
+
     /// Forgets the producers that have long been idle. [`Sequences::admit`] does so too.
     pub fn expire(&mut self, now: Moment, limits: &SequenceLimits) {
         while self.forget_one(now, limits.idle) {}

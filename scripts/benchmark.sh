@@ -12,6 +12,7 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --shards N          [4]
   --replicas N        [2]
   --brokers N         with 0, there is no Kafka, and events are posted               [3]
+  --native            no brokers: Kafka clients use the ledger's own topics; also with --embedded
   --posted            posts events to the nodes over HTTP, with keys and hedging
   --unsynced-sources  brokers do not fsync the sources
   --embedded          one `serve` process and its HTTP batch API, instead of a cluster
@@ -46,7 +47,7 @@ fail() {
 }
 
 wallets=40000000 entries=0 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
-embedded='' posted='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
+embedded='' native='' posted='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
 up_arguments=() bench_arguments=()
 
 parse_options() {
@@ -55,6 +56,7 @@ parse_options() {
     case $1 in
       --embedded) embedded=yes ;;
       --posted) posted=yes ;;
+      --native) native=yes ;;
       --unsynced-sources) up_arguments+=(--unsynced-sources) ;;
       --search) bench_arguments+=(--search) ;;
       --no-build) build=no ;;
@@ -78,7 +80,12 @@ parse_options() {
   done
   [[ $seconds$warmup$fault_seconds =~ ^[0-9]+$ ]] || fail "times are whole seconds"
   [[ $fault =~ ^((kill|pause|wipe)-(node|broker|log)|kill-nodes)?$ ]] || fail "--fault $fault is unknown; see --help"
-  if [[ -n $embedded || $brokers == 0 ]]; then posted=yes; fi
+  if [[ -n $native ]]; then
+    brokers=0
+  elif [[ -n $embedded || $brokers == 0 ]]; then
+    posted=yes
+    [[ -n $embedded ]] || up_arguments+=(--no-topics)
+  fi
   [[ -n $embedded || -z $cpus ]] || fail "--cpus goes with --embedded"
   [[ -z $embedded || $fault =~ ^((kill|pause)-node)?$ ]] ||
     fail "an embedded ledger's faults are kill-node and pause-node"
@@ -216,6 +223,7 @@ finish() {
     list_logs | tar -cC "$work" -T - | tar -xC "$out"
   fi
   if [[ -n $embedded ]]; then shape="embedded${cpus:+ cpus=$cpus}"; fi
+  shape+=${native:+ native}
   if ((entries > 0)); then shape+=" entries=$entries"; fi
   echo "ledger $shape wallets=$wallets cores=$(nproc) start_s=${start_seconds:--}" \
     "disk_mib=${disk_mib:--}${fault:+ fault=$fault}$(cat "$work/recovery" 2>/dev/null)"
@@ -240,7 +248,9 @@ trap 'exit 130' INT TERM HUP
 # A copy, so that a build in the meantime does not change what a restarted node runs.
 ledgerline=$work/ledgerline
 cp "$built" "$ledgerline"
-until port=$((10000 + RANDOM % 9000)) && ! (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
+is_free() { ! (: <>"/dev/tcp/127.0.0.1/$1") 2>/dev/null; }
+until port=$((10000 + RANDOM % 9000)) && is_free "$port" && is_free $((port + 1)); do :; done
+if [[ -n $embedded && -n $native ]]; then up_arguments+=(--kafka-listen "127.0.0.1:$((port + 1))"); fi
 
 "$ledgerline" generate --wallets "$wallets" --entries "$entries" --out "$work/tables"
 SECONDS=0

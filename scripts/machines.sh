@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs one machine's share of a trial on separate machines. Run the same command on all of them at
-# once, changing only --host. They need Java 17, curl, the binary and the jars, and 1,000
+# once, changing only --host. They need Java 17, curl, the binary and the jars, and 1,400
 # open ports. Nothing is secured, so use a private network.
 set -euo pipefail
 
@@ -11,7 +11,9 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --host NAME         this machine
   --log-servers HOST,...
                       the order log; give three or more
-  --brokers HOST,...  Kafka's brokers; give a multiple of three, or none for posted events only
+  --brokers HOST,...  Kafka's brokers; give a multiple of three. Without any, the nodes serve the
+                      topics at the brokers' port, --ports + 92, and `bench` uses those unless --posted
+  --no-topics         without --brokers, the ledger takes only posted events
   --controllers HOST,...
                       Kafka's controllers. Keep them off the brokers' machines, or losing one
                       machine can cost an election first  [the first three of --brokers]
@@ -71,7 +73,7 @@ TEXT
 }
 
 replicas=2 lanes=8 wallets=40000000 entries=0 versions=1 brokers=() log_servers=() spares=() ports=9000
-logs='' tuning='' kafka='' broker_settings=()
+logs='' topics=yes tuning='' kafka='' broker_settings=()
 declare -A zones=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
@@ -80,6 +82,7 @@ while [[ ${1:-} == --* ]]; do
     --host | --replicas | --lanes | --wallets | --entries | --versions | --ports) ;&
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
     --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
+    --no-topics) topics='' && shift && continue ;;
     --untuned-kafka) broker_settings+=(--untuned) && shift && continue ;;
     --zone) IFS=, read -ra members <<<"${2#*=}" && for member in "${members[@]}"; do zones[$member]=${2%%=*}; done ;;
     --tune) tuning+=$2$'\n' ;;

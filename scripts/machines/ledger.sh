@@ -23,8 +23,16 @@ print_config() {
     printf '[[nodes]]\nname = "node-%s"\nshard = %s\ndir = "node-%s"\n' $index $((index % shards)) $index
     printf 'mesh = "%s:%s"\n' "${nodes[index]}" $((ports + 200 + index))
     printf 'http = "%s:%s"\n' "${nodes[index]}" $((ports + 600 + index))
+    if [[ -n $topics ]] && ((${#brokers[@]} == 0)); then print_kafka_address $index; fi
     print_zone "${nodes[index]}"
   done
+}
+
+# Only a host's first node can have the brokers' port.
+print_kafka_address() {
+  local port=$broker_port
+  [[ " ${nodes[*]:0:$1} " != *" ${nodes[$1]} "* ]] || port=$((ports + 1000 + $1))
+  printf 'kafka = "%s:%s"\n' "${nodes[$1]}" "$port"
 }
 
 print_zone() { [[ -z ${zones[$1]:-} ]] || printf 'zone = "%s"\n' "${zones[$1]}"; }

@@ -13,7 +13,7 @@ bench() {
   start=$(insist "$run-start")
   local together=(--part "$part/${#loaders[@]}" --start-at "$start")
   ((${#loaders[@]} > 1)) || together=()
-  if [[ " $* " == *' --posted '* ]] || ! grep -q '^\[kafka' "$config"; then
+  if [[ " $* " == *' --posted '* ]] || ! grep -qE '^\[?kafka' "$config"; then
     set -- --record "$dir/recording" "$@"
   fi
   "$binary" bench --config "$config" --wallets "$wallets" --entries "$entries" \

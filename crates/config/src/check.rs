@@ -1,10 +1,11 @@
 //! Finding values that parse and still make no sense.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use ledgerline_api::erased::SLOTS;
 
-use super::{Config, LogServerConfig, Mechanism, Tuning};
+use super::{Config, LogServerConfig, Mechanism, TopicsConfig, Tuning};
 use crate::security::OR_ALLOW;
 
 /// What is wrong with one field.
@@ -23,7 +24,16 @@ impl Config {
         self.tuning.check()?;
         self.check_order_log()?;
         self.find_zone_mistake()?;
+        let TopicsConfig { retention_seconds, retention_mib } = self.topics;
+        for (field, value) in
+            [("retention_seconds", retention_seconds), ("retention_mib", retention_mib)]
+        {
+            require(value != Some(0), field, 0, || "give at least 1, or leave it out".into())?;
+        }
         let Some(kafka) = &self.kafka else { return Ok(()) };
+        require(self.nodes.iter().all(|node| node.kafka.is_none()), "kafka", 0, || {
+            "a ledger with a [kafka] section has its topics there, so its nodes serve none".into()
+        })?;
         let reachable = !kafka.brokers.is_empty() && kafka.brokers.iter().all(|at| is_address(at));
         require(reachable, "brokers", 0, || "list at least one broker, as host:port".into())?;
         let is_plain = kafka.sasl.as_ref().is_some_and(|sasl| sasl.mechanism == Mechanism::Plain);
@@ -75,6 +85,12 @@ impl Config {
             let is_like_others = node.kafka.as_deref().map_or(!self.serves_topics(), is_address);
             require(is_like_others, "kafka", index, || {
                 format!("give `{name}` one, as host:port; either every node serves topics or none")
+            })?;
+            let address = node.kafka.as_ref().and_then(|it| it.parse::<SocketAddr>().ok());
+            let is_nowhere =
+                self.is_cluster() && address.is_some_and(|it| it.ip().is_unspecified());
+            require(!is_nowhere, "kafka", index, || {
+                "give the address that clients use; `node --kafka-listen` binds another".into()
             })?;
             let replicas = replicas_of(node.shard);
             let even = replicas == replicas_of(node.shard.saturating_sub(1));

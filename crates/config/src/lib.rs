@@ -6,6 +6,7 @@ mod file;
 pub mod identity;
 mod order_log;
 pub mod security;
+mod topics;
 mod tuning;
 mod zones;
 
@@ -20,6 +21,7 @@ use ledgerline_protocol::{Layout, NodeId, ShardId};
 use ledgerline_security::{SecretSource, TlsFiles};
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
 use serde::{Deserialize, Serialize};
+pub use topics::{TopicsAccess, TopicsConfig};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
 pub use zones::zones_of;
 
@@ -37,6 +39,9 @@ pub struct Config {
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
     pub order_log: OrderLogConfig,
+    /// The topics that the nodes serve themselves, if they have `kafka` addresses.
+    #[serde(default, skip_serializing_if = "TopicsConfig::is_default")]
+    pub topics: TopicsConfig,
     /// TLS and tokens for the nodes' ports.
     #[serde(default, skip_serializing_if = "SecurityConfig::is_default")]
     pub security: SecurityConfig,
@@ -190,11 +195,6 @@ pub struct NodeConfig {
 }
 
 impl Config {
-    /// Whether the nodes themselves serve the ledger's topics to Kafka clients.
-    pub fn serves_topics(&self) -> bool {
-        self.kafka.is_none() && self.nodes.iter().any(|node| node.kafka.is_some())
-    }
-
     /// The ledger's shape.
     pub fn layout(&self, application: &Application) -> Layout {
         let shards = self.shards();

@@ -1,13 +1,15 @@
-//! The `[security]` section: who may reach a node's two ports, and what commands show there.
+//! The `[security]` section: who may reach a node's ports, and what commands show there.
 //!
 //! A port beyond loopback must be secured, unless the configuration says in so many words that it
 //! need not be. Files are read by whoever needs them, so a machine holds only its own secrets.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_security::{Renewed, Secret, SecretSource, TestFiles, TlsFiles};
+use ledgerline_security::{Acceptor, Renewed, Secret, SecretSource, TestFiles, TlsFiles};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +28,9 @@ pub struct SecurityConfig {
     /// Mutual TLS between nodes. It needs all three fields, and whoever has a certificate from its
     /// `ca` is trusted as a node.
     pub mesh: Option<TlsFiles>,
-    /// TLS for the HTTP API. Commands check the nodes against its `ca`.
+    /// TLS for the HTTP API and for the nodes' Kafka ports. Commands check the nodes against its `ca`.
     pub http: Option<TlsFiles>,
-    /// Bearer tokens for the HTTP API. With this section, only the health probes are open.
+    /// Bearer tokens for the HTTP API, which are also Kafka clients' passwords. With this section, only the health probes are open.
     pub tokens: Option<Tokens>,
 }
 
@@ -44,6 +46,52 @@ pub struct Tokens {
     pub write: Option<SecretSource>,
     /// May do everything, such as taking a checkpoint.
     pub admin: Option<SecretSource>,
+    /// Tokens that may use only some streams: their topics, their routes under `/v1/streams`, and
+    /// consumer groups named `STREAM.ANYTHING`. They can read no table.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limited: Vec<LimitedTokens>,
+}
+
+/// Tokens for some streams, one to a line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LimitedTokens {
+    /// The streams' names.
+    pub streams: Vec<String>,
+    /// May consume those streams' events and results, and look up their outcomes.
+    pub read: Option<SecretSource>,
+    /// May also send events to them.
+    pub write: Option<SecretSource>,
+}
+
+/// What a token allows, and where.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// At a Kafka port, `Read` may consume, `Write` may produce too, and `Metrics` cannot log in.
+    pub role: Role,
+    /// If given, only these streams, and only the consumer groups whose names begin with one of
+    /// these and a dot. Otherwise such a token could move the offsets of other streams' consumers.
+    pub streams: Option<BTreeSet<String>>,
+}
+
+impl Grant {
+    /// Whether it holds for this stream.
+    pub fn covers(&self, stream: &str) -> bool {
+        self.streams.as_ref().is_none_or(|streams| streams.contains(stream))
+    }
+}
+
+/// Every token with its grant. The tokens follow their files.
+#[derive(Clone)]
+pub struct Keyring(Arc<[(Renewed<Vec<Secret>>, Grant)]>);
+
+impl Keyring {
+    /// A token that is listed several times gets its highest role, on all streams if it has that.
+    pub fn grant_of(&self, token: &[u8]) -> Option<&Grant> {
+        let holds = |all: &Renewed<Vec<Secret>>| all.current().iter().any(|it| it.matches(token));
+        let grants = self.0.iter().filter(|(all, _)| holds(all)).map(|(_, grant)| grant);
+        grants.max_by_key(|grant| (grant.role, grant.streams.is_none()))
+    }
 }
 
 /// What a token allows. Each role includes those before it.
@@ -79,7 +127,7 @@ impl SecurityConfig {
             allow_insecure_network: false,
             mesh: Some(files.node()),
             http: Some(files.node()),
-            tokens: Some(Tokens { metrics, read, write, admin }),
+            tokens: Some(Tokens { metrics, read, write, admin, limited: Vec::new() }),
         }
     }
 
@@ -107,13 +155,24 @@ impl SecurityConfig {
 
     /// Fails if the HTTP API would listen there without the protections that it needs.
     pub fn check_http(&self, address: SocketAddr) -> Result<()> {
+        self.check_client_port("the HTTP API", address)
+    }
+
+    /// The same for any port that clients use, which `port` names.
+    pub fn check_client_port(&self, port: &str, address: SocketAddr) -> Result<()> {
         let secured = self.http.is_some() && self.tokens.is_some();
         ensure!(
             secured || self.allow_insecure_network || address.ip().is_loopback(),
-            "the HTTP API would listen at {address}, beyond loopback, without both TLS and tokens; \
+            "{port} would listen at {address}, beyond loopback, without both TLS and tokens; \
              add [security.http] and [security.tokens] to the configuration, {OR_ALLOW}"
         );
         Ok(())
+    }
+
+    /// The TLS of the ports that clients use, whose certificate follows its files.
+    pub fn client_acceptor(&self) -> Result<Acceptor> {
+        let acceptor = self.http.as_ref().map(TlsFiles::acceptor).transpose();
+        Ok(acceptor.context("in [security.http]")?.unwrap_or_default())
     }
 
     /// Fails if the mesh would listen there without the protections that it needs.
@@ -132,9 +191,10 @@ impl SecurityConfig {
 
     pub(crate) fn start_at(&mut self, folder: &Path) {
         self.mesh.iter_mut().chain(&mut self.http).for_each(|files| files.start_at(folder));
-        if let Some(Tokens { metrics, read, write, admin }) = &mut self.tokens {
+        if let Some(Tokens { metrics, read, write, admin, limited }) = &mut self.tokens {
             [metrics, read, write, admin]
                 .into_iter()
+                .chain(limited.iter_mut().flat_map(|it| [&mut it.read, &mut it.write]))
                 .flatten()
                 .for_each(|source| source.start_at(folder));
         }
@@ -142,16 +202,24 @@ impl SecurityConfig {
 }
 
 impl Tokens {
-    /// Each role's tokens, which follow their files.
-    pub fn renewed(&self) -> Result<Vec<(Renewed<Vec<Secret>>, Role)>> {
-        let of_role = |(role, source)| Ok((renewed_tokens(role, source)?, role));
-        let all: Vec<_> = self.sources().map(of_role).collect::<Result<_>>()?;
+    /// Reads them all.
+    pub fn renewed(&self) -> Result<Keyring> {
+        let unlimited =
+            self.sources().map(|(role, source)| (Grant { role, streams: None }, source));
+        let limited = self.limited.iter().flat_map(|LimitedTokens { streams, read, write }| {
+            [(Role::Read, read), (Role::Write, write)].into_iter().filter_map(|(role, source)| {
+                let streams = Some(streams.iter().cloned().collect());
+                Some((Grant { role, streams }, source.as_ref()?))
+            })
+        });
+        let read = |(grant, source): (Grant, _)| Ok((renewed_tokens(grant.role, source)?, grant));
+        let all: Arc<[_]> = unlimited.chain(limited).map(read).collect::<Result<_>>()?;
         ensure!(!all.is_empty(), "[security.tokens] is empty; give `read`, `write` or `admin`");
-        Ok(all)
+        Ok(Keyring(all))
     }
 
     /// The weakest token at hand that allows `needed`.
-    fn least(&self, needed: Role) -> Result<Secret> {
+    pub(crate) fn least(&self, needed: Role) -> Result<Secret> {
         let mut first_failure = None;
         for (role, source) in self.sources().filter(|(role, _)| *role >= needed) {
             match renewed_tokens(role, source) {

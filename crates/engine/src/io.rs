@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use ledgerline_api::erased::{StreamId, TableId};
 use ledgerline_protocol::mark::Published;
+use ledgerline_protocol::topics::GroupCall;
 use ledgerline_protocol::{
     Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Pedigree, Position,
     Post, PostReply, Proposal, Read, Reply, Results, Seal,
@@ -52,6 +53,8 @@ pub enum Input {
     Withdraw(u64),
     /// A posted request has expired. The reply may never come; then give another seal.
     Seal(Seal),
+    /// A request about consumer groups. The reply may never come; then ask again.
+    Group(GroupCall),
     /// An operator has decided something. The reply may never come; then propose it again.
     Propose(Proposal),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.

@@ -1,14 +1,12 @@
 //! Who a client is, and what it may do. It logs in with SASL/PLAIN, and its password is one of the
 //! HTTP API's tokens. The user's name is ignored.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{SaslAuthenticateResponse, SaslHandshakeResponse};
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{Grant, Role};
 use ledgerline_protocol::topics::PartitionId;
-use ledgerline_security::Secret;
 use uuid::Uuid;
 
 use crate::wire::text;
@@ -18,34 +16,38 @@ const MECHANISM: &str = "PLAIN";
 /// Also the limit on the other names that a group keeps.
 pub(crate) const MOST_NAME_BYTES: usize = 255;
 
-/// What a token allows.
-#[derive(Clone, Debug)]
-pub struct Grant {
-    /// `Read` may consume, also in groups. `Write` may produce too. `Metrics` cannot log in.
-    pub role: Role,
-    /// If given, only these streams' topics, and only the groups whose names begin with one of
-    /// these and a dot. Otherwise such a token could move the offsets of other streams' consumers.
-    pub streams: Option<BTreeSet<String>>,
+/// Says what a token allows now, if it is one.
+pub type Gatekeeper = Arc<dyn Fn(&[u8]) -> Option<Grant> + Send + Sync>;
+
+/// What a client that has logged in may do.
+pub(crate) struct Rights {
+    grant: Grant,
+    token: Vec<u8>,
 }
 
-impl Grant {
-    pub(crate) fn covers(&self, topic: &Topic) -> bool {
-        self.streams.as_ref().is_none_or(|streams| streams.contains(&topic.stream))
+impl Rights {
+    pub fn may_produce(&self) -> bool {
+        self.grant.role >= Role::Write
+    }
+
+    /// Whether its token has been taken away since, or allows something else now.
+    pub fn are_revoked(&self, tokens: Option<&Gatekeeper>) -> bool {
+        tokens.is_some_and(|grant_of| grant_of(&self.token).as_ref() != Some(&self.grant))
+    }
+
+    pub fn covers(&self, topic: &Topic) -> bool {
+        self.grant.covers(&topic.stream)
     }
 
     /// A limited token gets the same error whether or not a topic exists.
-    pub(crate) fn topic<'c>(
-        &self,
-        cluster: &'c Cluster,
-        name: &str,
-    ) -> Result<&'c Topic, ResponseError> {
-        cluster.topic(name).filter(|topic| self.covers(topic)).ok_or(match self.streams {
+    pub fn topic<'c>(&self, cluster: &'c Cluster, name: &str) -> Result<&'c Topic, ResponseError> {
+        cluster.topic(name).filter(|topic| self.covers(topic)).ok_or(match self.grant.streams {
             Some(_) => ResponseError::TopicAuthorizationFailed,
             None => ResponseError::UnknownTopicOrPartition,
         })
     }
 
-    pub(crate) fn topic_by_id<'c>(
+    pub fn topic_by_id<'c>(
         &self,
         cluster: &'c Cluster,
         id: Uuid,
@@ -54,7 +56,7 @@ impl Grant {
         cluster.topics.iter().find(is_it).ok_or(ResponseError::UnknownTopicId)
     }
 
-    pub(crate) fn partition<'c>(
+    pub fn partition<'c>(
         &self,
         cluster: &'c Cluster,
         name: &str,
@@ -64,12 +66,12 @@ impl Grant {
         Ok((topic, topic.partition(index).ok_or(ResponseError::UnknownTopicOrPartition)?))
     }
 
-    pub(crate) fn check_group(&self, group: &str) -> Result<(), ResponseError> {
+    pub fn check_group(&self, group: &str) -> Result<(), ResponseError> {
         let is_under =
             |stream: &String| group.strip_prefix(stream).is_some_and(|it| it.starts_with('.'));
         if !(1..=MOST_NAME_BYTES).contains(&group.len()) {
             Err(ResponseError::InvalidGroupId)
-        } else if self.streams.as_ref().is_some_and(|streams| !streams.iter().any(is_under)) {
+        } else if self.grant.streams.as_ref().is_some_and(|streams| !streams.iter().any(is_under)) {
             Err(ResponseError::GroupAuthorizationFailed)
         } else {
             Ok(())
@@ -84,16 +86,17 @@ pub(crate) enum Login {
     Greeted {
         is_bare: bool,
     },
-    Granted(Arc<Grant>),
+    Granted(Arc<Rights>),
     Refused,
 }
 
 impl Login {
     /// Without tokens, anybody may do everything.
-    pub fn new(tokens: &[(Secret, Grant)]) -> Login {
+    pub fn new(tokens: Option<&Gatekeeper>) -> Login {
+        let grant = Grant { role: Role::Admin, streams: None };
         match tokens {
-            [] => Login::Granted(Arc::new(Grant { role: Role::Admin, streams: None })),
-            _ => Login::Stranger,
+            None => Login::Granted(Arc::new(Rights { grant, token: Vec::new() })),
+            Some(_) => Login::Stranger,
         }
     }
 
@@ -115,21 +118,20 @@ impl Login {
     pub fn authenticate(
         &mut self,
         message: &[u8],
-        tokens: &[(Secret, Grant)],
+        tokens: Option<&Gatekeeper>,
     ) -> SaslAuthenticateResponse {
         let response = SaslAuthenticateResponse::default();
         if !matches!(std::mem::replace(self, Login::Refused), Login::Greeted { .. }) {
             return response.with_error_code(ResponseError::IllegalSaslState.code());
         }
         let password = message.splitn(3, |&byte| byte == 0).nth(2).unwrap_or_default();
-        let grants =
-            tokens.iter().filter(|(token, it)| token.matches(password) && it.role >= Role::Read);
-        let Some(grant) = grants.map(|(_, grant)| grant).max_by_key(|grant| grant.role) else {
+        let grant = tokens.and_then(|grant_of| grant_of(password));
+        let Some(grant) = grant.filter(|grant| grant.role >= Role::Read) else {
             return response
                 .with_error_code(ResponseError::SaslAuthenticationFailed.code())
                 .with_error_message(Some(text("the password must be one of the ledger's tokens")));
         };
-        *self = Login::Granted(Arc::new(grant.clone()));
+        *self = Login::Granted(Arc::new(Rights { grant, token: password.into() }));
         response
     }
 }

@@ -4,21 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_kafka::ProducedLimits;
-use ledgerline_security::Secret;
+use tokio::sync::watch;
 
 use crate::groups::Groups;
 use crate::memory::Memory;
-use crate::{Clock, Grant, Ledger};
+use crate::{Clock, Gatekeeper, Ledger};
 
 /// One node's settings.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Settings {
-    /// The node's [number](crate::Node::number).
-    pub node: u16,
     /// Random, and new at each start. Connections and group members get their names from it.
     pub seed: u64,
-    /// Who may log in. If there are none, nobody has to.
-    pub tokens: Vec<(Secret, Grant)>,
+    /// Who may log in. Without it, nobody has to.
+    pub tokens: Option<Gatekeeper>,
     /// What the listener may use. A quarter is for batches in flight, and no request is larger than
     /// that, or than 100 MiB.
     pub memory_bytes: usize,
@@ -31,16 +29,9 @@ pub struct Settings {
 
 impl Settings {
     /// No tokens, 512 MiB, and Kafka's limit on a batch.
-    pub fn new(node: u16, seed: u64) -> Settings {
+    pub fn new(seed: u64) -> Settings {
         let batch = ProducedLimits { bytes: 1_048_588, expanded_bytes: 16 << 20, records: 200_000 };
-        Settings {
-            node,
-            seed,
-            tokens: Vec::new(),
-            memory_bytes: 512 << 20,
-            batch,
-            librdkafka_ids: 4,
-        }
+        Settings { seed, tokens: None, memory_bytes: 512 << 20, batch, librdkafka_ids: 4 }
     }
 }
 
@@ -51,7 +42,24 @@ pub struct Broker {
     pub(crate) settings: Settings,
     pub(crate) memory: Memory,
     pub(crate) groups: Groups,
+    pub(crate) is_open: watch::Sender<bool>,
+    pub(crate) connections: AtomicU64,
     next_serial: AtomicU64,
+}
+
+/// How busy a broker is at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Whether it takes clients.
+    pub is_open: bool,
+    /// Connections of clients that have logged in.
+    pub connections: u64,
+    /// The memory of produce requests that have not been answered.
+    pub produce_bytes: u64,
+    /// Once they take this much, producers' sockets are not read.
+    pub most_produce_bytes: u64,
+    /// The consumer groups that it coordinates, and has in memory.
+    pub groups: u64,
 }
 
 impl Broker {
@@ -59,7 +67,34 @@ impl Broker {
     pub fn new(ledger: Arc<dyn Ledger>, clock: Arc<dyn Clock>, settings: Settings) -> Arc<Broker> {
         let memory = Memory::new(settings.memory_bytes);
         let (groups, next_serial) = (Groups::new(memory.groups_bytes), settings.seed.into());
-        Arc::new(Broker { ledger, clock, settings, memory, groups, next_serial })
+        let (is_open, connections) = (watch::Sender::new(true), AtomicU64::new(0));
+        Arc::new(Broker {
+            ledger,
+            clock,
+            settings,
+            memory,
+            groups,
+            is_open,
+            connections,
+            next_serial,
+        })
+    }
+
+    /// A broker that is not open sends its clients to other nodes. It reads no more requests, and
+    /// ends each connection once the batches that it has taken from it are answered.
+    pub fn set_open(&self, is_open: bool) {
+        self.is_open.send_if_modified(|was_open| std::mem::replace(was_open, is_open) != is_open);
+    }
+
+    /// How busy it is.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            is_open: *self.is_open.borrow(),
+            connections: self.connections.load(Relaxed),
+            produce_bytes: self.memory.produce.used_bytes() as u64,
+            most_produce_bytes: self.memory.produce.bytes() as u64,
+            groups: self.groups.count() as u64,
+        }
     }
 
     /// Keeps the consumer groups going. It never ends.
@@ -70,9 +105,5 @@ impl Broker {
     /// A number that no process of the ledger has drawn, unless two seeds fell close together.
     pub(crate) fn serial(&self) -> u64 {
         self.next_serial.fetch_add(1, Relaxed)
-    }
-
-    pub(crate) fn coordinates(&self, cluster: &crate::Cluster, group: &str) -> bool {
-        cluster.coordinator(group).is_some_and(|node| node.number == self.settings.node)
     }
 }

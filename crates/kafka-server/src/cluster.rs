@@ -18,6 +18,8 @@ pub(crate) const ID_STRIDE: u8 = 10;
 pub struct Cluster {
     /// The ledger's identity.
     pub ledger: u64,
+    /// This node's [number](Node::number).
+    pub own: u16,
     /// The nodes that serve topics.
     pub nodes: Vec<Node>,
     /// Every topic.
@@ -96,6 +98,10 @@ impl Cluster {
         let alias = (turn.count() + topic.number as usize) % usize::from(ids);
         let nodes = replicas.iter().filter_map(|&number| self.node(number));
         nodes.map(|node| (node.broker_id(alias as u8), node)).collect()
+    }
+
+    pub(crate) fn is_coordinator(&self, group: &str) -> bool {
+        self.coordinator(group).is_some_and(|node| node.number == self.own)
     }
 
     /// By rendezvous hashing, so that a node's coming or going moves no other node's groups.

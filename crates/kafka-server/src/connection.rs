@@ -17,13 +17,11 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::Encodable;
 
-use crate::access::Login;
+use crate::access::{Login, Rights};
 use crate::memory::Share;
 use crate::produce::{Flows, Producing};
 use crate::wire::{Body, Call, request_memory_bytes};
-use crate::{
-    Broker, Close, Grant, Response, Room, admin, fetch, groups, metadata, offsets, produce,
-};
+use crate::{Broker, Close, Response, Room, admin, fetch, groups, metadata, offsets, produce};
 
 /// librdkafka sends each partition's batch in a request of its own, every 5 ms.
 const MOST_UNANSWERED: usize = 1024;
@@ -38,6 +36,7 @@ const MOST_OTHER_BYTES: usize = 4 << 20;
 pub struct Connection {
     broker: Arc<Broker>,
     from: IpAddr,
+    reached: IpAddr,
     login: Login,
     allowance: Share,
     flows: Flows,
@@ -56,17 +55,20 @@ enum Pending {
 #[derive(Clone)]
 pub(crate) struct Asker {
     pub broker: Arc<Broker>,
-    pub grant: Arc<Grant>,
+    pub grant: Arc<Rights>,
     pub version: i16,
+    /// This machine's address, as the client reached it.
+    pub reached: IpAddr,
     pub is_librdkafka: bool,
 }
 
 impl Connection {
-    /// A connection from this address.
-    pub fn new(broker: Arc<Broker>, from: IpAddr) -> Connection {
+    /// A connection from one address, which has reached this node at another.
+    pub fn new(broker: Arc<Broker>, [from, reached]: [IpAddr; 2]) -> Connection {
         Connection {
             from,
-            login: Login::new(&broker.settings.tokens),
+            reached,
+            login: Login::new(broker.settings.tokens.as_ref()),
             allowance: Share::new(ALLOWANCE_BYTES),
             flows: Flows::new(&broker),
             unanswered: VecDeque::new(),
@@ -77,8 +79,13 @@ impl Connection {
     }
 
     /// What the client may do, once it has logged in.
-    pub fn grant(&self) -> Option<&Arc<Grant>> {
+    pub(crate) fn grant(&self) -> Option<&Arc<Rights>> {
         if let Login::Granted(grant) = &self.login { Some(grant) } else { None }
+    }
+
+    /// Whether the client has logged in, or need not.
+    pub fn is_logged_in(&self) -> bool {
+        self.grant().is_some()
     }
 
     /// Whether to read another request now.
@@ -91,6 +98,11 @@ impl Connection {
         self.unanswered.is_empty()
     }
 
+    /// Whether the client has yet to hear what became of a batch.
+    pub fn owes_verdicts(&self) -> bool {
+        self.unanswered.iter().any(|(pending, _)| matches!(pending, Pending::Produce(_)))
+    }
+
     /// Gives a function that waits for room for a request, from its size and its first two bytes.
     /// The rest of a request is read only then. It holds until the client's login next changes.
     pub fn admission(
@@ -99,7 +111,7 @@ impl Connection {
         let (broker, allowance, grant) =
             (self.broker.clone(), self.allowance.clone(), self.grant().cloned());
         move |size_bytes, key| {
-            let may_produce = grant.as_deref().is_some_and(produce::may_produce);
+            let may_produce = grant.as_deref().is_some_and(Rights::may_produce);
             let is_produce = may_produce && i16::from_be_bytes(key) == ApiKey::Produce as i16;
             let (share, most_bytes) = match (&grant, &broker.memory) {
                 (None, _) => return future::ready(admit_stranger(size_bytes)).boxed(),
@@ -161,7 +173,7 @@ impl Connection {
     }
 
     fn begin(&mut self, frame: Bytes) -> Result<Pending, Close> {
-        let tokens = &self.broker.settings.tokens;
+        let tokens = self.broker.settings.tokens.as_ref();
         if let Login::Greeted { is_bare: true } = self.login {
             self.login.authenticate(&frame, tokens);
             let empty_frame = Response { bytes: BytesMut::zeroed(4), room: Room::default() };
@@ -198,6 +210,7 @@ impl Connection {
             broker: self.broker.clone(),
             grant,
             version: call.version,
+            reached: self.reached,
             is_librdkafka: self.is_librdkafka,
         };
         macro_rules! soon {

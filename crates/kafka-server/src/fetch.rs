@@ -119,7 +119,7 @@ fn resolve(asker: &Asker, request: &FetchRequest) -> Vec<Wanted> {
         let extent = ledger.extent(partition).ok_or(ResponseError::NotLeaderOrFollower)?;
         let offset = u64::try_from(ask.fetch_offset).ok().filter(|&it| it >= extent.start);
         let offset = offset.ok_or(ResponseError::OffsetOutOfRange)?;
-        let nearer = nearer_replica(asker, &cluster, topic, partition, &request.rack_id);
+        let nearer = nearer_replica(&cluster, topic, partition, &request.rack_id);
         Ok(Target { partition, offset, extent, nearer })
     };
     let asks = request.topics.iter().flat_map(|it| it.partitions.iter().map(move |ask| (it, ask)));
@@ -134,13 +134,12 @@ fn resolve(asker: &Asker, request: &FetchRequest) -> Vec<Wanted> {
 }
 
 fn nearer_replica(
-    asker: &Asker,
     cluster: &Cluster,
     topic: &Topic,
     partition: PartitionId,
     rack: &str,
 ) -> Option<BrokerId> {
-    if rack.is_empty() || cluster.node(asker.broker.settings.node)?.zone.as_deref() == Some(rack) {
+    if rack.is_empty() || cluster.node(cluster.own)?.zone.as_deref() == Some(rack) {
         return None;
     }
     let mut replicas = cluster.replicas(topic, partition.index as usize, 1).into_iter();

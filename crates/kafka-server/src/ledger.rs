@@ -1,6 +1,5 @@
 //! All that the protocol asks of a ledger, and of a clock.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{Extent, PartitionId, ProducerId, Stamp, TopicBatch, Verdict};
+use ledgerline_protocol::topics::{
+    Extent, GroupRecord, GroupSummary, GroupVerdict, GroupWrite, PartitionId, ProducerId, Stamp,
+    TopicBatch, Verdict,
+};
 
 use crate::Cluster;
 
@@ -62,11 +64,11 @@ pub trait Ledger: Send + Sync {
     /// A consumer group, with every write that any node had confirmed before this call.
     fn read_group(&self, group: &str) -> Reply<GroupRecord>;
 
-    /// Changes a group in one transaction. False, with no change, if its generation is another.
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<bool>;
+    /// Changes a group in one transaction.
+    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict>;
 
-    /// Every group that has been written, with its membership.
-    fn groups(&self) -> Reply<BTreeMap<String, Membership>>;
+    /// Every group that has been written.
+    fn groups(&self) -> Reply<Vec<GroupSummary>>;
 }
 
 /// A batch that has been checked, and whose every record can be read.
@@ -81,60 +83,6 @@ pub struct ProducedBatch {
     /// The batch as it was sent. It shares its request's buffer, so whoever keeps it beyond the
     /// reply should copy it.
     pub bytes: Bytes,
-}
-
-/// What the ledger keeps of a consumer group. One that was never written has the default.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct GroupRecord {
-    /// Its newest generation.
-    pub membership: Membership,
-    /// Where it stands in each partition.
-    pub offsets: BTreeMap<PartitionId, Committed>,
-}
-
-/// Who is in a generation. A node that takes a group over waits for them, so that they can commit
-/// what they have consumed before their partitions go to others.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Membership {
-    /// It rises by one with each rebalance.
-    pub generation: i32,
-    /// What kind of group it is, such as `consumer`.
-    pub protocol_type: String,
-    /// The members, by their ids.
-    pub members: BTreeMap<String, MemberRecord>,
-}
-
-/// What outlives its coordinator of a group's member.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct MemberRecord {
-    /// Its `group.instance.id`.
-    pub instance: Option<String>,
-    /// How long it may be silent.
-    pub session_timeout: Duration,
-    /// How long it may take to join again.
-    pub rebalance_timeout: Duration,
-}
-
-/// A group's position in one partition.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Committed {
-    /// The next offset to consume.
-    pub offset: i64,
-    /// The leader epoch of the record before it, or -1.
-    pub leader_epoch: i32,
-    /// The consumer's own note.
-    pub metadata: String,
-}
-
-/// One transaction on a group.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct GroupWrite {
-    /// The generation that the group must have. This fences a coordinator that has been replaced.
-    pub generation: i32,
-    /// Offsets to set. The others stay.
-    pub offsets: BTreeMap<PartitionId, Committed>,
-    /// The next generation, if one begins.
-    pub next: Option<Membership>,
 }
 
 /// A monotonic clock.

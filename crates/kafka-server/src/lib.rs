@@ -33,14 +33,11 @@ mod offsets;
 mod produce;
 mod wire;
 
-pub use access::Grant;
-pub use broker::{Broker, Settings};
+pub use access::Gatekeeper;
+pub use broker::{Broker, Settings, Usage};
 pub use cluster::{Cluster, Node, Topic};
 pub use connection::Connection;
-pub use ledger::{
-    Clock, Committed, GroupRecord, GroupWrite, Ledger, MemberRecord, Membership, ProducedBatch,
-    Reply, Unavailable,
-};
+pub use ledger::{Clock, Ledger, ProducedBatch, Reply, Unavailable};
 pub use listener::{TokioClock, serve};
 pub use memory::Room;
 pub use wire::{Close, Response};

@@ -8,6 +8,7 @@ use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -22,7 +23,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::ALLOWANCE_BYTES;
-use crate::produce::may_produce;
 use crate::{Broker, Clock, Close, Connection, Room};
 
 const BUFFER_BYTES: usize = 16 << 10;
@@ -37,6 +37,10 @@ const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
 const IDLE_PATIENCE: Duration = Duration::from_secs(600);
 /// While newcomers wait, a connection that has been idle this long is closed.
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(1);
+/// How long a newcomer waits for a broker that is about to open, before it is sent elsewhere.
+const OPENING_PATIENCE: Duration = Duration::from_millis(100);
+/// How long a broker that closes waits for the verdicts that it owes.
+const PARTING_PATIENCE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// The clock of the current tokio runtime.
@@ -105,12 +109,15 @@ pub async fn serve(
 
 /// A stranger's errors are its own business, so they are not reported.
 async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
+    let mut is_open = port.broker.is_open.subscribe();
+    drop(timeout(OPENING_PATIENCE, is_open.wait_for(|&is_open| is_open)).await?);
     socket.set_nodelay(true)?;
+    let reached = socket.local_addr()?.ip().to_canonical();
     let (reader, mut writer) = split(port.acceptor.secure(socket).await?);
     let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
-    let mut connection = Connection::new(port.broker.clone(), from);
+    let mut connection = Connection::new(port.broker.clone(), [from, reached]);
     reader.fill_buf().await?;
-    while connection.grant().is_none() {
+    while !connection.is_logged_in() {
         let (frame, room) = read_request(&mut reader, &connection.admission()).await?;
         connection.handle_request(frame, room);
         while !connection.is_idle() {
@@ -119,16 +126,18 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr) -> io::Result<(
             writer.flush().await?;
         }
     }
-    let is_reader = !connection.grant().is_some_and(|grant| may_produce(grant));
+    let is_reader = !connection.grant().is_some_and(|grant| grant.may_produce());
     let readers_place = if is_reader { Some(port.place(&port.readers_places).await) } else { None };
     let places = (readers_place, port.place(&port.places).await);
     tokio::spawn(port.closing.clone().run_until_cancelled_owned(async move {
+        port.broker.connections.fetch_add(1, Relaxed);
         if let Err(error) = converse(&port, &mut connection, reader, writer).await {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(Close::Unencodable(_)) => tracing::error!(%from, "{error}"),
                 _ => tracing::debug!(%from, "a Kafka client's connection has ended: {error}"),
             }
         }
+        port.broker.connections.fetch_sub(1, Relaxed);
         drop(places);
         connection.finish().await;
     }));
@@ -161,10 +170,24 @@ async fn converse(
     let mut used = Instant::now();
     let (mut look, mut crowded) =
         (pin!(sleep(TRANSFER_PATIENCE)), Box::pin(port.crowded.notified()));
+    let mut is_open = port.broker.is_open.subscribe();
+    let mut closed = pin!(is_open.wait_for(|&is_open| !is_open).map(drop));
     loop {
         let is_idle = connection.is_idle() && outbox.since.is_none();
         tokio::select! {
             biased;
+            () = &mut closed => break,
+            () = &mut look => {
+                let is_stuck = outbox.since.is_some_and(|it| it.elapsed() >= TRANSFER_PATIENCE);
+                if is_stuck || (is_idle && used.elapsed() >= IDLE_PATIENCE) {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                let tokens = port.broker.settings.tokens.as_ref();
+                if connection.grant().is_some_and(|rights| rights.are_revoked(tokens)) {
+                    break;
+                }
+                look.as_mut().reset(Instant::now() + TRANSFER_PATIENCE / 4);
+            }
             response = poll_fn(|it| connection.poll_response(it)), if outbox.bytes.len() < BUFFER_BYTES => {
                 used = Instant::now();
                 match response {
@@ -186,15 +209,23 @@ async fn converse(
                 }
                 crowded = Box::pin(port.crowded.notified());
             }
-            () = &mut look => {
-                let is_stuck = outbox.since.is_some_and(|it| it.elapsed() >= TRANSFER_PATIENCE);
-                if is_stuck || (is_idle && used.elapsed() >= IDLE_PATIENCE) {
-                    return Err(io::ErrorKind::TimedOut.into());
-                }
-                look.as_mut().reset(Instant::now() + TRANSFER_PATIENCE / 4);
-            }
         }
     }
+    // A producer without idempotence would send an unanswered batch again, and it would run twice.
+    let part = async {
+        while connection.owes_verdicts()
+            && let Ok(response) = poll_fn(|it| connection.poll_response(it)).await
+        {
+            outbox.push(response.bytes, response.room, used);
+            outbox.send().await?;
+        }
+        outbox.send().await?;
+        outbox.writer.shutdown().await?;
+        // Closing a socket with unread bytes resets it, and its peer then loses those responses.
+        while let Some(Ok(_)) = requests.next().await {}
+        Ok(())
+    };
+    timeout(PARTING_PATIENCE, part).await?
 }
 
 async fn read_request(

@@ -37,6 +37,10 @@ impl Share {
         self.bytes
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.bytes - self.free.available_permits()
+    }
+
     /// First come, first served. Who asks for more than the whole share gets all of it.
     pub async fn take(&self, bytes: usize) -> Room {
         let permit = self.free.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await;

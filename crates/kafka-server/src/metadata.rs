@@ -2,6 +2,7 @@
 //! one stale answer costs some clients seconds.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -13,12 +14,13 @@ use kafka_protocol::messages::{
     BrokerId, DescribeClusterRequest, DescribeClusterResponse, FindCoordinatorRequest,
     FindCoordinatorResponse, MetadataRequest, MetadataResponse,
 };
+use kafka_protocol::protocol::StrBytes;
 
 use crate::cluster::ID_STRIDE;
 use crate::connection::Asker;
 use crate::produce::NO_TRANSACTIONS;
 use crate::wire::text;
-use crate::{Cluster, Topic};
+use crate::{Cluster, Node, Topic};
 
 const NOBODY: BrokerId = BrokerId(-1);
 const GROUP_KEY: i8 = 0;
@@ -27,7 +29,8 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
     let cluster = asker.broker.ledger.cluster();
     let ids = ids_per_node(&asker);
     let brokers = cluster.brokers(ids).map(|(id, node)| {
-        let broker = MetadataResponseBroker::default().with_node_id(id).with_host(text(&node.host));
+        let broker =
+            MetadataResponseBroker::default().with_node_id(id).with_host(host(&asker, node));
         broker.with_port(node.port.into()).with_rack(node.zone.as_ref().map(text))
     });
     let visible = cluster.topics.iter().filter(|topic| asker.grant.covers(topic));
@@ -62,6 +65,12 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
         .with_controller_id(controller(&cluster))
         .with_brokers(brokers.collect())
         .with_topics(topics)
+}
+
+/// An embedded ledger that listens on every interface gives each client the address that it used.
+fn host(asker: &Asker, node: &Node) -> StrBytes {
+    let is_everywhere = node.host.parse().is_ok_and(|host: IpAddr| host.is_unspecified());
+    if is_everywhere { text(asker.reached.to_string()) } else { text(&node.host) }
 }
 
 /// Other clients gain nothing from more ids. And librdkafka before 2.10, which is also when it began
@@ -113,7 +122,7 @@ pub(crate) async fn describe_cluster(
     let cluster = asker.broker.ledger.cluster();
     let brokers = cluster.brokers(1).map(|(id, node)| {
         let broker =
-            DescribeClusterBroker::default().with_broker_id(id).with_host(text(&node.host));
+            DescribeClusterBroker::default().with_broker_id(id).with_host(host(&asker, node));
         broker.with_port(node.port.into()).with_rack(node.zone.as_ref().map(text))
     });
     DescribeClusterResponse::default()
@@ -140,7 +149,7 @@ pub(crate) async fn find_coordinator(
     match found {
         Ok(node) => response
             .with_node_id(node.broker_id(0))
-            .with_host(text(&node.host))
+            .with_host(host(&asker, node))
             .with_port(node.port.into()),
         Err((error, why)) => response
             .with_error_code(error.code())

@@ -26,12 +26,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::MeshCommand;
 use ledgerline_protocol::{Message, NodeId, Pedigree};
 use ledgerline_security::{Acceptor, Connector};
 use ledgerline_support::{Bulletins, Inputs};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::handshake::Credentials;
@@ -155,7 +157,9 @@ impl Mesh {
         let kept = Kept::start(shared.clone(), dir)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(listener.clone().serve(shared.clone()));
-        tasks.spawn(shared.clone().carry_bulletins());
+        for outgoing in [shared.bulletins.outgoing(), shared.bulletins.outgoing_beats()] {
+            tasks.spawn(shared.clone().carry_bulletins(outgoing));
+        }
         for &peer in shared.links.keys() {
             let shared = shared.clone();
             tasks.spawn(async move { shared.links[&peer].run(&shared).await });
@@ -200,8 +204,7 @@ impl Drop for Mesh {
 }
 
 impl Shared {
-    async fn carry_bulletins(self: Arc<Self>) {
-        let mut outgoing = self.bulletins.outgoing();
+    async fn carry_bulletins(self: Arc<Self>, mut outgoing: watch::Receiver<Bytes>) {
         while outgoing.changed().await.is_ok() {
             let message = Message::Bulletin(outgoing.borrow_and_update().clone());
             self.links.keys().for_each(|&peer| self.send(peer, &message));

@@ -6,6 +6,7 @@ use ledgerline_api::erased::{LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
+use crate::topics::ConsumerGroups;
 use crate::{
     Claim, Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement,
     StreamTopic,
@@ -89,6 +90,9 @@ pub struct LaneState {
     /// What operators have decided about those partitions, oldest first and without repeats.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub decisions: Vec<Decision>,
+    /// The consumer groups of the topics that the ledger serves. Only lane 0 has any.
+    #[serde(default, skip_serializing_if = "ConsumerGroups::is_empty")]
+    pub consumer_groups: ConsumerGroups,
     /// The topics that have been replaced, as far as that concerns this lane's partitions.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replacements: Vec<Replacement>,

@@ -44,6 +44,7 @@ impl Checkpoint {
             let sources = old.iter().flat_map(|it| &it.sources).filter(|it| is_its(it.partition));
             let mut sources: Vec<_> = sources.copied().collect();
             sources.sort_by_key(|source| source.partition);
+            let same = old.get(usize::from(lane.0));
             let decisions = old.iter().flat_map(|it| &it.decisions);
             let windows = old.iter().map(|it| (it, before.key_slots_of(it.lane)));
             self.lanes.push(LaneState {
@@ -55,6 +56,7 @@ impl Checkpoint {
                 time,
                 sources,
                 decisions: decisions.filter(|it| is_its(it.partition())).cloned().collect(),
+                consumer_groups: same.map(|it| it.consumer_groups.clone()).unwrap_or_default(),
                 replacements: replacements_among(&old, is_its),
                 posted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),

@@ -9,6 +9,7 @@ extern crate ledgerline_planted;
 pub mod checkpoint;
 mod driver;
 pub mod gateway;
+pub mod listener;
 pub mod log;
 mod memory;
 pub mod metrics;

@@ -1,12 +1,15 @@
-//! A node together with its HTTP API.
+//! A node together with its HTTP API, and its port for Kafka clients if it has one.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
 use ledgerline_api::Application;
 use ledgerline_config::Config;
+use ledgerline_runtime::listener::Listener;
 use ledgerline_runtime::{MemoryGauge, Node};
 use rustix::net::sockopt::set_ipv6_v6only;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -24,6 +27,8 @@ pub(crate) const BACKLOG: u32 = 4096;
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Server {
     node: Node,
+    name: String,
+    kafka: Option<Listener>,
     http: TaskTracker,
     http_closing: CancellationToken,
     _http_task: AbortOnDropHandle<()>,
@@ -43,7 +48,14 @@ impl Server {
             http::serve(listener, node.gateway(), (node.config(), name), http_closing.clone())?;
         let _http_task = AbortOnDropHandle::new(http.spawn(serve));
         http.close();
-        Ok(Server { node, http, http_closing, _http_task })
+        Ok(Server { node, name: name.into(), kafka: None, http, http_closing, _http_task })
+    }
+
+    /// Also serves the ledger's topics to Kafka clients on `listener`, once the node runs.
+    pub fn serve_topics(&mut self, listener: TcpListener) -> Result<()> {
+        let own = (self.node.config(), &*self.name);
+        self.kafka = Some(Listener::start(listener, self.node.gateway(), own)?);
+        Ok(())
     }
 
     /// Where to report the process's size, if it holds nothing but this node.
@@ -55,7 +67,8 @@ impl Server {
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let drain = || {
             self.http_closing.cancel();
-            self.http.wait()
+            let kafka = OptionFuture::from(self.kafka.as_ref().map(Listener::drain));
+            join(self.http.wait(), kafka).map(drop)
         };
         self.node.run(shutdown, drain).await
     }
@@ -64,7 +77,7 @@ impl Server {
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
 const PORT_RETRY: Duration = Duration::from_millis(50);
 
-/// Binds the address of an HTTP API.
+/// Binds the address of a port for clients.
 pub async fn listen(address: &str) -> Result<TcpListener> {
     let (host, port) = address.rsplit_once(':').unwrap_or(("", address));
     let mistake = match port.parse::<u16>() {

@@ -4,12 +4,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use ledgerline_protocol::{NodeId, ShardId};
+use ledgerline_protocol::{Epoch, NodeId, ShardId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-/// Begins a bulletin that holds a [`Notice`]. Any other is text.
+/// These begin a bulletin that holds a [`Notice`] or a [`Beat`]. Any other is text.
 const NOTICE: u8 = 0;
+const BEAT: u8 = 1;
+
+/// What a node that serves topics says about itself many times a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Beat {
+    /// Whether Kafka clients should be sent to it.
+    pub is_fit: bool,
+    /// The newest epoch that it has done.
+    pub done: Epoch,
+}
 
 /// What a node says about itself twice a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,13 +71,15 @@ pub struct Bulletins {
     latest: watch::Sender<BTreeMap<NodeId, (Instant, Bytes)>>,
     notice: watch::Sender<Notice>,
     notices: watch::Sender<BTreeMap<NodeId, (Instant, Notice)>>,
+    beat: watch::Sender<Bytes>,
+    beats: watch::Sender<BTreeMap<NodeId, Beat>>,
 }
 
 impl Bulletins {
     /// None has been sent or heard at first.
     pub fn new(own: NodeId) -> Bulletins {
-        let (outgoing, latest, notice, notices) = Default::default();
-        Bulletins { own, outgoing, latest, notice, notices }
+        let (outgoing, latest, notice, notices, beat, beats) = Default::default();
+        Bulletins { own, outgoing, latest, notice, notices, beat, beats }
     }
 
     /// Sends a bulletin to every node, this one included.
@@ -94,13 +106,33 @@ impl Bulletins {
         self.notices.borrow().clone()
     }
 
+    /// Sends this node's beat to the others.
+    pub fn send_beat(&self, Beat { is_fit, done }: Beat) {
+        self.beat.send_replace([&[BEAT, is_fit.into()][..], &done.0.to_le_bytes()].concat().into());
+    }
+
+    /// The newest beat of each node that has been heard since the last call.
+    pub fn take_beats(&self) -> BTreeMap<NodeId, Beat> {
+        self.beats.send_replace(BTreeMap::new())
+    }
+
     /// The bulletins that the mesh should carry to the other nodes.
     pub fn outgoing(&self) -> watch::Receiver<Bytes> {
         self.outgoing.subscribe()
     }
 
+    /// Likewise the beats, which come so often that they would displace the others.
+    pub fn outgoing_beats(&self) -> watch::Receiver<Bytes> {
+        self.beat.subscribe()
+    }
+
     /// Takes a bulletin that has arrived.
     pub fn receive(&self, from: NodeId, bulletin: Bytes) {
+        if let [BEAT, is_fit, rest @ ..] = &bulletin[..] {
+            let done = rest.first_chunk().map(|done| Epoch(u64::from_le_bytes(*done)));
+            let heard = done.map(|done| (from, Beat { is_fit: *is_fit == 1, done }));
+            return self.beats.send_modify(|all| all.extend(heard));
+        }
         if bulletin.first() == Some(&NOTICE) {
             let heard = Notice::decode(&bulletin).map(|notice| (from, (Instant::now(), notice)));
             return self.notices.send_modify(|all| all.extend(heard));

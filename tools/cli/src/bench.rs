@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use ledgerline_config::Config;
 use ledgerline_config::security::Role;
+use ledgerline_config::{Config, TopicsAccess};
 use ledgerline_trials::bench::{
     Bench, Burst, HttpTarget, KafkaClient, KafkaTarget, Part, Plan, Report, Search, Target,
 };
@@ -63,16 +63,16 @@ pub struct BenchCommand {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where events go")]
 struct Destination {
-    /// The ledger's configuration file; a cluster that has Kafka is reached through it
+    /// The ledger's configuration file; a ledger that has topics is reached through them
     #[arg(long, value_name = "FILE", required_unless_present_any = ["brokers", "url"])]
     config: Option<PathBuf>,
-    /// Kafka's brokers, in place of --config
+    /// Kafka's brokers, or the nodes' `kafka` addresses, in place of --config
     #[arg(long, value_name = "HOST:PORT,...", conflicts_with_all = ["config", "url"])]
     brokers: Option<String>,
     /// Addresses of the HTTP API; a --config then gives only its `ca` and token
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     url: Vec<String>,
-    /// Posts events to the nodes of --config over HTTP, even if the ledger has Kafka
+    /// Posts events to the nodes of --config over HTTP, even if the ledger has topics
     #[arg(long, conflicts_with_all = ["brokers", "librdkafka", "client_program", "floor"])]
     posted: bool,
     /// Also posts a batch to another node after this long, or 1.5 medians if longer; 0 never does
@@ -165,16 +165,22 @@ struct Split {
 impl Destination {
     fn target(&self) -> Result<Target> {
         let config = self.config.as_deref().map(Config::load).transpose()?;
-        let kafka = config.as_ref().and_then(|config| config.kafka.as_ref());
-        let (brokers, security, topic_prefix) = match (&self.brokers, kafka) {
-            (Some(brokers), _) => (brokers.clone(), Default::default(), String::new()),
-            (None, Some(kafka)) if self.url.is_empty() && !self.posted => {
-                (kafka.brokers.join(","), kafka.security()?, kafka.topic_prefix.clone())
+        // Only posted events can be recorded.
+        let posts = |config: &Config| {
+            self.posted || !self.url.is_empty() || (self.record.is_some() && config.kafka.is_none())
+        };
+        let access = match (&self.brokers, &config) {
+            (Some(brokers), _) => {
+                Some(TopicsAccess { brokers: brokers.clone(), ..Default::default() })
             }
-            (None, _) => return self.http_target(config).map(Target::Http),
+            (None, Some(config)) if !posts(config) => config.topics_access(Role::Write)?,
+            (None, _) => None,
+        };
+        let Some(TopicsAccess { brokers, security, prefix }) = access else {
+            return self.http_target(config).map(Target::Http);
         };
         ensure!(self.record.is_none(), "leave --record out: `verify` reads Kafka's topics");
-        let topic_prefix = topic_prefix + if self.floor { FLOOR_PREFIX } else { "" };
+        let topic_prefix = prefix + if self.floor { FLOOR_PREFIX } else { "" };
         let client = match (&self.client_program, self.librdkafka) {
             (Some(words), _) => {
                 let words = words.split_whitespace().chain(self.untuned.then_some("--untuned"));

@@ -63,9 +63,12 @@ struct OwnCluster {
     /// Deals its nodes and log servers out to so many zones [default: 3 if a zone's fault is named]
     #[arg(long, value_parser = value_parser!(u16).range(3..=8))]
     zones: Option<u16>,
-    /// How many Kafka brokers it has; 0 only with --driven
+    /// How many Kafka brokers it has; 0 means --native, or with --driven no topics at all
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(0..=8))]
     brokers: u16,
+    /// Has no brokers, and its nodes serve the topics themselves
+    #[arg(long, conflicts_with_all = ["brokers", "unsynced_sources"])]
+    native: bool,
     /// Does not fsync the sources, so a power loss takes their tails
     #[arg(long)]
     unsynced_sources: bool,
@@ -154,13 +157,15 @@ impl Chaos {
 
 impl OwnCluster {
     fn shape(&self) -> Shape {
-        let OwnCluster { shards, replicas, brokers, unsynced_sources, reconfigure, .. } = *self;
+        let OwnCluster { shards, replicas, unsynced_sources, reconfigure, .. } = *self;
+        let brokers = if self.native { 0 } else { self.brokers };
         Shape {
             shards,
             replicas,
             zones: self.zones.or(self.faults.iter().any(|it| it.strikes_a_zone()).then_some(3)),
             brokers,
-            unsynced_sources,
+            serves_topics: self.native || (brokers == 0 && !self.driven),
+            unsynced_sources: unsynced_sources && brokers > 0,
             tuning: self.tune.clone(),
             reconfigure,
             change_lanes: self.change_lanes,
@@ -171,7 +176,10 @@ impl OwnCluster {
 
     fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
         let shape = self.shape();
-        ensure!(shape.brokers > 0, "the clients of `chaos` need Kafka; give --brokers 1 or more");
+        let is_possible = |operation: &&Operation| shape.brokers > 0 || !operation.needs_brokers();
+        if let Some(operation) = self.operations.iter().find(|it| !is_possible(it)) {
+            anyhow::bail!("{operation} needs an outside Kafka; give --brokers 1 or more");
+        }
         if let Some(fault) = self.faults.iter().find(|fault| !fault.suits(&shape)) {
             anyhow::bail!("no ledger of this shape survives {fault}; give --brokers 3");
         }
@@ -182,23 +190,27 @@ impl OwnCluster {
         ensure!(self.rounds.is_none() || !wanted.is_empty(), "--rounds needs --faults");
         let faults: Vec<_> = wanted.iter().copied().filter(|fault| fault.suits(&shape)).collect();
         let rounds = schedule(trial.seed, &faults, self.rounds.map_or(faults.len(), usize::from));
-        trial.stage(&shape, &interleave(trial.seed, rounds, operations), runtime, &tell)
+        let operations = Vec::from_iter(operations.iter().filter(is_possible).copied());
+        trial.stage(&shape, &interleave(trial.seed, rounds, &operations), runtime, &tell)
     }
 }
 
 impl ExistingCluster {
     fn run(&self, file: &Path, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
         let config = Config::load(file)?;
-        let kafka = config.kafka.context("that is an embedded ledger; `chaos` needs a cluster")?;
+        let topics = config.topics_access(Role::Write)?.context(
+            "`chaos` needs topics; that ledger has neither [kafka] nor a `kafka` under [[nodes]]",
+        )?;
         let ledger = Ledger {
             config: file.to_owned(),
-            brokers: kafka.brokers.join(","),
-            security: kafka.security()?,
-            topic_prefix: kafka.topic_prefix,
+            brokers: topics.brokers,
+            security: topics.security,
+            topic_prefix: topics.prefix,
+            serves_topics: config.serves_topics(),
             nodes: config.nodes.iter().map(|node| config.security.url(&node.http)).collect(),
             http: Ledger::http_client(config.security.client(Role::Write)?)?,
         };
-        let sources = if kafka.allow_event_loss_on_power_cut {
+        let sources = if config.kafka.is_some_and(|kafka| kafka.allow_event_loss_on_power_cut) {
             Sources::MayLoseTails
         } else {
             Sources::Whole

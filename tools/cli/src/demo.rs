@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
+const KCAT_PATIENCE: Duration = Duration::from_secs(10);
 const MEMORY_MIB: u64 = 1024;
 
 #[derive(clap::Args)]
@@ -35,7 +36,10 @@ pub struct Demo {
     /// The address of the HTTP API [default: 127.0.0.1:7070, or any free port]
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
-    /// Lets --listen name an address beyond loopback, where anyone may then use the ledger
+    /// The address for Kafka clients; port 0 is any free one
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    kafka_listen: String,
+    /// Lets those name an address beyond loopback, where anyone may then use the ledger
     #[arg(long)]
     allow_insecure_network: bool,
     /// Does not open the console in a browser
@@ -53,12 +57,14 @@ impl Demo {
             dir: folder.path().join("ledger"),
             from: Some(tables.clone()),
             listen: Some(self.listen.clone().unwrap_or_else(free_address)),
+            kafka_listen: Some(self.kafka_listen.clone()),
             allow_insecure_network: self.allow_insecure_network,
             memory_mib: Some(MEMORY_MIB),
         };
         let ledger = EmbeddedLedger::open(application.clone(), &options).await?;
         let url = format!("http://{}", ledger.address());
         let auditor = Auditor::new(application, ledger.config(), &tables, folder.path())?;
+        let kafka = ledger.config().nodes[0].kafka.clone().expect("it was given an address");
         introduce(accounts, &url);
         if !self.no_browser && std::io::stdout().is_terminal() {
             open_in_browser(&url);
@@ -66,6 +72,7 @@ impl Demo {
 
         let (finished, shutdown) = oneshot::channel();
         let show = async {
+            pay_with_kcat(&kafka).await;
             let outcome = self.show(accounts, url, &auditor).await;
             let _ = finished.send(());
             Ok(outcome)
@@ -195,6 +202,27 @@ fn open_in_browser(url: &str) {
             .process_group(0)
             .spawn();
     }
+}
+
+/// Shows a payment's way through a stock Kafka client, and runs the commands if `kcat` is installed.
+async fn pay_with_kcat(kafka: &str) {
+    let (wallet, merchant, currency) = (Accounts::id(0), Accounts::id(0), Accounts::currency(0));
+    let payment = format!(
+        r#"{{"id":"by-kcat","time":0,"wallet":{wallet},"merchant":{merchant},"amount":450,"currency":"{currency}"}}"#
+    );
+    println!("It also serves its topics to any Kafka client, at $KAFKA:\n\n  KAFKA={kafka}");
+    for line in [
+        format!("echo '{payment}' | kcat -b $KAFKA -P -t payments"),
+        "kcat -b $KAFKA -C -t payments.results -c 1".into(),
+    ] {
+        println!("  {line}");
+        let mut shell = tokio::process::Command::new("sh");
+        shell.args(["-fc", &line]).env("KAFKA", kafka).stdin(Stdio::null()).kill_on_drop(true);
+        if let Ok(Ok(output)) = tokio::time::timeout(KCAT_PATIENCE, shell.output()).await {
+            String::from_utf8_lossy(&output.stdout).lines().for_each(|it| println!("  # {it}"));
+        }
+    }
+    println!();
 }
 
 fn introduce(accounts: Accounts, url: &str) {

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline::Application;
 use ledgerline::snapshot::{self, CsvStream, Format};
 use ledgerline_checkpoints::{CheckpointStore, Finding};
-use ledgerline_config::{Config, KafkaConfig};
+use ledgerline_config::security::Role;
+use ledgerline_config::{Config, TopicsAccess};
 use ledgerline_trials::Stream;
 use ledgerline_trials::model::{Lines, Model, SerialPosition};
 use ledgerline_trials::verify::kafka::{ResultCounts, Topics};
@@ -25,7 +26,7 @@ pub struct Verify {
     /// The starting tables, in any form that `init` takes
     #[arg(long, value_name = "TABLES")]
     from: PathBuf,
-    /// What `bench --record` wrote of all posted events; a ledger without Kafka needs it
+    /// What `bench --record` wrote of all posted events; a ledger without topics needs it
     #[arg(long, value_name = "DIR")]
     recording: Option<PathBuf>,
     /// A CSV snapshot to check; may be repeated
@@ -53,7 +54,7 @@ impl Verify {
     pub async fn run(self, application: Arc<Application>) -> Result<()> {
         let started = Instant::now();
         let config = self.config.as_deref().map(Config::load).transpose()?;
-        let counts = match config.as_ref().filter(|config| config.kafka.is_some()) {
+        let counts = match config.as_ref().filter(|it| it.kafka.is_some() || it.serves_topics()) {
             Some(config) => result_counts(config).await?,
             None => ResultCounts::new(),
         };
@@ -106,16 +107,16 @@ impl Verify {
     ) -> Result<SerialRun> {
         let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
         let snapshots = snapshots.collect::<Result<_>>()?;
-        let open = |kafka: &KafkaConfig| {
+        let open = |TopicsAccess { brokers, security, prefix }| {
             let patience = Duration::from_secs(self.patience.into());
-            let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
-            let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
+            let mut topics = Topics::open(&brokers, &security, &prefix, patience)?;
             topics.skip_foreign_records(self.skip_foreign_records);
             topics.await_posted(&counts)?;
             topics.require_results(counts);
             anyhow::Ok(topics)
         };
-        let topics = config.and_then(|config| config.kafka.as_ref()).map(open).transpose()?;
+        let access = config.map(|config| config.topics_access(Role::Read)).transpose()?;
+        let topics = access.flatten().map(open).transpose()?;
         let mut histories = match (&self.recording, &topics) {
             (Some(folder), _) => recording::histories(folder)?,
             (None, Some(topics)) => topics.posted_histories(),
@@ -136,7 +137,7 @@ impl Verify {
         let mut line = ProgressLine::new();
         let mut verdict = run.replay(histories, snapshots, |checked| line.show(checked));
         if let (Ok(()), Some(folder), Some(topics)) = (&verdict, &self.recording, &topics) {
-            eprintln!("Comparing the posted events in Kafka with the recording");
+            eprintln!("Comparing the posted events in the topics with the recording");
             verdict = recording::ensure_published(folder, topics.posted_histories());
         }
         topics.as_ref().map(Topics::ensure_quiet).transpose()?;

@@ -111,10 +111,15 @@ impl Jars {
 
     /// Checks Java, and fetches whatever the cache lacks. Returns the cache folder.
     pub fn fetch(&self) -> Result<PathBuf> {
-        check_java()?;
+        self.fetch_s3()?;
         self.java_with_kafka()?;
-        self.fetch_bundle(&S3PROXY)?;
         Ok(self.dir.clone())
+    }
+
+    /// The same, for the S3 server alone.
+    pub fn fetch_s3(&self) -> Result<()> {
+        check_java()?;
+        self.fetch_bundle(&S3PROXY).map(drop)
     }
 
     /// A `java` command with Kafka's broker and clients on its class path.

@@ -2,6 +2,7 @@
 
 use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::is_stored_key;
+use ledgerline_protocol::topics::GroupCall;
 use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Proposal, Read};
 
 use super::Replica;
@@ -71,6 +72,11 @@ impl Replica {
                 self.queue_proposal(proposal);
             }
             Input::Propose(_) => {}
+            Input::Group(call) => {
+                let sequencer = context.layout().sequencer_of(LaneId(0));
+                context.tell(context.layout().nodes_of(sequencer), Message::Group(call.clone()));
+                self.queue_group_call(call);
+            }
             Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
             Input::EndConfiguration => {
                 let sequencer = context.layout().sequencer_of(LaneId(0));
@@ -150,6 +156,7 @@ impl Replica {
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
             Message::Seal(seal) => self.queue_seal(seal),
             Message::Propose(proposal) => self.queue_proposal(proposal),
+            Message::Group(call) => self.queue_group_call(call),
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
@@ -210,6 +217,12 @@ impl Replica {
             self.lanes.iter_mut().for_each(|lane| lane.sequencer.intakes.posts.retire(epoch));
             let progress = self.refresh_progress();
             self.shard.exchange.spread_progress(progress, &mut self.shard.context);
+        }
+    }
+
+    fn queue_group_call(&mut self, call: GroupCall) {
+        if let Some(lane) = find(&mut self.lanes, LaneId(0)) {
+            lane.sequencer.intakes.group_calls.push(call);
         }
     }
 

@@ -6,6 +6,7 @@
 //!
 //! Each generation is written to the ledger before any member hears of it, and every write names
 //! the generation before. So of two nodes that both think they coordinate a group, only one gets on.
+//! A node that takes a group over begins at Stable, so that its consumers need not stop.
 //! One write is under way at a time, and the commits that come meanwhile share the next.
 
 use std::collections::BTreeMap;
@@ -13,17 +14,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use ledgerline_protocol::topics::PartitionId;
+use ledgerline_protocol::topics::{Committed, GroupWrite, Membership, PartitionId};
 
 use super::member::{
     Answer, Caller, Description, Joined, Joiner, Member, MemberDescription, Request, refuse,
 };
-use crate::{Committed, GroupWrite, Membership};
 
 /// Consumers that start together then need only one rebalance.
 const FIRST_REBALANCE_DELAY: Duration = Duration::from_millis(300);
 /// An empty group stays in memory this long, for consumers that commit without joining.
 const LINGER: Duration = Duration::from_secs(60);
+/// A group with members is written at least this often, so that the ledger never forgets it.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 /// What a group takes with no members, and a request that waits in one.
 pub(super) const OVERHEAD_BYTES: usize = 512;
 
@@ -62,6 +64,7 @@ pub(super) struct Group {
     leader: String,
     members: BTreeMap<String, Member>,
     last_used: Duration,
+    renew_at: Duration,
     /// Requests that came while it was loading, or while a generation was being written.
     deferred: Vec<Request>,
     /// The commits for the next write.
@@ -103,25 +106,32 @@ impl Group {
         self.advance_if_ready(now);
     }
 
-    /// The members of the ledger's newest generation keep it until they have joined the next.
+    /// If the earlier coordinator was in the middle of a rebalance, its members ask to join or to
+    /// sync here, and that begins it again.
     pub fn handle_loaded(&mut self, membership: Membership, now: Duration) {
         let members = membership.members.into_iter();
         self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
         (self.generation, self.protocol_type) = (membership.generation, membership.protocol_type);
-        (self.phase, self.call) = (Phase::Empty, None);
-        if !self.members.is_empty() {
-            self.rebalance(now);
-        }
+        self.phase = if self.members.is_empty() { Phase::Empty } else { Phase::Stable };
+        (self.call, self.renew_at) = (None, now + RENEWAL_INTERVAL);
         self.resume(now);
     }
 
     pub fn handle_written(&mut self, now: Duration) {
         let call = self.call.take().expect("a write was under way");
         call.committers.into_iter().for_each(|answer| _ = answer.send(Ok(())));
+        self.renew_at = now + RENEWAL_INTERVAL;
         if call.advances {
             self.begin_generation(now);
             self.resume(now);
         }
+    }
+
+    /// Tells those who wait for the write under way that the ledger has no room for it.
+    pub fn turn_away(mut self) {
+        let committers = self.call.into_iter().flat_map(|call| call.committers);
+        committers.for_each(|answer| refuse(answer, ResponseError::InvalidCommitOffsetSize));
+        self.members.values_mut().for_each(|it| it.turn_away(ResponseError::GroupMaxSizeReached));
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
@@ -143,12 +153,13 @@ impl Group {
 
     pub fn poll_call(&mut self) -> Option<LedgerCall> {
         let advances = matches!(self.phase, Phase::Advancing);
+        let renews = !self.members.is_empty() && self.last_used >= self.renew_at;
         if self.call.is_some() {
             return None;
         } else if matches!(self.phase, Phase::Loading) {
             self.call = Some(CallUnderWay::default());
             return Some(LedgerCall::Read);
-        } else if !advances && self.committers.is_empty() && self.offsets.is_empty() {
+        } else if !advances && !renews && self.committers.is_empty() && self.offsets.is_empty() {
             return None;
         }
         self.call =
@@ -241,7 +252,12 @@ impl Group {
         if let Err(error) = self.heartbeat(caller, now) {
             return refuse(answer, error);
         }
-        self.members.get_mut(&caller.id).expect("it was just heard").syncing = Some(answer);
+        let member = self.members.get_mut(&caller.id).expect("it was just heard");
+        member.syncing = Some(answer);
+        // Assignments were only in the earlier coordinator's memory.
+        if member.is_inherited() {
+            return self.rebalance(now);
+        }
         if matches!(self.phase, Phase::Syncing { .. }) && caller.id == self.leader {
             for (id, assignment) in assignments {
                 self.members.entry(id).and_modify(|member| member.assignment = assignment);
@@ -294,7 +310,9 @@ impl Group {
     }
 
     fn member(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, ResponseError> {
-        if self.member_of(instance).is_some_and(|current| current != id) {
+        // A static member that restarts gets a new id, which only its coordinator knows.
+        let is_rival = |current: &String| current != id && !self.members[current].is_inherited();
+        if self.member_of(instance).is_some_and(is_rival) {
             return Err(ResponseError::FencedInstanceId);
         }
         self.members.get_mut(id).ok_or(ResponseError::UnknownMemberId)

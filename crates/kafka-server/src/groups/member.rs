@@ -9,11 +9,10 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::ConsumerProtocolSubscription;
 use kafka_protocol::protocol::Decodable;
 use ledgerline_kafka::Guarded;
-use ledgerline_protocol::topics::PartitionId;
+use ledgerline_protocol::topics::{Committed, MemberRecord, PartitionId};
 
 use super::group::OVERHEAD_BYTES;
 use crate::access::MOST_NAME_BYTES;
-use crate::{Committed, MemberRecord};
 
 /// Where an answer goes. Dropping it tells the client to look for its coordinator again.
 pub(super) type Answer<T> = oneshot::Sender<Result<T, ResponseError>>;
@@ -133,8 +132,12 @@ impl Member {
         }
     }
 
+    pub fn is_inherited(&self) -> bool {
+        self.protocols.is_empty()
+    }
+
     pub fn supports(&self, protocol: &str) -> bool {
-        self.protocols.is_empty() || self.metadata(protocol).is_some()
+        self.is_inherited() || self.metadata(protocol).is_some()
     }
 
     /// Whether both are consumers of the same topics. The rest of their metadata always differs.

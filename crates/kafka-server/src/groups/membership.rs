@@ -21,10 +21,10 @@ use kafka_protocol::messages::{
     ListGroupsResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use kafka_protocol::protocol::StrBytes;
+use ledgerline_protocol::topics::{GroupSummary, MemberRecord};
 
 use super::ask;
 use super::member::{Caller, Joiner, Member, Request};
-use crate::MemberRecord;
 use crate::access::MOST_NAME_BYTES;
 use crate::connection::Asker;
 use crate::wire::{code, millis, text};
@@ -211,19 +211,20 @@ pub(crate) async fn list(asker: Asker, request: ListGroupsRequest) -> ListGroups
     let passes = |filter: &[StrBytes], value: &str| {
         filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(value))
     };
-    let listed = groups.into_iter().filter_map(|(name, membership)| {
-        let unloaded = if membership.members.is_empty() { "Empty" } else { "PreparingRebalance" };
-        let state = broker.groups.state_of(&name).unwrap_or(unloaded);
-        let is_listed = broker.coordinates(&cluster, &name)
-            && asker.grant.check_group(&name).is_ok()
-            && passes(&request.states_filter, state)
-            && passes(&request.types_filter, "classic");
-        let group = ListedGroup::default()
-            .with_group_id(text(name).into())
-            .with_group_type(text("classic"));
-        is_listed.then(|| {
-            group.with_protocol_type(text(membership.protocol_type)).with_group_state(text(state))
-        })
-    });
+    let listed =
+        groups.into_iter().filter_map(|GroupSummary { name, protocol_type, has_members }| {
+            let unloaded = if has_members { "Stable" } else { "Empty" };
+            let state = broker.groups.state_of(&name).unwrap_or(unloaded);
+            let is_listed = cluster.is_coordinator(&name)
+                && asker.grant.check_group(&name).is_ok()
+                && passes(&request.states_filter, state)
+                && passes(&request.types_filter, "classic");
+            let group = ListedGroup::default()
+                .with_group_id(text(name).into())
+                .with_group_type(text("classic"));
+            is_listed.then(|| {
+                group.with_protocol_type(text(protocol_type)).with_group_state(text(state))
+            })
+        });
     response.with_groups(listed.collect())
 }

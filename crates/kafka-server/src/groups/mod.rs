@@ -17,6 +17,7 @@ use futures::future::{self, BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
+use ledgerline_protocol::topics::{GroupVerdict, Membership};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -24,8 +25,8 @@ use self::group::{Group, LedgerCall};
 use self::member::{Answer, Request};
 pub(crate) use self::membership::{describe, heartbeat, join, leave, list, sync};
 pub(crate) use self::positions::{commit_offsets, fetch_offsets};
+use crate::Broker;
 use crate::connection::Asker;
-use crate::{Broker, Membership};
 
 /// How often sessions and deadlines are looked at, while there is a group.
 const TICK: Duration = Duration::from_millis(100);
@@ -49,6 +50,8 @@ struct State {
 enum Replied {
     Loaded(Membership),
     Written,
+    /// The ledger has no room for the write.
+    Full,
     /// Another node has written the group, or the ledger cannot say.
     Failed,
 }
@@ -105,6 +108,10 @@ impl Groups {
         Ok(())
     }
 
+    pub fn count(&self) -> usize {
+        self.state.lock().groups.len()
+    }
+
     fn state_of(&self, name: &str) -> Option<&'static str> {
         self.state.lock().groups.get(name)?.1.state()
     }
@@ -119,7 +126,11 @@ impl State {
                     .map(|it| it.map_or(Replied::Failed, |it| Replied::Loaded(it.membership)))
                     .boxed(),
                 LedgerCall::Write(write) => (broker.ledger.write_group(&name, write))
-                    .map(|it| if it == Ok(true) { Replied::Written } else { Replied::Failed })
+                    .map(|verdict| match verdict {
+                        Ok(GroupVerdict::Written) => Replied::Written,
+                        Ok(GroupVerdict::Full) => Replied::Full,
+                        Ok(GroupVerdict::Fenced) | Err(_) => Replied::Failed,
+                    })
                     .boxed(),
             };
             let number = *number;
@@ -135,6 +146,7 @@ impl State {
         match replied {
             Replied::Loaded(membership) => group.handle_loaded(membership, now),
             Replied::Written => group.handle_written(now),
+            Replied::Full => self.groups.remove(&name).into_iter().for_each(|it| it.1.turn_away()),
             Replied::Failed => _ = self.groups.remove(&name),
         }
         self.touched.insert(name);
@@ -143,7 +155,7 @@ impl State {
     fn tick(&mut self, broker: &Broker) {
         let (cluster, now) = (broker.ledger.cluster(), broker.clock.now());
         self.groups
-            .retain(|name, (_, group)| broker.coordinates(&cluster, name) && !group.is_unused(now));
+            .retain(|name, (_, group)| cluster.is_coordinator(name) && !group.is_unused(now));
         self.used_bytes = 0;
         for (name, (_, group)) in &mut self.groups {
             group.handle_tick(now);
@@ -161,7 +173,7 @@ fn ask<T: Send + 'static>(
 ) -> BoxFuture<'static, Result<T, ResponseError>> {
     let (broker, (answer, answered)) = (&asker.broker, oneshot::channel());
     let handed_over = asker.grant.check_group(group).and_then(|()| {
-        if !broker.coordinates(&broker.ledger.cluster(), group) {
+        if !broker.ledger.cluster().is_coordinator(group) {
             return Err(ResponseError::NotCoordinator);
         }
         broker.groups.hand_over(broker, group, request(answer)?)

@@ -14,11 +14,11 @@ use kafka_protocol::messages::offset_fetch_response::{
 use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
+use ledgerline_protocol::topics::Committed;
 
 use super::ask;
 use super::member::Request;
 use super::membership::caller;
-use crate::Committed;
 use crate::connection::Asker;
 use crate::wire::{code, text};
 

@@ -17,14 +17,13 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
-use ledgerline_config::security::Role;
 use ledgerline_kafka::{Produced, Refusal, Scratch};
 use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
 pub(crate) use self::flows::Flows;
 use crate::connection::Asker;
 use crate::wire::{Call, code};
-use crate::{Close, Cluster, Grant, ProducedBatch, Reply, Response};
+use crate::{Close, Cluster, ProducedBatch, Reply, Response};
 
 /// Every client gives up at once on this error.
 pub(crate) const NO_TRANSACTIONS: Failure = (
@@ -55,10 +54,6 @@ struct HandedOver {
     partition: PartitionId,
     stamp: Stamp,
     verdict: MaybeDone<Reply<Verdict>>,
-}
-
-pub(crate) fn may_produce(grant: &Grant) -> bool {
-    grant.role >= Role::Write
 }
 
 impl Producing {
@@ -163,7 +158,7 @@ fn source_partition(
     index: i32,
 ) -> Result<PartitionId, Failure> {
     match asker.grant.partition(cluster, name, index) {
-        _ if !may_produce(&asker.grant) => {
+        _ if !asker.grant.may_produce() => {
             Err((ResponseError::TopicAuthorizationFailed, "this needs a token of the role `write`"))
         }
         Err(error) => {
@@ -196,7 +191,7 @@ pub(crate) async fn init_producer_id(
 ) -> InitProducerIdResponse {
     let id = if request.transactional_id.is_some_and(|id| !id.is_empty()) {
         Err(NO_TRANSACTIONS.0)
-    } else if !may_produce(&asker.grant) {
+    } else if !asker.grant.may_produce() {
         Err(ResponseError::ClusterAuthorizationFailed)
     } else {
         let id = asker.broker.ledger.new_producer().await.ok().and_then(ProducerId::to_kafka);

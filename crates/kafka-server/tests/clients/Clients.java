@@ -11,13 +11,18 @@ import org.apache.kafka.common.serialization.*;
  *
  * <pre>
  * produce ADDRESS LABEL COUNT CODEC...   one producer for each codec, or for "default"
- * consume ADDRESS GROUP                  from the beginning, until its input ends; prints "assigned" too
+ * send ADDRESS                           each line "TOPIC KEY HEX" of its input; prints the key for the value
+ * consume ADDRESS GROUP [TOPIC,...]      from the beginning, until its input ends; prints "assigned" too
  * </pre>
  */
 public class Clients {
     public static void main(String[] arguments) throws Exception {
         if (arguments[0].equals("consume")) {
-            consume(arguments[1], arguments[2]);
+            consume(arguments[1], arguments[2], arguments.length > 3 ? arguments[3] : "payments.results");
+            return;
+        }
+        if (arguments[0].equals("send")) {
+            send(arguments[1]);
             return;
         }
         for (String codec : Arrays.copyOfRange(arguments, 4, arguments.length)) {
@@ -38,12 +43,24 @@ public class Clients {
         }
     }
 
-    static void consume(String address, String group) {
+    static void send(String address) {
+        var settings = Map.<String, Object>of("bootstrap.servers", address);
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer())) {
+            for (var input = new Scanner(System.in); input.hasNextLine(); ) {
+                String[] words = input.nextLine().split(" ", -1);
+                byte[] value = words[2].equals("null") ? null : HexFormat.of().parseHex(words[2]);
+                producer.send(new ProducerRecord<>(words[0], words[1], value), (sent, failure) ->
+                    System.out.println(failure != null ? failure : sent.partition() + " " + sent.offset() + " " + words[1]));
+            }
+        }
+    }
+
+    static void consume(String address, String group, String topics) {
         var input = new Thread(() -> new Scanner(System.in).hasNext());
         input.start();
         var settings = Map.<String, Object>of("bootstrap.servers", address, "group.id", group, "auto.offset.reset", "earliest");
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            consumer.subscribe(List.of("payments.results"), new ConsumerRebalanceListener() {
+            consumer.subscribe(List.of(topics.split(",")), new ConsumerRebalanceListener() {
                 public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
 
                 public void onPartitionsAssigned(Collection<TopicPartition> partitions) {

@@ -5,9 +5,8 @@ use std::net::TcpStream;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{Grant, Role};
 use ledgerline_kafka::{BatchWriter, Compression};
-use ledgerline_kafka_server::Grant;
 use ledgerline_security::Acceptor;
 
 use crate::stage::{PATIENCE, Stage, wait_until};
@@ -66,9 +65,10 @@ fn open_among(sockets: &[TcpStream]) -> usize {
 
 fn small_stage() -> Stage {
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token.into(), Grant { role, streams: None }));
+    let tokens = tokens.map(|(token, role)| (token, Grant { role, streams: None }));
     Stage::with(Acceptor::default(), |it| {
-        (it.tokens, it.memory_bytes) = (tokens.to_vec(), MEMORY_BYTES)
+        (it.tokens, it.memory_bytes) =
+            (crate::memory_ledger::gatekeeper(tokens.clone()), MEMORY_BYTES)
     })
 }
 

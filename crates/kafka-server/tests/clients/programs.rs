@@ -1,4 +1,4 @@
-//! Clients that run beside a test, and the lines that they print.
+//! Clients that run beside a test, and the lines that they print. The tests of real ledgers use them too.
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 
 use crate::stage::wait_until;
 
-const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients");
+const SOURCES: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/kafka-server/tests/clients");
 
 /// What a client's thread shares with its test.
 #[derive(Default)]
 pub struct Console {
     pub lines: Mutex<Vec<String>>,
+    pub input: Mutex<String>,
     pub should_stop: AtomicBool,
 }
 
@@ -51,8 +53,15 @@ impl Running {
     }
 
     pub fn with_input(mut self, input: &str) -> Running {
-        self.process.as_mut().unwrap().stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap();
+        self.write(input);
         self
+    }
+
+    pub fn write(&mut self, input: &str) {
+        match &mut self.process {
+            Some(process) => process.stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap(),
+            None => self.console.input.lock().push_str(input),
+        }
     }
 
     /// Ends its input, and waits for it. Returns whether it succeeded, and its lines.
@@ -95,7 +104,7 @@ pub fn java_clients(arguments: &[&str]) -> Running {
 
 /// The program with both Go clients, unless Go is not installed.
 pub fn go_clients() -> Option<&'static str> {
-    const PROGRAM: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/go-clients");
+    const PROGRAM: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/go-", env!("CARGO_CRATE_NAME"));
     static IS_BUILT: LazyLock<bool> = LazyLock::new(|| {
         let mut build = Command::new("go");
         build

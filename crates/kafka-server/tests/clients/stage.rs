@@ -41,7 +41,7 @@ impl Stage {
         let start_node = |node| {
             let listener = runtime.block_on(TcpListener::bind(("127.0.0.1", ports.port(node))));
             let (mut settings, closing) =
-                (Settings::new(node, u64::from(node) << 32), CancellationToken::new());
+                (Settings::new(u64::from(node) << 32), CancellationToken::new());
             edit(&mut settings);
             let broker = Broker::new(ledger.node(node), Arc::new(TokioClock::default()), settings);
             runtime.spawn(serve(listener.unwrap(), acceptor.clone(), broker, closing.clone()));

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{Grant, Role};
 use ledgerline_kafka::{
     BatchWriter, Client, Compression, Consumer, Content, OffsetOf, Position, Scratch,
     TopicPartition,
 };
-use ledgerline_kafka_server::Grant;
 use ledgerline_security::TestFiles;
 use serde_json::Value;
 
@@ -117,8 +116,10 @@ fn clients_log_in_over_tls_with_a_token_and_get_only_what_it_allows() {
     let folder = tempfile::tempdir().unwrap();
     let files = TestFiles::create(folder.path(), &["127.0.0.1".into()]).unwrap();
     let tokens = [("reader", Role::Read), ("writer", Role::Write)];
-    let tokens = tokens.map(|(token, role)| (token.into(), Grant { role, streams: None }));
-    let stage = Stage::with(files.broker().acceptor().unwrap(), |it| it.tokens = tokens.to_vec());
+    let tokens = tokens.map(|(token, role)| (token, Grant { role, streams: None }));
+    let stage = Stage::with(files.broker().acceptor().unwrap(), |it| {
+        it.tokens = crate::memory_ledger::gatekeeper(tokens.clone())
+    });
     let ca = files.client().ca.unwrap().display().to_string();
     let with_token = |token: &str, arguments: &str| {
         let login =

@@ -15,6 +15,7 @@ use ledgerline_api::erased::LedgerTime;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_checkpoints::topics::{Catalog, Shelf, TopicLog};
 use ledgerline_config::CheckpointsConfig;
+use ledgerline_config::security::Grant;
 use ledgerline_kafka::{BatchWriter, Batches, Compression, Scratch};
 use ledgerline_kafka_server::*;
 use ledgerline_protocol::Epoch;
@@ -222,7 +223,7 @@ struct NodeView {
 
 impl Ledger for NodeView {
     fn cluster(&self) -> Arc<Cluster> {
-        self.ledger.state.lock().cluster.clone()
+        Arc::new(Cluster { own: self.number, ..Cluster::clone(&self.ledger.state.lock().cluster) })
     }
 
     fn epoch(&self) -> Epoch {
@@ -289,26 +290,25 @@ impl Ledger for NodeView {
         self.ledger.order(move |state| Ok(state.groups.get(&group).cloned().unwrap_or_default()))
     }
 
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<bool> {
+    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             let record = state.groups.entry(group).or_default();
-            let is_current = record.membership.generation == write.generation;
-            if is_current {
-                record.offsets.extend(write.offsets);
-                write.next.into_iter().for_each(|next| record.membership = next);
+            if record.membership.generation != write.generation {
+                return Ok(GroupVerdict::Fenced);
             }
-            Ok(is_current)
+            record.apply(write);
+            Ok(GroupVerdict::Written)
         })
     }
 
-    fn groups(&self) -> Reply<BTreeMap<String, Membership>> {
-        self.ledger.order(|state| {
-            Ok(state
-                .groups
-                .iter()
-                .map(|(name, it)| (name.clone(), it.membership.clone()))
-                .collect())
-        })
+    fn groups(&self) -> Reply<Vec<GroupSummary>> {
+        self.ledger
+            .order(|state| Ok(state.groups.iter().map(|(name, it)| it.summary(name)).collect()))
     }
+}
+
+/// Lets in the holders of these tokens.
+pub fn gatekeeper<const N: usize>(tokens: [(&'static str, Grant); N]) -> Option<Gatekeeper> {
+    Some(Arc::new(move |shown| Some(tokens.iter().find(|it| it.0.as_bytes() == shown)?.1.clone())))
 }

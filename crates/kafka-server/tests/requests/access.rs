@@ -1,6 +1,7 @@
 //! Logging in, roles, and tokens that are limited to some streams.
 
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{Grant, Role};
+use ledgerline_protocol::topics::GroupRecord;
 
 use crate::fetch::{epoch_end, fetch, list};
 use crate::groups::{commit, find, offsets_of};
@@ -15,8 +16,8 @@ pub fn secured() -> Rig {
         ("writer", Role::Write, None),
         ("limited", Role::Write, refunds()),
     ];
-    let tokens = tokens.map(|(token, role, streams)| (token.into(), Grant { role, streams }));
-    Rig::with(|settings| settings.tokens = tokens.to_vec())
+    let tokens = tokens.map(|(token, role, streams)| (token, Grant { role, streams }));
+    Rig::with(|settings| settings.tokens = crate::memory_ledger::gatekeeper(tokens.clone()))
 }
 
 pub fn handshake(mechanism: &str) -> SaslHandshakeRequest {

@@ -7,6 +7,7 @@ use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+use ledgerline_protocol::topics::Membership;
 
 use crate::rig::*;
 
@@ -169,13 +170,35 @@ fn a_new_coordinator_lets_the_members_commit_so_that_nobody_is_rewound() {
     rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
     assert_eq!(first.heartbeat(), Err(NotCoordinator));
     [&mut first, &mut second].into_iter().for_each(|it| it.client = rig.connect(coordinator(&rig)));
-    assert_eq!(first.heartbeat(), Err(RebalanceInProgress));
+    assert_eq!([first.heartbeat(), first.commit(8), second.heartbeat()], [Ok(()); 3]);
     first.join();
     rig.pass(5000);
     assert_eq!((second.heartbeat(), second.commit(9)), (Err(RebalanceInProgress), Ok(())));
     first.client.assert_waiting();
     second.join();
     assert_eq!((settle(&rig, &mut [&mut first, &mut second]), committed(&rig)), (2, 9));
+}
+
+#[test]
+fn a_new_coordinator_rebalances_for_a_member_that_lacks_its_assignment() {
+    let rig = Rig::new();
+    let ((mut first, mut second), old) = (pair(&rig), coordinator(&rig));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
+    [&mut first, &mut second].into_iter().for_each(|it| it.client = rig.connect(coordinator(&rig)));
+    let synced = first.client.ask(5, &sync(&first.joined));
+    assert_eq!([outcome(synced.error_code), second.heartbeat()], [Err(RebalanceInProgress); 2]);
+}
+
+#[test]
+fn a_new_coordinator_does_not_fence_a_static_member_that_has_restarted() {
+    let rig = Rig::new();
+    let (_pair, old) = (pair(&rig), coordinator(&rig));
+    let mut again = Consumer { instance: Some("second"), ..Consumer::new(&rig) };
+    again.join();
+    again.joined = again.client.receive();
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
+    again.client = rig.connect(coordinator(&rig));
+    assert_eq!(again.heartbeat(), Err(UnknownMemberId));
 }
 
 #[test]

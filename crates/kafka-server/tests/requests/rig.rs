@@ -48,7 +48,7 @@ impl Rig {
         let ledger = MemoryLedger::new([9000, 9001, 9002]);
         let clock = Arc::new(ManualClock(watch::Sender::default()));
         let broker = |node| {
-            let mut settings = Settings::new(node, u64::from(node) << 32);
+            let mut settings = Settings::new(u64::from(node) << 32);
             edit(&mut settings);
             Broker::new(ledger.node(node), clock.clone(), settings)
         };
@@ -59,7 +59,7 @@ impl Rig {
 
     pub fn connect(&self, node: u16) -> Client<'_> {
         let connection =
-            Connection::new(self.brokers[usize::from(node)].clone(), [127, 0, 0, 1].into());
+            Connection::new(self.brokers[usize::from(node)].clone(), [[127, 0, 0, 1].into(); 2]);
         Client { rig: self, connection, sent: 0, awaited: VecDeque::new() }
     }
 

@@ -21,6 +21,9 @@ pub struct Node {
     /// Binds the HTTP API here instead of at the node's `http`, such as 0.0.0.0:7070.
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
+    /// Binds the port for Kafka clients here instead of at the node's `kafka`, such as 0.0.0.0:9092.
+    #[arg(long, value_name = "ADDR")]
+    kafka_listen: Option<String>,
 }
 
 impl Node {
@@ -37,7 +40,15 @@ impl Node {
         let (_, own) = config.member(&self.name)?;
         let listener = ledgerline_server::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
         tracing::info!("{} is at {}", self.name, config.security.url(listener.local_addr()?));
-        let node = ledgerline_server::Server::new(application, config, &self.name, listener)?;
+        ensure!(
+            self.kafka_listen.is_none() || own.kafka.is_some(),
+            "--kafka-listen needs a `kafka` under each of [[nodes]], which is where clients are sent"
+        );
+        let kafka = self.kafka_listen.or(own.kafka.clone());
+        let mut node = ledgerline_server::Server::new(application, config, &self.name, listener)?;
+        if let Some(address) = kafka {
+            node.serve_topics(ledgerline_server::listen(&address).await?)?;
+        }
         #[cfg(feature = "mimalloc")]
         crate::memory::stay_within(node.memory());
         node.run(shutdown_signal()).await

@@ -10,6 +10,9 @@ pub(super) async fn run(options: Options, application: Arc<Application>) -> anyh
     let ledger = EmbeddedLedger::open(application, &options).await?;
     let url = ledger.config().security.url(ledger.address());
     tracing::info!("serving {name} from {} at {url}", options.dir.display());
+    if let Some(kafka) = &ledger.config().nodes[0].kafka {
+        tracing::info!("serving its topics to Kafka clients at {kafka}");
+    }
     #[cfg(feature = "mimalloc")]
     crate::memory::stay_within(ledger.memory());
     ledger.run(shutdown_signal()).await

@@ -12,6 +12,7 @@ const HEADINGS: [&str; 10] =
 const LANE_HEADINGS: [&str; 6] = ["LANE", "LEADER", "MEMBERS", "COUNTING", "LAG", "ELECTIONS"];
 const BROKER_HEADINGS: [&str; 7] =
     ["BROKER", "BEFORE", "INSIDE", "PUBLISHING", "ROUND TRIP", "DISK WAIT", "SLOW"];
+const PORT_HEADINGS: [&str; 5] = ["NODE", "KAFKA PORT", "CONNECTIONS", "GROUPS", "PRODUCERS' ROOM"];
 const TRIPLE_HEADINGS: [&str; 4] = ["TRIPLE", "BEFORE", "INSIDE", "PUBLISHING"];
 const TIMES_LEGEND: &str = "Times are in ms, as p50/p99: before the ledger saw an event, inside the \
                             ledger, and until Kafka had the result.\n\n";
@@ -48,6 +49,10 @@ fn describe(overview: &Overview) -> String {
     if !overview.lanes.is_empty() {
         text += "\n";
         text += &table(LANE_HEADINGS, overview.lanes.iter().map(lane_row));
+    }
+    if overview.nodes.iter().any(|node| port_row(node).is_some()) {
+        text += "\n";
+        text += &table(PORT_HEADINGS, overview.nodes.iter().filter_map(port_row));
     }
     let KafkaTimes { brokers, triples } = &overview.kafka;
     if !brokers.is_empty() {
@@ -97,6 +102,17 @@ pub(super) fn table<const N: usize>(
         text += "\n";
     }
     text
+}
+
+fn port_row(node: &NodeOverview) -> Option<[String; PORT_HEADINGS.len()]> {
+    let port = node.status.as_ref()?.listener?;
+    Some([
+        node.name.clone(),
+        if port.is_open { "open" } else { "closed" }.into(),
+        port.connections.to_string(),
+        port.groups.to_string(),
+        format!("{}% used", 100 * port.produce_bytes / port.most_produce_bytes.max(1)),
+    ])
 }
 
 fn broker_row(it: &BrokerTimes) -> [String; BROKER_HEADINGS.len()] {

@@ -17,6 +17,7 @@ pub use self::sections::Sections;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::Pieces;
+use crate::topics::GroupCall;
 use crate::{Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
@@ -61,6 +62,8 @@ pub struct Batch {
     pub runs: Vec<Run>,
     /// The reads that it orders.
     pub reads: Vec<Read>,
+    /// The requests about consumer groups that it orders.
+    pub group_calls: Vec<GroupCall>,
     /// The operators' decisions that it records.
     pub proposals: Vec<Proposal>,
     /// Which requests its posted events belong to.

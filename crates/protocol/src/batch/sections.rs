@@ -13,6 +13,7 @@ use bytes::Bytes;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
+use crate::topics::GroupCall;
 use crate::{Chunk, Position, Proposal, Read, Trail};
 
 mod tag {
@@ -20,6 +21,7 @@ mod tag {
     pub const READS: u8 = 2;
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
+    pub const GROUP_CALLS: u8 = 12;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -33,6 +35,8 @@ pub struct Sections<'a> {
     pub runs: &'a [Vec<Chunk>],
     /// The reads that it orders.
     pub reads: &'a [Read],
+    /// The requests about consumer groups that it orders.
+    pub group_calls: &'a [GroupCall],
     /// The operators' decisions that it records.
     pub proposals: &'a [Proposal],
     /// Which requests its posted events belong to.
@@ -54,6 +58,7 @@ impl Sections<'_> {
         if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
             put_section(out, tag::POSTED, |out| posted.write(out));
         }
+        put_list(out, tag::GROUP_CALLS, self.group_calls, |out, call| call.write(out));
     }
 }
 
@@ -95,6 +100,7 @@ impl Batch {
         match tag {
             tag::RUNS => self.runs = reader.list(|reader| read_run(version, reader, record))?,
             tag::READS => self.reads = reader.list(Read::decode)?,
+            tag::GROUP_CALLS => self.group_calls = reader.list(GroupCall::read)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),

@@ -15,6 +15,7 @@ pub(crate) use self::wire::{check_count, copied};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::posted::Seal;
+use crate::topics::GroupCall;
 use crate::{
     Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId,
     Spillable, Ticket,
@@ -263,4 +264,6 @@ pub enum Message {
     Diverged(String),
     /// From one shell to all others. No engine sends or sees it.
     Bulletin(#[serde(with = "copied")] Bytes),
+    /// To lane 0's sequencer: order this request about consumer groups.
+    Group(GroupCall),
 }

@@ -1,11 +1,16 @@
 //! What nodes agree on about the topics that a ledger serves itself: how a partition's batches are
 //! numbered, and which batches of a producer count.
 
+mod groups;
 mod producer;
 mod sequences;
 
 use bytes::Bytes;
 
+pub use self::groups::{
+    Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
+    GroupVerdict, GroupWrite, MemberRecord, Membership,
+};
 pub use self::producer::{ProducerId, Stamp, Verdict};
 pub use self::sequences::{Moment, SequenceLimits, Sequences};
 use crate::Epoch;

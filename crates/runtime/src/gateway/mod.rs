@@ -5,6 +5,7 @@
 
 mod allowance;
 mod clocks;
+mod listening;
 mod posting;
 mod posts;
 mod stored;
@@ -12,7 +13,7 @@ mod tickets;
 mod window;
 
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,17 +22,20 @@ use futures::stream::FuturesUnordered;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
+use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Input, Report};
+use ledgerline_kafka_server::Broker;
 use ledgerline_mesh::Mesh;
 use ledgerline_protocol::{Decision, Epoch, NodeId, Proposal, Read, ReadAnswer, Ticket};
 use ledgerline_state::StateStore;
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 pub use self::allowance::Allowance;
 use self::clocks::Clocks;
+pub(crate) use self::listening::Standing;
 pub use self::posting::{Moment, Submission};
 pub use self::posts::WaitingClients;
 use self::stored::StoredAnswers;
@@ -83,6 +87,8 @@ pub(crate) struct Running {
     pub node: NodeId,
     /// The current configuration's nodes, which the file may not have caught up with.
     pub members: Vec<NodeConfig>,
+    pub identity: Arc<Identity>,
+    pub bulletins: Bulletins,
     /// The version that it runs.
     pub application: Arc<Application>,
     pub inputs: Inputs,
@@ -123,6 +129,8 @@ pub struct Gateway {
     pub samples: Arc<Samples>,
     /// The ledger's id, once the node has read it from the checkpoint store.
     pub ledger: Arc<OnceLock<u64>>,
+    /// The node's side of Kafka's protocol, if it serves topics.
+    pub(crate) broker: OnceLock<Weak<Broker>>,
     name: String,
     /// Its part according to the configuration file, which is shown while it has no replica.
     node: NodeId,
@@ -155,6 +163,7 @@ impl Gateway {
             metrics: Metrics::new(),
             quarantine: Arc::default(),
             ledger: Arc::default(),
+            broker: OnceLock::new(),
             name: name.into(),
             node,
             started: Instant::now(),
@@ -354,6 +363,7 @@ impl Gateway {
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
         status.admission = self.window.report();
+        status.listener = self.broker.get().and_then(Weak::upgrade).map(|it| it.usage().into());
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());

@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 
 use super::{PREFIX, label};
 use crate::gateway::WindowReport;
+use crate::listener::ListenerReport;
 use crate::status::{Activity, Status};
 
 type Labels = Vec<(&'static str, String)>;
@@ -20,6 +21,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     let mut registry = Registry::with_prefix(PREFIX);
     add_state(status, &mut registry);
     add_admission(&status.admission, &mut registry);
+    status.listener.iter().for_each(|listener| add_listener(listener, &mut registry));
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
     add_kafka(&status.kafka, &mut registry);
@@ -86,6 +88,20 @@ fn add_admission(window: &WindowReport, registry: &mut Registry) {
     }
     let refused = ConstCounter::new(window.refused_requests);
     registry.register("admission_refused_requests", "Those that waited too long", refused);
+}
+
+fn add_listener(listener: &ListenerReport, registry: &mut Registry) {
+    let ListenerReport { is_open, connections, produce_bytes, most_produce_bytes, groups } =
+        *listener;
+    for (name, help, value) in [
+        ("listener_open", "Whether the node takes Kafka clients", is_open.into()),
+        ("listener_connections", "Connections of Kafka clients", connections),
+        ("listener_produce_bytes", "Produce requests that wait for their answers", produce_bytes),
+        ("listener_produce_limit_bytes", "At this much, producers wait", most_produce_bytes),
+        ("listener_groups", "The consumer groups that the node coordinates", groups),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
 }
 
 fn add_activity(activity: &Activity, registry: &mut Registry) {

@@ -86,7 +86,7 @@ impl Node {
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
-        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins, &inputs)?;
+        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins.clone(), &inputs)?;
         let spiller = Arc::new(Spiller::new(
             self.own.dir.join(KEPT_PAYLOADS_FOLDER),
             self.budget(role).spill_bytes(),
@@ -146,6 +146,8 @@ impl Node {
             configuration,
             node,
             members,
+            identity: Arc::new(identity.clone()),
+            bulletins,
             application,
             inputs,
             questions,

@@ -33,6 +33,7 @@ pub use self::order_log::{LaneOverview, LogServerOverview, LogServerStatus};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
 pub use self::zones::ZoneOverview;
 use crate::gateway::WindowReport;
+use crate::listener::ListenerReport;
 
 /// One node's state at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -67,6 +68,9 @@ pub struct Status {
     /// How much posted work it has let in, and how much waits.
     #[serde(default)]
     pub admission: WindowReport,
+    /// Its Kafka clients, if the ledger serves its own topics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listener: Option<ListenerReport>,
     /// How far it is behind each source that its shard reads, on a cluster.
     pub sources: Vec<SourceLag>,
     /// The brokers' probes, and where the time of the events that it reads from Kafka goes.
@@ -111,6 +115,7 @@ impl Status {
             rejected_events: 0,
             activity: Activity::default(),
             admission: WindowReport::default(),
+            listener: None,
             sources: Vec::new(),
             kafka: KafkaTimes::default(),
             problems: Vec::new(),

@@ -47,7 +47,10 @@ pub struct Options {
     /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<String>,
-    /// Sets `allow_insecure_network`: lets anyone who reaches that address use the ledger.
+    /// Serves the ledger's topics to Kafka clients here, such as 127.0.0.1:9092. It is remembered.
+    #[arg(long, value_name = "ADDR")]
+    pub kafka_listen: Option<String>,
+    /// Sets `allow_insecure_network`: lets anyone who reaches those addresses use the ledger.
     #[arg(long)]
     pub allow_insecure_network: bool,
     /// The memory to use, at least 512. It is remembered, and is half of the machine's at first.
@@ -110,12 +113,15 @@ impl EmbeddedLedger {
         let listener = listen(named).await?;
         let address = listener.local_addr()?;
         wanted.security.allow_insecure_network |= options.allow_insecure_network;
-        let checked = wanted.security.check_http(address);
-        checked.map_err(|error| anyhow!("{error}, as --allow-insecure-network does"))?;
-        // Keep the host name as it was given, since requests may carry it in `Host`. Take the port
-        // from the socket, since the system may have chosen it.
-        let host = named.rsplit_once(':').map_or(named.as_str(), |(host, _)| host);
-        wanted.nodes[0].http = format!("{host}:{}", address.port());
+        let or_the_flag = |error| anyhow!("{error}, as --allow-insecure-network does");
+        wanted.security.check_http(address).map_err(or_the_flag)?;
+        wanted.nodes[0].http = with_port(named, address);
+        let mut kafka_listener = None;
+        if let Some(named) = options.kafka_listen.as_ref().or(wanted.nodes[0].kafka.as_ref()) {
+            let address = kafka_listener.insert(listen(named).await?).local_addr()?;
+            wanted.security.check_client_port("the Kafka port", address).map_err(or_the_flag)?;
+            wanted.nodes[0].kafka = Some(with_port(named, address));
+        }
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
         wanted.check_memory(application.tables().len())?;
         // An unchanged file keeps its comments, and needs no room on a full disk.
@@ -139,8 +145,9 @@ impl EmbeddedLedger {
         if options.application_unchanged && identity.is_some() {
             checkpoint_store.confirm_forms(&application).await?;
         }
-        let node =
+        let mut node =
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
+        kafka_listener.map(|listener| node.serve_topics(listener)).transpose()?;
         if identity.is_none() {
             create(application, &config, checkpoint_store, options.from.clone()).await?;
         } else if let Some(from) = &options.from {
@@ -159,6 +166,12 @@ impl EmbeddedLedger {
     }
 }
 
+/// Keeps the host as it was given, since clients use that name. The port is the socket's, since the
+/// system may have chosen it.
+fn with_port(named: &str, bound: SocketAddr) -> String {
+    format!("{}:{}", named.rsplit_once(':').map_or(named, |(host, _)| host), bound.port())
+}
+
 fn first_config() -> Config {
     let (name, dir, http) = (NODE_NAME.into(), ".".into(), DEFAULT_ADDRESS.into());
     Config {
@@ -169,6 +182,7 @@ fn first_config() -> Config {
         kafka: None,
         order_log: Default::default(),
         log_servers: Vec::new(),
+        topics: Default::default(),
         security: SecurityConfig::default(),
         tuning: Tuning::default(),
         nodes: vec![NodeConfig { name, shard: 0, zone: None, dir, mesh: None, http, kafka: None }],

@@ -8,9 +8,8 @@ use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
-use ledgerline_config::security::Role;
+use ledgerline_config::security::{Grant, Keyring, Role};
 use ledgerline_runtime::status::LEDGER_HEADER;
-use ledgerline_security::{Renewed, Secret};
 use tokio::time::timeout;
 
 use super::connections::Use;
@@ -18,8 +17,6 @@ use super::error::{Error, Kind};
 
 /// How long a refused request's body is read and thrown away, so that its sender sees the answer.
 const DISCARD_PATIENCE: Duration = Duration::from_secs(2);
-
-pub(super) type Keys = Arc<[(Renewed<Vec<Secret>>, Role)]>;
 
 fn role_needed(method: &Method, route: &str) -> Option<Role> {
     match route {
@@ -32,23 +29,28 @@ fn role_needed(method: &Method, route: &str) -> Option<Role> {
     }
 }
 
-fn role_shown(keys: &Keys, headers: &HeaderMap) -> Option<Role> {
+fn grant_shown<'k>(keys: &'k Keyring, headers: &HeaderMap) -> Option<&'k Grant> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let token = scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().as_bytes())?;
-    let is_among =
-        |known: &Renewed<Vec<Secret>>| known.current().iter().any(|it| it.matches(token));
-    keys.iter().filter(|(known, _)| is_among(known)).map(|(_, role)| *role).max()
+    keys.grant_of(token)
+}
+
+/// A stream's name never needs escaping, so one that is escaped in the path matches none.
+fn reaches(grant: &Grant, path: &str) -> bool {
+    let stream = path.strip_prefix("/v1/streams/").and_then(|rest| rest.split_once('/'));
+    stream.map_or(grant.streams.is_none(), |(stream, _)| grant.covers(stream))
 }
 
 /// Runs before any room is reserved for a body, so a stranger takes none from real clients.
 pub(super) async fn check(
-    State(keys): State<Keys>,
+    State(keys): State<Keyring>,
     route: MatchedPath,
     request: Request,
     next: Next,
 ) -> Response {
     let needed = role_needed(request.method(), route.as_str());
-    let refusal = match (needed, role_shown(&keys, request.headers())) {
+    let grant = grant_shown(&keys, request.headers());
+    let refusal = match (needed, grant.map(|grant| grant.role)) {
         (Some(_), None) => {
             Kind::Unauthenticated.because("send a valid token, as `Authorization: Bearer TOKEN`")
         }
@@ -57,6 +59,9 @@ pub(super) async fn check(
             needed.name(),
             shown.name()
         )),
+        (Some(_), _) if grant.is_some_and(|it| !reaches(it, request.uri().path())) => {
+            Kind::Forbidden.because("this token may use only its own streams, under /v1/streams")
+        }
         (Some(_), Some(Role::Metrics | Role::Read)) => {
             Use::note_reader(&request);
             return next.run(request).await;

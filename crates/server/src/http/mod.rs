@@ -24,7 +24,6 @@ mod web_pages;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use anyhow::Context;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderValue, header};
 use axum::middleware::{self, Next};
@@ -34,7 +33,6 @@ use axum::{Json, Router};
 use ledgerline_config::Config;
 use ledgerline_config::security::Tokens;
 use ledgerline_runtime::gateway::Gateway;
-use ledgerline_security::TlsFiles;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use utoipa::OpenApi;
@@ -111,9 +109,7 @@ fn accept(
     let router = router.layer(middleware::from_fn_with_state(ledger, access::check_ledger));
     let security = &config.security;
     security.check_http(listener.local_addr()?)?;
-    let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
-    let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
-    Ok(connections::serve(listener, acceptor, router, places, closing))
+    Ok(connections::serve(listener, security.client_acceptor()?, router, places, closing))
 }
 
 /// Lets only those with a token use the routes. Without tokens, it keeps out web pages.
@@ -122,7 +118,7 @@ fn guard<S: Clone + Send + Sync + 'static>(
     config: &Config,
 ) -> anyhow::Result<Router<S>> {
     let keys = config.security.tokens.as_ref().map(Tokens::renewed).transpose()?;
-    Ok(match keys.map(access::Keys::from) {
+    Ok(match keys {
         Some(keys) => routes.route_layer(middleware::from_fn_with_state(keys, access::check)),
         None => {
             let hosts = Hosts::new(config);

@@ -56,7 +56,7 @@ impl Trial {
             let report = json!({
                 "done": outcome.as_ref().ok(),
                 "error": outcome.as_ref().err().map(|error| format!("{error:#}")),
-                "kafka": stage.servers.bootstrap(),
+                "kafka": stage.bootstrap(),
                 "s3": stage.servers.s3_endpoint(),
                 "processes": stage.describe(),
             });

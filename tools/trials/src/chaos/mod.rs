@@ -75,6 +75,8 @@ pub struct Ledger {
     pub security: Security,
     /// What the names of its topics start with.
     pub topic_prefix: String,
+    /// Whether those brokers are its own nodes, which refuse odd batches.
+    pub serves_topics: bool,
     /// The URL of each node's HTTP API.
     pub nodes: Vec<String>,
     /// From [`Ledger::http_client`].

@@ -115,7 +115,14 @@ impl Fault {
         if self.strikes_a_zone() {
             return shape.zones.is_some();
         }
-        shape.brokers >= 3 || !(self == Fault::WipeBroker || self.slows_a_broker())
+        use Fault::*;
+        match self {
+            WipeBroker | SlowBrokerNetwork | SlowBrokerHost | SlowBrokerDisk => shape.brokers >= 3,
+            CutKafka | KillBroker | PauseBroker | KafkaPowerLoss | ForeignWriter => {
+                shape.brokers > 0
+            }
+            _ => true,
+        }
     }
 
     /// Whether it needs a [slowable](Shape::slowable) cluster. Such a fault comes first in its round,

@@ -4,6 +4,7 @@
 //! [sections](ledgerline_protocol::batch::Sections) of a batch. The cutter knows none of the kinds.
 
 mod decisions;
+mod group_calls;
 mod queue;
 mod reads;
 mod sources;
@@ -13,9 +14,11 @@ use std::time::Duration;
 
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
+use ledgerline_protocol::topics::GroupCall;
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
 use self::decisions::Decisions;
+use self::group_calls::GroupCalls;
 pub(crate) use self::reads::MOST_READS;
 use self::reads::Reads;
 use self::sources::Sources;
@@ -98,19 +101,21 @@ pub(crate) struct Draft {
     pub room: Room,
     pub runs: Vec<Vec<Chunk>>,
     pub reads: Arc<[Read]>,
+    pub group_calls: Vec<GroupCall>,
     pub proposals: Vec<Proposal>,
     pub posted: Pieces,
 }
 
 impl Draft {
     pub fn sections(&self) -> Sections<'_> {
-        let Draft { runs, reads, proposals, posted, .. } = self;
-        Sections { runs, reads, proposals, posted: Some(posted) }
+        let Draft { runs, reads, group_calls, proposals, posted, .. } = self;
+        Sections { runs, reads, group_calls, proposals, posted: Some(posted) }
     }
 }
 
 pub(crate) struct Intakes {
     pub reads: Reads,
+    pub group_calls: GroupCalls,
     pub decisions: Decisions,
     pub posts: Posts,
     pub sources: Sources,
@@ -120,6 +125,7 @@ impl Intakes {
     pub fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Intakes {
         Intakes {
             reads: Reads::new(context.settings().read_buffer_bytes),
+            group_calls: GroupCalls::default(),
             decisions: Decisions::default(),
             posts: Posts::new(keys, state),
             sources: Sources::new(state),
@@ -127,12 +133,18 @@ impl Intakes {
     }
 
     /// In the order in which they get room.
-    pub fn all(&self) -> [&dyn Intake; 4] {
-        [&self.reads, &self.decisions, &self.posts, &self.sources]
+    pub fn all(&self) -> [&dyn Intake; 5] {
+        [&self.reads, &self.group_calls, &self.decisions, &self.posts, &self.sources]
     }
 
-    pub fn all_mut(&mut self) -> [&mut dyn Intake; 4] {
-        [&mut self.reads, &mut self.decisions, &mut self.posts, &mut self.sources]
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 5] {
+        [
+            &mut self.reads,
+            &mut self.group_calls,
+            &mut self.decisions,
+            &mut self.posts,
+            &mut self.sources,
+        ]
     }
 
     pub fn queued_events(&self) -> usize {

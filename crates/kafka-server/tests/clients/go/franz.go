@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -33,8 +34,21 @@ func franzProduce(address, codec, label string, count int) {
 	check(client.Flush(context.Background()))
 }
 
-func franzConsume(ctx context.Context, address, group string) {
-	client, err := kgo.NewClient(kgo.SeedBrokers(address), kgo.ConsumerGroup(group), kgo.ConsumeTopics("payments.results"),
+func franzSend(address string) {
+	client, err := kgo.NewClient(kgo.SeedBrokers(strings.Split(address, ",")...))
+	check(err)
+	defer client.Close()
+	eachInput(func(topic, key string, value []byte) {
+		client.Produce(context.Background(), &kgo.Record{Topic: topic, Key: []byte(key), Value: value}, func(record *kgo.Record, err error) {
+			check(err)
+			fmt.Println(record.Partition, record.Offset, key)
+		})
+	})
+	check(client.Flush(context.Background()))
+}
+
+func franzConsume(ctx context.Context, address, group string, topics []string) {
+	client, err := kgo.NewClient(kgo.SeedBrokers(strings.Split(address, ",")...), kgo.ConsumerGroup(group), kgo.ConsumeTopics(topics...),
 		kgo.OnPartitionsAssigned(func(_ context.Context, _ *kgo.Client, added map[string][]int32) {
 			if len(added) > 0 {
 				fmt.Println("assigned")

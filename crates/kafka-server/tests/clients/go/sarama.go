@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/IBM/sarama"
@@ -57,15 +58,26 @@ func (printer) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.Co
 	return nil
 }
 
-func saramaConsume(ctx context.Context, address, group string) {
+func saramaSend(address string) {
+	producer, err := sarama.NewSyncProducer(strings.Split(address, ","), nil)
+	check(err)
+	defer producer.Close()
+	eachInput(func(topic, key string, value []byte) {
+		partition, offset, err := producer.SendMessage(&sarama.ProducerMessage{Topic: topic, Key: sarama.StringEncoder(key), Value: sarama.ByteEncoder(value)})
+		check(err)
+		fmt.Println(partition, offset, key)
+	})
+}
+
+func saramaConsume(ctx context.Context, address, group string, topics []string) {
 	config := sarama.NewConfig()
 	config.Consumer.Offsets.Initial = sarama.OffsetOldest
-	consumer, err := sarama.NewConsumerGroup([]string{address}, group, config)
+	consumer, err := sarama.NewConsumerGroup(strings.Split(address, ","), group, config)
 	check(err)
 	defer consumer.Close()
 	// It returns at each rebalance, and with an error when its coordinator goes.
 	for ctx.Err() == nil {
-		if err := consumer.Consume(ctx, []string{"payments.results"}, printer{}); err != nil {
+		if err := consumer.Consume(ctx, topics, printer{}); err != nil {
 			log.Print(err)
 			time.Sleep(100 * time.Millisecond)
 		}

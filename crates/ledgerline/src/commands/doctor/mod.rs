@@ -7,6 +7,7 @@
 
 mod brokers;
 mod judge;
+mod listeners;
 mod processes;
 mod report;
 mod stores;
@@ -120,6 +121,7 @@ impl Exam {
             self.attempt("Kafka", kafka),
             self.attempt("a node or log server", processes::check(self, ledger).map(Ok)),
             zones::check(self),
+            self.attempt("a node's Kafka port", listeners::check(self, ledger)),
             join_all(stores.map(|check| self.attempt("the checkpoint store", check))),
         );
     }

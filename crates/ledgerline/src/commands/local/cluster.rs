@@ -31,6 +31,7 @@ use super::write_back::WriteBackProcess;
 const SHAPE_FILE: &str = "local.json";
 const CONFIG_FILE: &str = "ledgerline.toml";
 const LISTING_FILE: &str = "cluster.json";
+const CHECKPOINTS_FOLDER: &str = "checkpoints";
 const SECRETS_FOLDER: &str = "secrets";
 
 /// What a broker takes, with its share of the controllers and the S3 server.
@@ -74,6 +75,7 @@ impl Cluster {
         let io_threads =
             (cores() / shape.nodes().count().max(1)).max(LEAST_IO_THREADS).min(cores());
         let nodes = shape.nodes().zip(0..).map(|((shard, name, [http, mesh]), index)| Node {
+            kafka: shape.kafka_ports.get(&name).copied().map(loopback),
             zone: shape.zone(shard + index % shape.replicas),
             dir: dir.join(&name),
             name,
@@ -140,12 +142,32 @@ impl Cluster {
         self.shape.secure.then(|| self.dir.join(SECRETS_FOLDER))
     }
 
+    /// Where Kafka clients connect, as `host:port,host:port`. Empty if there are no topics.
+    pub fn bootstrap(&self) -> String {
+        let nodes = self.nodes.iter().filter_map(|node| Some(node.kafka?.to_string()));
+        Vec::from_iter(self.servers.brokers.iter().map(Server::address).chain(nodes)).join(",")
+    }
+
+    /// The folder that holds the checkpoint store's files.
+    pub fn objects_dir(&self) -> PathBuf {
+        self.s3().map_or_else(|| self.dir.join(CHECKPOINTS_FOLDER), Server::data_dir)
+    }
+
+    fn s3(&self) -> Option<&Server> {
+        (!self.shape.no_s3).then_some(&self.servers.s3)
+    }
+
+    fn java_servers(&self) -> Vec<Server> {
+        let kafka = self.servers.brokers.iter().chain(&self.servers.controllers);
+        kafka.chain(self.s3()).cloned().collect()
+    }
+
     /// Everything that the cluster puts in its folder. The shape is last, to be deleted last.
     fn paths(&self) -> Vec<PathBuf> {
         let nodes = self.nodes.iter().map(|node| node.dir.clone());
         let servers = self.servers.all().into_iter().map(|server| server.dir);
         let servers = servers.chain(self.log_servers.iter().map(|server| server.dir.clone()));
-        let servers = servers.chain([self.write_back.dir().to_owned()]);
+        let servers = servers.chain([self.write_back.dir().to_owned(), self.objects_dir()]);
         let files = [CONFIG_FILE, LISTING_FILE, SHAPE_FILE].map(|file| self.dir.join(file));
         nodes.chain(servers).chain(self.secrets_dir()).chain(files).collect()
     }
@@ -159,7 +181,7 @@ impl Cluster {
     }
 
     pub fn start_servers(&self) -> Result<()> {
-        bring_up(&self.servers.all(), Lifetime::Detached, START_PATIENCE)?;
+        bring_up(&self.java_servers(), Lifetime::Detached, START_PATIENCE)?;
         bring_up(&self.log_servers, Lifetime::Detached, START_PATIENCE)?;
         bring_up(std::slice::from_ref(&self.write_back), Lifetime::Detached, START_PATIENCE)
     }
@@ -217,9 +239,11 @@ impl Cluster {
         let secured = self.shape.secure.then(|| TestFiles::at(SECRETS_FOLDER));
         let config = Config {
             checkpoints: CheckpointsConfig {
-                url: format!("s3://{BUCKET}/ledger"),
-                endpoint: Some(self.servers.s3_endpoint()),
-                anonymous: true,
+                url: self
+                    .s3()
+                    .map_or(CHECKPOINTS_FOLDER.into(), |_| format!("s3://{BUCKET}/ledger")),
+                endpoint: self.s3().map(|_| self.servers.s3_endpoint()),
+                anonymous: self.s3().is_some(),
                 ..CheckpointsConfig::default()
             },
             kafka: (self.shape.brokers > 0).then(|| KafkaConfig {
@@ -242,6 +266,7 @@ impl Cluster {
             }),
             order_log: OrderLogConfig { lanes: Some(self.shape.lanes), ..Default::default() },
             log_servers: self.log_servers.iter().map(LogServer::config).collect(),
+            topics: Default::default(),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
             nodes: self.nodes.iter().map(Node::config).collect(),
@@ -288,14 +313,12 @@ impl Cluster {
             .chain(self.log_servers.iter().map(log_server))
             .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None, None)))
             .chain(servers.controllers.iter().map(|server| entry(server, "controller", None, None)))
-            .chain([
-                entry(&servers.s3, "s3", None, None),
-                entry(&self.write_back, "write-back", None, None),
-            ])
+            .chain(self.s3().map(|server| entry(server, "s3", None, None)))
+            .chain([entry(&self.write_back, "write-back", None, None)])
             .collect();
         let listing = json!({
-            "kafka": servers.bootstrap(),
-            "s3": servers.s3_endpoint(),
+            "kafka": self.bootstrap(),
+            "s3": self.s3().map(|_| servers.s3_endpoint()),
             "processes": processes,
         });
         self.write(LISTING_FILE, &serde_json::to_string_pretty(&listing)?)

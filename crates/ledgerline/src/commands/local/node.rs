@@ -26,6 +26,7 @@ pub struct Node {
     pub config_file: PathBuf,
     pub http: SocketAddr,
     pub mesh: SocketAddr,
+    pub kafka: Option<SocketAddr>,
     pub secured: Option<TestFiles>,
     /// The route that tells whether it serves.
     pub probe: &'static str,
@@ -59,7 +60,7 @@ impl Node {
             dir: self.name.clone().into(),
             mesh: Some(self.mesh.to_string()),
             http: self.http.to_string(),
-            kafka: None,
+            kafka: self.kafka.map(|address| address.to_string()),
         }
     }
 }
@@ -92,7 +93,7 @@ impl Service for Node {
     }
 
     fn ports(&self) -> Vec<u16> {
-        vec![self.http.port(), self.mesh.port()]
+        [self.http, self.mesh].iter().chain(&self.kafka).map(SocketAddr::port).collect()
     }
 
     fn signature(&self) -> Vec<OsString> {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 const DEFAULT_PORT_BASE: u16 = 19_092;
 const DEFAULT_LOG_SERVERS: u16 = 3;
+const NO_PORTS: &str = "there are no more free ports";
 
 /// The flags that shape a cluster. On an existing folder, each may be left out.
 #[derive(Debug, clap::Args)]
@@ -20,9 +21,15 @@ pub struct ShapeFlags {
     /// How many nodes hold each shard [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=3))]
     replicas: Option<u16>,
-    /// How many Kafka brokers to run; with 0, the cluster takes only posted events [default: 3]
+    /// How many Kafka brokers to run; with 0, the nodes serve the topics themselves [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=32))]
     brokers: Option<u16>,
+    /// With --brokers 0, serves no topics, so that the cluster takes only posted events
+    #[arg(long)]
+    no_topics: bool,
+    /// Keeps checkpoints in a folder, and runs no S3 server [default: if --brokers 0 finds no Java]
+    #[arg(long)]
+    no_s3: bool,
     /// How many log servers hold the order log: 3 or more, or 1 with no second copy [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=32))]
     log_servers: Option<u16>,
@@ -38,7 +45,7 @@ pub struct ShapeFlags {
     /// Turns on TLS, SASL and tokens, with test certificates in the folder `secrets`
     #[arg(long)]
     secure: bool,
-    /// The first broker's port; all other ports follow it [default: 19092, or the next free run]
+    /// The first of the cluster's ports; all others follow it [default: 19092, or the next free run]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     port_base: Option<u16>,
 }
@@ -54,6 +61,10 @@ pub struct Shape {
     pub zones: Option<u16>,
     pub unsynced_sources: bool,
     pub secure: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub serves_topics: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_s3: bool,
     pub port_base: u16,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
     pub created: bool,
@@ -61,6 +72,9 @@ pub struct Shape {
     /// those of each past and present node.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub ports: BTreeMap<String, [u16; 2]>,
+    /// If it serves topics, the port for Kafka clients of each past and present node.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub kafka_ports: BTreeMap<String, u16>,
     /// What a resize that is under way aims at.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<Box<Shape>>,
@@ -106,7 +120,7 @@ impl Shape {
         let resized = Shape { shards, replicas, lanes, next: None, ..self.clone() };
         resized.check_zones()?;
         let ports = self.ports_with(resized.nodes().map(|(_, name, _)| name))?;
-        Ok(Shape { ports, ..resized })
+        Shape { ports, ..resized }.with_kafka_ports()
     }
 
     pub fn with_log_servers(&self, log_servers: u16) -> Result<Shape> {
@@ -124,16 +138,31 @@ impl Shape {
     ) -> Result<BTreeMap<String, [u16; 2]>> {
         let mut known = self.ports.clone();
         known.extend(self.nodes().map(|(_, name, ports)| (name, ports)));
-        let taken: Vec<u16> = known.values().flatten().copied().collect();
-        let ports = self.first_node_port()..=u16::MAX;
-        let mut free = ports.filter(|port| !taken.contains(port) && port_is_free(*port));
+        let mut free = self.free_ports(&known);
         for name in names {
             if let Entry::Vacant(entry) = known.entry(name) {
-                let ports = free.next().zip(free.next()).context("there are no more free ports")?;
+                let ports = free.next().zip(free.next()).context(NO_PORTS)?;
                 entry.insert(ports.into());
             }
         }
         Ok(known)
+    }
+
+    fn with_kafka_ports(self) -> Result<Shape> {
+        let (mut free, mut kafka_ports) = (self.free_ports(&self.ports), self.kafka_ports.clone());
+        for (_, name, _) in self.nodes().filter(|_| self.serves_topics) {
+            if let Entry::Vacant(entry) = kafka_ports.entry(name) {
+                entry.insert(free.next().context(NO_PORTS)?);
+            }
+        }
+        Ok(Shape { kafka_ports, ..self })
+    }
+
+    fn free_ports(&self, known: &BTreeMap<String, [u16; 2]>) -> impl Iterator<Item = u16> + use<> {
+        let taken =
+            Vec::from_iter(known.values().flatten().chain(self.kafka_ports.values()).copied());
+        let ports = self.first_node_port()..=u16::MAX;
+        ports.filter(move |port| !taken.contains(port) && port_is_free(*port))
     }
 
     fn first_node_port(&self) -> u16 {
@@ -154,12 +183,17 @@ impl ShapeFlags {
             zones: self.zones,
             unsynced_sources: self.unsynced_sources,
             secure: self.secure,
+            serves_topics: self.brokers == Some(0) && !self.no_topics,
+            no_s3: self.no_s3,
+            kafka_ports: BTreeMap::new(),
             port_base: 0,
             created: false,
             ports: BTreeMap::new(),
             next: None,
         };
+        ensure!(shape.brokers == 0 || !self.no_topics, "--no-topics goes with --brokers 0");
         let count = Servers::port_count(shape.brokers)
+            + u16::from(shape.serves_topics) * shape.shards * shape.replicas
             + 2 * (shape.shards * shape.replicas + self.log_servers());
         let check = |base: u16| -> Result<u16> {
             let end = base.checked_add(count).context("there are no ports above 65535")?;
@@ -201,6 +235,8 @@ impl ShapeFlags {
             shape.unsynced_sources || !self.unsynced_sources,
             "it was created without --unsynced-sources"
         );
+        ensure!(!shape.serves_topics || !self.no_topics, "it was created without --no-topics");
+        ensure!(shape.no_s3 || !self.no_s3, "it was created without --no-s3");
         ensure!(shape.secure || !self.secure, "it was created without --secure");
         Ok(())
     }

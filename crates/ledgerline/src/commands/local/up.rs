@@ -79,8 +79,8 @@ impl Up {
             None => self.create(&dir, tuning)?,
         };
         println!("The cluster is up.");
-        if cluster.shape.brokers > 0 {
-            println!("  Kafka:   {}", cluster.servers.bootstrap());
+        if !cluster.bootstrap().is_empty() {
+            println!("  Kafka:   {}", cluster.bootstrap());
         }
         let scheme = if cluster.shape.secure { "https" } else { "http" };
         println!("  HTTP:    {scheme}://{} (the API and the console)", cluster.nodes[0].http);
@@ -129,8 +129,15 @@ impl Up {
         if let Some(tables) = &self.from {
             ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
         }
-        Jars::locate()?.fetch()?;
-        let (shape, _reserved_ports) = self.shape.new_shape()?;
+        let (mut shape, _reserved_ports) = self.shape.new_shape()?;
+        if shape.brokers > 0 {
+            Jars::locate()?.fetch()?;
+        } else if !shape.no_s3
+            && let Err(error) = Jars::locate().and_then(|it| it.fetch_s3())
+        {
+            eprintln!("Checkpoints go to a folder, as there can be no S3 server: {error}");
+            shape.no_s3 = true;
+        }
         let mut cluster = Cluster::new(dir, shape);
         cluster.check_vacant()?;
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {

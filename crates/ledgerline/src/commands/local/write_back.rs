@@ -28,8 +28,9 @@ impl WriteBackProcess {
 pub fn run(dir: &Path) -> Result<()> {
     let device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
     let mut write_back = WriteBack::default();
-    while let Some(Cluster { servers, nodes, .. }) = Cluster::open(dir)? {
-        let mut folders = vec![Folder::Objects(servers.s3.data_dir())];
+    while let Some(cluster) = Cluster::open(dir)? {
+        let mut folders = vec![Folder::Objects(cluster.objects_dir())];
+        let Cluster { servers, nodes, .. } = cluster;
         folders.extend(servers.brokers.iter().map(|broker| Folder::Broker(broker.data_dir())));
         folders.extend(nodes.into_iter().map(|node| Folder::Node(node.dir)));
         // Skip folders on other disks: they delay no other process, and keeping their files open

@@ -186,7 +186,10 @@ async fn send(
 
 fn next_oddity(shared: &Shared) -> Option<Oddity> {
     let number = shared.batches_begun.fetch_add(1, Ordering::Relaxed);
-    Oddity::ALL.get((number % ODD_BATCHES_PERIOD) as usize).copied()
+    Oddity::ALL
+        .get((number % ODD_BATCHES_PERIOD) as usize)
+        .copied()
+        .filter(|_| !shared.ledger.serves_topics)
 }
 
 fn encode(partition: u32, batch: &[Outgoing], oddity: Option<Oddity>) -> Bytes {

@@ -75,6 +75,17 @@ pub enum Operation {
     ClockBehind,
 }
 
+impl Operation {
+    /// Whether it is work on topics in an outside Kafka.
+    pub fn needs_brokers(self) -> bool {
+        use Operation::*;
+        matches!(
+            self,
+            FixTopics | SkipInput | ReleaseResults | DeleteSource | DeleteResults | DeletePosted
+        )
+    }
+}
+
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.to_possible_value().expect("none is hidden").get_name())

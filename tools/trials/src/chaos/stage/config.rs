@@ -86,6 +86,9 @@ impl Stage {
             let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
             let http = loopback(process.http_port);
             _ = writeln!(text, "name = '{name}'\ndir = {dir:?}\nhttp = '{http}'");
+            if self.shape.serves_topics && listed.shard.is_some() {
+                _ = writeln!(text, "kafka = '{}'", loopback(process.kafka_port));
+            }
             text.extend(self.zone_of(listed).map(|zone| format!("zone = 'zone-{zone}'\n")));
         }
         text

@@ -54,7 +54,9 @@ pub struct Shape {
     pub zones: Option<u16>,
     /// How many Kafka brokers it has.
     pub brokers: u16,
-    /// Whether they leave the sources unsynced.
+    /// Whether its nodes serve the topics in their place.
+    pub serves_topics: bool,
+    /// Whether brokers leave the sources unsynced.
     pub unsynced_sources: bool,
     /// Lines for the `[tuning]` section.
     pub tuning: Vec<String>,
@@ -150,12 +152,21 @@ impl Stage {
     pub fn ledger(&self) -> Result<Ledger> {
         Ok(Ledger {
             config: self.config_file(),
-            brokers: self.servers.bootstrap(),
+            brokers: self.bootstrap(),
+            serves_topics: self.shape.serves_topics,
             security: Default::default(),
             topic_prefix: String::new(),
             nodes: self.nodes.iter().map(Process::url).collect(),
             http: Ledger::http_client(reqwest::Client::builder().tls_certs_only([]))?,
         })
+    }
+
+    /// Where Kafka clients connect, as `host:port,host:port`.
+    pub fn bootstrap(&self) -> String {
+        match self.shape.serves_topics {
+            true => Vec::from_iter(self.nodes.iter().map(|it| loopback(it.kafka_port))).join(","),
+            false => self.servers.bootstrap(),
+        }
     }
 
     /// Ends every fault. Nodes start first, so they meet servers that are not yet back.

@@ -30,6 +30,7 @@ pub(in crate::chaos) struct Process {
     pub dir: PathBuf,
     pub http_port: u16,
     pub mesh_port: u16,
+    pub kafka_port: u16,
     /// The relays over which it reaches everything else, by the port that each leads to.
     pub links: BTreeMap<u16, Link>,
     /// Environment variables for its next start.
@@ -45,13 +46,14 @@ pub(in crate::chaos) struct Process {
 
 impl Process {
     pub fn new(name: &str, shard: Option<u16>, dir: PathBuf) -> Result<Process> {
-        let ports = Ports::reserve(2)?;
+        let ports = Ports::reserve(3)?;
         Ok(Process {
             shard,
             name: name.into(),
             dir,
             http_port: ports.port(0),
             mesh_port: ports.port(1),
+            kafka_port: ports.port(2),
             links: BTreeMap::new(),
             environment: Vec::new(),
             child: None,

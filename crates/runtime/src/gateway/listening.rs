@@ -1,0 +1,47 @@
+//! What the Kafka listener asks of the gateway: the replica's standing, and consumer groups.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_api::Application;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::Input;
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::{GroupAnswer, GroupCall, GroupRequest};
+use ledgerline_support::Bulletins;
+
+use super::{Gateway, State};
+
+/// How long to wait after each try. A try is lost with the replica that was to order it.
+const GROUP_WAITS_MS: [u64; 8] = [150, 250, 500, 1000, 2000, 4000, 8000, 8000];
+
+/// Where the running replica stands.
+pub(crate) struct Standing {
+    pub identity: Arc<Identity>,
+    pub application: Arc<Application>,
+    pub bulletins: Bulletins,
+    pub has_caught_up: bool,
+    pub done: Epoch,
+}
+
+impl Gateway {
+    /// `None` while the node has no replica.
+    pub(crate) fn standing(&self) -> Option<Standing> {
+        let (State::Running(running) | State::Draining(running)) = &*self.state.borrow() else {
+            return None;
+        };
+        Some(Standing {
+            identity: running.identity.clone(),
+            application: running.application.clone(),
+            bulletins: running.bulletins.clone(),
+            has_caught_up: *self.has_caught_up.borrow(),
+            done: Epoch(self.logged.load(Relaxed)),
+        })
+    }
+
+    /// Has lane 0 order the request. Returns its epoch and its answer, unless the ledger is stalled.
+    pub(crate) async fn ask_groups(&self, request: GroupRequest) -> Option<(Epoch, GroupAnswer)> {
+        let call = |ticket| Input::Group(GroupCall { ticket, request: request.clone() });
+        GroupAnswer::decode(&self.ask(&GROUP_WAITS_MS, call).await.ok()?).ok()
+    }
+}

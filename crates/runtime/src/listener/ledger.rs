@@ -1,0 +1,117 @@
+//! The ledger, as Kafka's protocol sees it from this node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use ledgerline_kafka_server::{Cluster, Ledger, ProducedBatch, Reply, Unavailable};
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::{
+    Extent, GroupAnswer, GroupRecord, GroupRequest, GroupSummary, GroupVerdict, GroupWrite,
+    PartitionId, ProducerId, TopicBatch, Verdict,
+};
+use parking_lot::RwLock;
+
+use crate::gateway::Gateway;
+use crate::topics::Records;
+
+pub(super) struct NodeLedger {
+    pub records: Records,
+    gateway: Arc<Gateway>,
+    cluster: RwLock<Arc<Cluster>>,
+    /// The newest epoch in which lane 0 has answered this node about any group.
+    heard: Arc<AtomicU64>,
+}
+
+impl NodeLedger {
+    pub fn new(gateway: Arc<Gateway>) -> NodeLedger {
+        let (cluster, heard) = Default::default();
+        NodeLedger { records: Records::new(gateway.clone()), gateway, cluster, heard }
+    }
+
+    pub fn show(&self, cluster: Cluster) {
+        *self.cluster.write() = Arc::new(cluster);
+    }
+
+    fn ask<T: 'static>(
+        &self,
+        request: GroupRequest,
+        take: fn(GroupAnswer) -> Option<T>,
+    ) -> Reply<T> {
+        let (gateway, heard) = (self.gateway.clone(), self.heard.clone());
+        async move {
+            let (epoch, answer) = gateway.ask_groups(request).await.ok_or(Unavailable)?;
+            heard.fetch_max(epoch.0, Relaxed);
+            take(answer).ok_or(Unavailable)
+        }
+        .boxed()
+    }
+}
+
+impl Ledger for NodeLedger {
+    fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.read().clone()
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.records.epoch()
+    }
+
+    fn new_producer(&self) -> Reply<ProducerId> {
+        self.records.new_producer()
+    }
+
+    fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>> {
+        self.records.produce(batches)
+    }
+
+    fn extent(&self, partition: PartitionId) -> Option<Extent> {
+        self.records.extent(partition)
+    }
+
+    fn grown(&self, ends: Vec<(PartitionId, u64)>) -> BoxFuture<'static, ()> {
+        self.records.grown(ends)
+    }
+
+    fn read(
+        &self,
+        partition: PartitionId,
+        offset: u64,
+        most_bytes: usize,
+    ) -> Reply<Vec<TopicBatch>> {
+        self.records.read(partition, offset, most_bytes)
+    }
+
+    fn first_since(&self, partition: PartitionId, timestamp_ms: i64) -> Reply<Option<TopicBatch>> {
+        self.records.first_since(partition, timestamp_ms)
+    }
+
+    fn end(&self, partition: PartitionId) -> Reply<u64> {
+        self.records.end(partition)
+    }
+
+    fn read_group(&self, group: &str) -> Reply<GroupRecord> {
+        self.ask(GroupRequest::Read(group.into()), |answer| match answer {
+            GroupAnswer::Read(record) => Some(Arc::unwrap_or_clone(record)),
+            _ => None,
+        })
+    }
+
+    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict> {
+        let (id, after) = (rand::random(), Epoch(self.heard.load(Relaxed)));
+        self.ask(GroupRequest::Write { group: group.into(), id, after, write }, |answer| {
+            match answer {
+                GroupAnswer::Write(verdict) => Some(verdict),
+                _ => None,
+            }
+        })
+    }
+
+    fn groups(&self) -> Reply<Vec<GroupSummary>> {
+        self.ask(GroupRequest::List, |answer| match answer {
+            GroupAnswer::List(groups) => Some(groups),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,176 @@
+//! Which nodes Kafka clients should be sent to, this one included.
+//!
+//! Every node sends a [`Beat`] to all others at each tick. Time is counted in ticks, so that a
+//! process that wakes from a pause does not blame its peers for the time that it slept. Nodes need
+//! not agree, since a leader is only advice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledgerline_protocol::{Epoch, NodeId};
+use ledgerline_support::Beat;
+
+const TICK: Duration = Duration::from_millis(40);
+/// Beyond so many nodes the ticks grow longer, so that a node's share of beats stays the same.
+const NODES_PER_TICK: usize = 32;
+/// A peer must be taken for dead before its clients' timeouts end, and they ask where to go.
+const SILENT_TICKS: u32 = 5;
+/// A replica that is this far behind a sibling sends its clients there, until it is nearly level.
+const LAGGING_TICKS: usize = 15;
+const LEVEL_TICKS: usize = 3;
+/// Clients sit out a restore that is shorter than this, as that of a reconfiguration is.
+const RESTORING_TICKS: u32 = 50;
+/// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
+const CUT_OFF_TICKS: u32 = 10;
+/// The same with exactly half. That may be the side which goes on once the log servers have voted.
+const HALVED_TICKS: u32 = 40;
+
+/// The time between two ticks.
+pub(super) fn tick(nodes: usize) -> Duration {
+    TICK * nodes.div_ceil(NODES_PER_TICK).max(1) as u32
+}
+
+/// What a node with a replica sees at one tick.
+pub(super) struct Sight {
+    pub own: NodeId,
+    pub nodes: usize,
+    pub has_caught_up: bool,
+    pub done: Epoch,
+    /// The beats since the last tick.
+    pub beats: BTreeMap<NodeId, Beat>,
+}
+
+#[derive(Default)]
+pub(super) struct Presence {
+    /// Those that are heard, each with its silent ticks.
+    peers: BTreeMap<NodeId, (Beat, u32)>,
+    /// How far the furthest fit sibling was at each recent tick, newest first.
+    siblings_done: VecDeque<Epoch>,
+    done: Epoch,
+    lags: bool,
+    restoring_ticks: u32,
+    /// For how long it has heard no majority, and has had no other sign of a working ledger.
+    doubtful_ticks: u32,
+    is_fit: bool,
+    is_open: bool,
+}
+
+impl Presence {
+    /// Takes a tick, which has no sight while there is no replica.
+    pub fn handle_tick(&mut self, sight: Option<Sight>) {
+        let has_caught_up = sight.as_ref().is_some_and(|it| it.has_caught_up);
+        self.restoring_ticks =
+            if has_caught_up { 0 } else { self.restoring_ticks.saturating_add(1) };
+        let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
+        let must_close = is_cut_off || self.lags || self.restoring_ticks > RESTORING_TICKS;
+        self.is_fit = has_caught_up && !must_close;
+        self.is_open = self.is_fit || (self.is_open && !must_close);
+    }
+
+    /// The ledger has answered a read.
+    pub fn handle_answer(&mut self) {
+        self.doubtful_ticks = 0;
+    }
+
+    /// Whether to send a read. An idle ledger gives no other sign that this node can reach it.
+    pub fn wants_answer(&self) -> bool {
+        self.doubtful_ticks > 1
+    }
+
+    pub fn beat(&self) -> Beat {
+        Beat { is_fit: self.is_fit, done: self.done }
+    }
+
+    /// Whether this node should take clients.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn is_up(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|(beat, _)| beat.is_fit)
+    }
+
+    /// Returns whether the node is cut off.
+    fn take_in(&mut self, Sight { own, nodes, done, beats, .. }: Sight) -> bool {
+        self.peers.values_mut().for_each(|(_, silent_ticks)| *silent_ticks += 1);
+        self.peers.extend(beats.into_iter().map(|(peer, beat)| (peer, (beat, 0))));
+        self.peers.retain(|_, (_, silent_ticks)| *silent_ticks < SILENT_TICKS);
+
+        let siblings =
+            self.peers.iter().filter(|(it, (beat, _))| it.shard == own.shard && beat.is_fit);
+        let furthest = siblings.map(|(_, (beat, _))| beat.done).max();
+        self.siblings_done.truncate(LAGGING_TICKS);
+        self.siblings_done.push_front(furthest.unwrap_or_default());
+        let then = self.siblings_done.get(if self.lags { LEVEL_TICKS } else { LAGGING_TICKS });
+        self.lags = furthest.is_some() && then.is_some_and(|&then| done < then);
+
+        let heard = self.peers.len() + 1;
+        let is_sure = 2 * heard > nodes || done > self.done;
+        self.doubtful_ticks = if is_sure { 0 } else { self.doubtful_ticks.saturating_add(1) };
+        self.done = done;
+        self.doubtful_ticks > if 2 * heard == nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::ShardId;
+
+    use super::*;
+
+    const OWN: NodeId = NodeId { shard: ShardId(0), replica: 0 };
+    const SIBLING: NodeId = NodeId { shard: ShardId(0), replica: 1 };
+
+    /// So many ticks, at which this node and its sibling, if that is heard, have done these epochs.
+    fn pass(presence: &mut Presence, ticks: u32, nodes: usize, done: u64, sibling: Option<u64>) {
+        for _ in 0..ticks {
+            let beats = sibling.map(|done| (SIBLING, Beat { is_fit: true, done: Epoch(done) }));
+            let (beats, done) = (BTreeMap::from_iter(beats), Epoch(done));
+            presence.handle_tick(Some(Sight { own: OWN, nodes, has_caught_up: true, done, beats }));
+        }
+    }
+
+    #[test]
+    fn a_stalled_ledger_keeps_its_clients_and_a_silent_peer_is_no_longer_named() {
+        let mut presence = Presence::default();
+        pass(&mut presence, 1000, 2, 1, Some(1));
+        assert!(presence.is_open() && presence.is_up(SIBLING));
+        pass(&mut presence, SILENT_TICKS, 2, 1, None);
+        assert!(presence.is_open() && !presence.is_up(SIBLING));
+    }
+
+    #[test]
+    fn a_node_that_hears_no_majority_stays_open_only_while_the_ledger_answers_it() {
+        let mut presence = Presence::default();
+        for _ in 0..100 {
+            pass(&mut presence, CUT_OFF_TICKS, 3, 1, None);
+            assert!(presence.is_open() && presence.wants_answer());
+            presence.handle_answer();
+        }
+        pass(&mut presence, CUT_OFF_TICKS + 1, 3, 1, None);
+        assert!(!presence.is_open() && !presence.beat().is_fit);
+    }
+
+    #[test]
+    fn a_replica_that_lags_sends_clients_away_only_while_its_sibling_can_take_them() {
+        let mut presence = Presence::default();
+        pass(&mut presence, 10, 2, 1, Some(9));
+        assert!(presence.is_open());
+        pass(&mut presence, 10, 2, 1, Some(9));
+        assert!(!presence.is_open());
+        pass(&mut presence, SILENT_TICKS, 2, 1, None);
+        assert!(presence.is_open());
+    }
+
+    #[test]
+    fn clients_sit_out_a_short_restore_and_leave_during_a_long_one() {
+        let mut presence = Presence::default();
+        presence.handle_tick(None);
+        assert!(!presence.is_open());
+        pass(&mut presence, 1, 2, 1, Some(1));
+        (0..RESTORING_TICKS).for_each(|_| presence.handle_tick(None));
+        assert!(presence.is_open() && presence.is_up(SIBLING));
+        presence.handle_tick(None);
+        assert!(!presence.is_open());
+    }
+}

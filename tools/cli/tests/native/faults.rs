@@ -1,0 +1,125 @@
+//! Idempotent producers and group consumers, while `chaos` breaks the cluster under them.
+
+use std::collections::BTreeMap;
+use std::process::Command;
+
+use ledgerline_local::TempDir;
+use serde_json::Value;
+
+use crate::programs::Running;
+use crate::stage::{Client, json, records, wait_until};
+
+const CLIENTS: [Client; 3] =
+    [Client::Java, Client::Librdkafka { is_idempotent: true }, Client::Go("franz-go")];
+
+struct Trial {
+    stage: Running,
+    orders: usize,
+    producers: Vec<Running>,
+    consumers: Vec<Running>,
+    /// How many events each producer has been given.
+    sent: usize,
+}
+
+impl Trial {
+    fn send(&mut self) {
+        for (index, producer) in self.producers.iter_mut().enumerate() {
+            let id = format!("{index}-{}", self.sent);
+            let fields = r#""time":0,"wallet":1,"merchant":1,"amount":1,"currency":"USD""#;
+            let event = format!(r#"{{"id":"{id}",{fields}}}"#);
+            let hex = String::from_iter(event.bytes().map(|byte| format!("{byte:02x}")));
+            producer.write(&format!("payments {id} {hex}\n"));
+        }
+        self.sent += 1;
+    }
+
+    /// Sends events until the stage has carried the order out, and for a hundred more.
+    fn order(&mut self, order: &str) {
+        self.stage.write(&format!("{order}\n"));
+        self.orders += 1;
+        wait_until(order, || {
+            self.send();
+            self.stage.lines().len() > self.orders
+        });
+        assert_eq!(json(&self.stage.lines()[self.orders])["error"], Value::Null, "{order}");
+        let enough = self.sent + 100;
+        wait_until(order, || {
+            self.send();
+            self.sent == enough
+        });
+    }
+
+    fn await_results(&self, when: &str) {
+        for (consumer, client) in self.consumers.iter().zip(CLIENTS) {
+            wait_until(&format!("{client:?} has every result {when}"), || {
+                records(consumer.lines()).len() >= self.sent * self.producers.len()
+            });
+        }
+    }
+
+    /// Every event was acknowledged once and in order, at the offset at which each consumer found its
+    /// result. No consumer saw anything else, skipped an offset, or was rewound.
+    fn judge(self) {
+        let mut acknowledged = BTreeMap::new();
+        for producer in self.producers {
+            let mut sent = records(producer.finish());
+            assert_eq!(sent.len(), self.sent);
+            sent.sort();
+            let number = |id: &str| id.split_once('-').unwrap().1.parse::<u32>().unwrap();
+            assert!(sent.is_sorted_by_key(|(partition, _, id)| (*partition, number(id))));
+            for (partition, offset, id) in sent {
+                assert_eq!(acknowledged.insert((partition, offset), id), None);
+            }
+        }
+        for (consumer, client) in self.consumers.into_iter().zip(CLIENTS) {
+            let (results, mut next) = (records(consumer.finish()), BTreeMap::new());
+            for (partition, offset, result) in &results {
+                let due = next.insert(partition, offset + 1).unwrap_or(0);
+                assert_eq!(*offset, due, "{client:?} in partition {partition}");
+                assert_eq!(json(result)["id"], acknowledged[&(*partition, *offset)], "{client:?}");
+            }
+            assert_eq!(results.len(), acknowledged.len(), "{client:?}");
+        }
+    }
+}
+
+/// Each order comes with whether results must flow before it is mended.
+fn holds_through(flags: &str, orders: &[(&str, bool)]) {
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(crate::stage::BINARY);
+    chaos.args("chaos --driven --native --shards 2 --wallets 2000 --patience 200".split(' '));
+    let stage = Running::process(chaos.args(flags.split(' ')).arg("--dir").arg(dir.path()));
+    wait_until("the cluster is up", || !stage.lines().is_empty());
+    let address = json(&stage.lines()[0])["kafka"].as_str().unwrap().to_owned();
+    let producers = CLIENTS.iter().filter_map(|it| it.start(&["send", &address])).collect();
+    let consume = |it: &Client| it.start(&["consume", &address, &format!("{it:?}")]);
+    let consumers = CLIENTS.iter().filter_map(consume).collect();
+    let mut trial = Trial { stage, orders: 0, producers, consumers, sent: 0 };
+    for (order, is_masked) in [("look", true)].iter().chain(orders) {
+        trial.order(order);
+        if *is_masked {
+            trial.await_results(&format!("during `{order}`"));
+        }
+        trial.order("mend");
+        trial.await_results(&format!("after `{order}`"));
+    }
+    trial.judge();
+}
+
+#[test]
+fn no_event_is_lost_or_doubled_and_no_consumer_is_rewound_by_faults() {
+    let orders = [
+        ("strike kill-zone", true),
+        ("strike isolate-zone", true),
+        ("strike cut-log", true),
+        ("strike wipe-shard", false),
+        ("strike power-loss", false),
+    ];
+    holds_through("--zones 3 --seed 1", &orders);
+}
+
+#[test]
+fn no_event_is_lost_or_doubled_and_no_consumer_is_rewound_by_an_operator() {
+    let orders = ["operate restart-nodes", "operate resize", "operate replace-node"];
+    holds_through("--change-lanes --seed 2", &orders.map(|order| (order, false)));
+}

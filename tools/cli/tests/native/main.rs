@@ -1,0 +1,11 @@
+//! Stock Kafka clients, with their default settings, against real ledgers that serve their own topics.
+
+mod access;
+mod contract;
+mod faults;
+#[path = "../../../../crates/kafka-server/tests/clients/librdkafka.rs"]
+mod librdkafka;
+#[path = "../../../../crates/kafka-server/tests/clients/programs.rs"]
+mod programs;
+mod stage;
+mod tools;

@@ -268,6 +268,7 @@ def main():
     model.write_tables(genesis(options.crowd), folder / "tables")
     cluster = (Local if options.local else Stage)(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--brokers", options.brokers)
+    layout += ("--no-topics",) if options.local and not options.brokers else ()
     layout += ("--port-base", options.port_base) if options.local else ("--seed", options.seed, "--patience", PATIENCE_S)
     cluster.memory_mib, cluster.cores = options.memory_mib, options.cores
     tuning = ("--tune", f"memory_mib={options.memory_mib}", "--tune", f"cores={options.cores[0]}")

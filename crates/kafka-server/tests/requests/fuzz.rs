@@ -159,7 +159,7 @@ fn no_damaged_request_panics_hangs_or_gets_past_the_login() {
                 client.send_frame(frame.clone());
                 let mut stranger = secured.connect(0);
                 stranger.send_frame(frame);
-                assert!(stranger.connection.grant().is_none() && stranger.poll().is_ready());
+                assert!(!stranger.connection.is_logged_in() && stranger.poll().is_ready());
             }
             for client in &mut clients {
                 *if finish(&rig, client).is_ok() { &mut answered } else { &mut closed } += 1;

@@ -132,10 +132,11 @@ impl Init {
             let identity = Identity::draw(application, config, None);
             let loaded = origin.load(application, &identity.layout, checkpoint_store).await?;
             self.create(config, checkpoint_store, &identity, Vec::new(), loaded).await?;
-            println!(
-                "Created the ledger in {}. It takes only posted events.",
-                checkpoint_store.url()
-            );
+            let intake = match config.serves_topics() {
+                true => "Its nodes will serve its topics",
+                false => "It takes only posted events",
+            };
+            println!("Created the ledger in {}. {intake}.", checkpoint_store.url());
             return Ok(());
         };
         let existing = kafka::prepare_existing(brokers, application, checkpoint_store).await?;

@@ -99,6 +99,7 @@ fn describe_input(input: &Input) -> String {
         Input::TablesOffered => "TablesOffered".into(),
         Input::Room(table, spare) => format!("Room for table {}: {spare:?}", table.0),
         Input::Read(read) => format!("Read, ticket {}", read.ticket.number),
+        Input::Group(call) => format!("{call:?}"),
         Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
         Input::Post { post, is_new } => format!("Post, new {is_new}, {:?}", post.request),
         Input::Withdraw(number) => format!("Withdraw {number}"),

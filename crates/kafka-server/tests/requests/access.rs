@@ -74,10 +74,7 @@ fn the_old_handshake_takes_the_password_in_a_bare_frame() {
         let mut client = rig.connect(0);
         client.ask(0, &handshake("PLAIN"));
         client.send_frame(password(token).auth_bytes);
-        assert_eq!(
-            (client.next().is_ok(), client.connection.is_logged_in()),
-            (is_right, is_right)
-        );
+        assert_eq!((client.next().is_ok(), client.connection.is_logged_in()), (is_right, is_right));
     }
 }
 

@@ -5,6 +5,7 @@ mod contract;
 mod faults;
 #[path = "../../../../crates/kafka-server/tests/clients/librdkafka.rs"]
 mod librdkafka;
+mod moving;
 #[path = "../../../../crates/kafka-server/tests/clients/programs.rs"]
 mod programs;
 mod stage;

@@ -31,6 +31,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let url = folder.path().join("store").display().to_string();
     let checkpoints = CheckpointsConfig { url, ..Default::default() };
     let config = Config {
+        topics: Default::default(),
         checkpoints,
         order_log: Default::default(),
         log_servers: Vec::new(),

@@ -27,6 +27,14 @@ impl Default for TopicRetention {
     }
 }
 
+impl TopicRetention {
+    /// What a configuration file asks for.
+    pub fn of(config: &ledgerline_config::Config) -> Self {
+        let (age, bytes) = config.topic_retention();
+        TopicRetention { age, bytes }
+    }
+}
+
 impl Shelf {
     /// The oldest epoch whose segments `retention` keeps at the calendar time `now_ms`. It is no
     /// later than `needed`, the oldest checkpoint whose records the ledger itself may want.

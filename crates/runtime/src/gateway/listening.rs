@@ -1,7 +1,6 @@
 //! What the Kafka listener asks of the gateway: the replica's standing, and consumer groups.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
@@ -35,7 +34,7 @@ impl Gateway {
             application: running.application.clone(),
             bulletins: running.bulletins.clone(),
             has_caught_up: *self.has_caught_up.borrow(),
-            done: Epoch(self.logged.load(Relaxed)),
+            done: self.logged(),
         })
     }
 

@@ -91,6 +91,10 @@ impl Ledger for NodeLedger {
         self.records.end(partition)
     }
 
+    fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
+        self.records.end_of_history(partition, history)
+    }
+
     fn read_group(&self, group: &str) -> Reply<GroupRecord> {
         self.ask(GroupRequest::Read(group.into()), |answer| match answer {
             GroupAnswer::Read(record) => Some(Arc::unwrap_or_clone(record)),

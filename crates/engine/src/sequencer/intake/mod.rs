@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
-use ledgerline_protocol::topics::GroupCall;
+use ledgerline_protocol::topics::{GroupCall, TopicsSection};
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
 use self::decisions::Decisions;
@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::posted::posts::Posts;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::head::Head;
+use crate::topics::intake::ProducedIntake;
 
 /// One kind of input, at one replica of one lane.
 ///
@@ -104,12 +105,20 @@ pub(crate) struct Draft {
     pub group_calls: Vec<GroupCall>,
     pub proposals: Vec<Proposal>,
     pub posted: Pieces,
+    pub topics: Option<TopicsSection>,
 }
 
 impl Draft {
     pub fn sections(&self) -> Sections<'_> {
         let Draft { runs, reads, group_calls, proposals, posted, .. } = self;
-        Sections { runs, reads, group_calls, proposals, posted: Some(posted) }
+        Sections {
+            runs,
+            reads,
+            group_calls,
+            proposals,
+            posted: Some(posted),
+            topics: self.topics.as_ref(),
+        }
     }
 }
 
@@ -118,6 +127,7 @@ pub(crate) struct Intakes {
     pub group_calls: GroupCalls,
     pub decisions: Decisions,
     pub posts: Posts,
+    pub produced: ProducedIntake,
     pub sources: Sources,
 }
 
@@ -128,21 +138,30 @@ impl Intakes {
             group_calls: GroupCalls::default(),
             decisions: Decisions::default(),
             posts: Posts::new(keys, state),
+            produced: ProducedIntake::default(),
             sources: Sources::new(state),
         }
     }
 
     /// In the order in which they get room.
-    pub fn all(&self) -> [&dyn Intake; 5] {
-        [&self.reads, &self.group_calls, &self.decisions, &self.posts, &self.sources]
+    pub fn all(&self) -> [&dyn Intake; 6] {
+        [
+            &self.reads,
+            &self.group_calls,
+            &self.decisions,
+            &self.posts,
+            &self.produced,
+            &self.sources,
+        ]
     }
 
-    pub fn all_mut(&mut self) -> [&mut dyn Intake; 5] {
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 6] {
         [
             &mut self.reads,
             &mut self.group_calls,
             &mut self.decisions,
             &mut self.posts,
+            &mut self.produced,
             &mut self.sources,
         ]
     }

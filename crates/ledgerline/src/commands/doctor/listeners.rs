@@ -30,7 +30,7 @@ pub(super) async fn check(exam: &Exam, ledger: Option<u64>) -> Result<()> {
             )
         })
     };
-    let tried = nodes.iter().filter(|(node, _)| ledger.is_some() && running.contains(&&node.http));
+    let tried = nodes.iter().filter(|(node, _)| ledger.is_some() && running.contains(&node.http));
     for error in join_all(tried.map(try_port)).await.into_iter().flat_map(Result::err) {
         exam.find(Severity::Problem, format!("{error:#}"));
     }

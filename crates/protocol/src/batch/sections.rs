@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
-use crate::topics::{Produced, TopicsSection};
+use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Chunk, Position, Proposal, Read, Trail};
 
 mod tag {
@@ -22,6 +22,7 @@ mod tag {
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
     pub const TOPICS: u8 = 5;
+    pub const GROUP_CALLS: u8 = 12;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -35,6 +36,8 @@ pub struct Sections<'a> {
     pub runs: &'a [Vec<Chunk>],
     /// The reads that it orders.
     pub reads: &'a [Read],
+    /// The requests about consumer groups that it orders.
+    pub group_calls: &'a [GroupCall],
     /// The operators' decisions that it records.
     pub proposals: &'a [Proposal],
     /// Which requests its posted events belong to.
@@ -62,6 +65,7 @@ impl Sections<'_> {
         if let Some(topics) = self.topics {
             put_section(out, tag::TOPICS, |out| topics.write(out));
         }
+        put_list(out, tag::GROUP_CALLS, self.group_calls, |out, call| call.write(out));
     }
 }
 
@@ -103,6 +107,7 @@ impl Batch {
         match tag {
             tag::RUNS => self.runs = reader.list(|reader| read_run(version, reader, record))?,
             tag::READS => self.reads = reader.list(Read::decode)?,
+            tag::GROUP_CALLS => self.group_calls = reader.list(GroupCall::read)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
             tag::TOPICS => self.topics = Some(TopicsSection::read(reader, record)?),

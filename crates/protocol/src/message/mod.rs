@@ -16,7 +16,7 @@ pub(crate) use self::wire::{check_count, copied, sliced};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::posted::Seal;
-use crate::topics::{ProduceReply, Produced};
+use crate::topics::{GroupCall, ProduceReply, Produced};
 use crate::{
     Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId,
     Spillable, Ticket,
@@ -273,4 +273,6 @@ pub enum Message {
     ProduceInquiry(LaneId, Vec<(u64, u32)>),
     /// To a gateway: this is what has become of its batches for this lane.
     ProduceReplies(LaneId, Vec<ProduceReply>),
+    /// To lane 0's sequencer: order this request about consumer groups.
+    Group(GroupCall),
 }

@@ -1,6 +1,7 @@
 //! What nodes agree on about the topics that a ledger serves itself: how a partition's batches are
 //! numbered, and which batches of a producer count.
 
+mod groups;
 mod produced;
 mod producer;
 mod sequences;
@@ -8,6 +9,10 @@ mod sequences;
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 
+pub use self::groups::{
+    Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
+    GroupVerdict, GroupWrite, MemberRecord, Membership,
+};
 pub use self::produced::{ProduceReply, Produced, TopicsSection};
 pub use self::producer::{ProducerId, Stamp, Verdict};
 pub use self::sequences::{Moment, SequenceLimits, Sequences};

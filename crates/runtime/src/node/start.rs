@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
+use ledgerline_checkpoints::topics::TopicRetention;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
@@ -91,14 +92,14 @@ impl Node {
             store: checkpoint_store.clone(),
             configuration,
             shard: node.shard,
-            retention: Default::default(),
+            retention: TopicRetention::of(&self.config),
             room_bytes: topics_bytes,
         };
         let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
-        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins, &inputs)?;
+        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins.clone(), &inputs)?;
         let spiller = Arc::new(Spiller::new(
             self.own.dir.join(KEPT_PAYLOADS_FOLDER),
             self.budget(role).spill_bytes(),
@@ -159,6 +160,8 @@ impl Node {
             configuration,
             node,
             members,
+            identity: Arc::new(identity.clone()),
+            bulletins,
             application,
             inputs,
             questions,

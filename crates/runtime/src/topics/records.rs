@@ -208,8 +208,8 @@ fn results_in(partition: Partition, batch: TopicBatch) -> Results {
 fn served(id: PartitionId, batch: TopicBatch) -> TopicBatch {
     let Some(output) = id.partition().filter(|_| !id.is_source()) else { return batch };
     let mut writer = BatchWriter::with_capacity(batch.bytes.len() + 12 * batch.count as usize);
-    for (key, value) in results_in(output, batch.clone()).iter() {
-        writer.push(key, Some(value), &[]);
+    for record in results_in(output, batch.clone()).whole_records() {
+        writer.push_raw(record.key, record.value, record.raw_headers);
     }
     TopicBatch {
         bytes: writer.finish_at(batch.newest_timestamp_ms, None, Compression::None),

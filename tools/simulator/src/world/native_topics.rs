@@ -170,9 +170,7 @@ impl World<'_> {
             producer.acknowledged.clear();
             self.send_batches(name);
         }
-        // Each connection leaves copies behind, and a slow ledger must get through them.
-        let left_behind = self.topics.tickets.values().filter(|it| it.producer == name).count();
-        self.after(PATIENCE * (left_behind / 2).clamp(1, 20) as u32, move |world| {
+        self.after(PATIENCE, move |world| {
             world.watch_producer(name, Some(start));
             Ok(())
         });

@@ -48,7 +48,8 @@ impl Shelf {
         let is_surplus = |(name, bytes): &(SegmentName, u64)| {
             kept_bytes = kept_bytes.saturating_add(*bytes);
             let age = Duration::from_millis(now_ms.saturating_sub(name.time_ms));
-            age > retention.age || kept_bytes > retention.bytes
+            // A segment of an unknown time goes with the next one that is too old.
+            name.time_ms > 0 && age > retention.age || kept_bytes > retention.bytes
         };
         let newest_surplus = self.segments().await?.into_iter().rev().find(is_surplus);
         let cut = newest_surplus.map_or(0, |(name, _)| name.epoch.0.saturating_add(1));

@@ -39,6 +39,8 @@ pub struct TopicsFile {
     partitions: Vec<Partition>,
     /// None of its catalogs needs a segment of an earlier checkpoint than this.
     cut: Epoch,
+    /// As [`TopicsPart::time_ms`].
+    time_ms: u64,
 }
 
 /// What a process remembers of topics between two checkpoints.
@@ -93,9 +95,11 @@ impl CheckpointStore {
         Ok(all.into_iter().filter(|(partition, _)| manifest.holds(shard, *partition)).collect())
     }
 
-    /// Finds the records that `retention` no longer keeps at the calendar time `now_ms`, so that this
-    /// process's next part leaves them out. Deletes those that no kept checkpoint has any more.
-    pub async fn retain_topics(&self, retention: TopicRetention, now_ms: u64) -> Result<()> {
+    /// Finds the records that `retention` no longer keeps, so that this process's next part leaves
+    /// them out. Deletes those that no kept checkpoint has any more.
+    ///
+    /// Ages go by the ledger's calendar, so one node's wrong clock deletes nothing.
+    pub async fn retain_topics(&self, retention: TopicRetention) -> Result<()> {
         let (shelf, kept) = (self.topics_shelf(0), self.checkpoints().await?);
         let Some((&oldest, &newest)) = kept.first().zip(kept.last()) else { return Ok(()) };
         let unneeded = self.manifest(oldest).await?.topics.iter().map(|file| file.cut).min();
@@ -104,6 +108,7 @@ impl CheckpointStore {
             shelf.delete_before(unneeded).await?;
             self.topic_notes.lock().deleted = unneeded;
         }
+        let now_ms = self.manifest(newest).await?.topics.first().map_or(0, |file| file.time_ms);
         let cut = shelf.find_cut(retention, now_ms, newest).await?;
         self.topic_notes.lock().cut = cut;
         Ok(())
@@ -144,7 +149,7 @@ impl CheckpointStore {
         let checksum = xxh3_64(&file);
         let path = name.file_path(checksum, "topics");
         self.objects.upload(&path, file.into()).await?;
-        Ok(TopicsFile { path, checksum, partitions, cut })
+        Ok(TopicsFile { path, checksum, partitions, cut, time_ms })
     }
 
     async fn read_topics<T>(

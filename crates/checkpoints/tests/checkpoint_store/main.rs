@@ -13,3 +13,4 @@ mod ledger;
 mod locations;
 mod s3;
 mod sizes;
+mod topics;

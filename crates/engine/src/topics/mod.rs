@@ -35,7 +35,7 @@ pub type Shown = std::sync::Arc<[(PartitionId, TopicBatch)]>;
 /// What a checkpoint keeps of one shard's native topics.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TopicsPart {
-    /// The checkpoint's calendar time, in milliseconds since 1970.
+    /// The checkpoint's calendar time, in milliseconds since 1970, or 0 if that is unknown.
     pub time_ms: u64,
     /// The records since the checkpoint before.
     pub shown: Vec<Shown>,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::topics::TopicRetention;
@@ -91,8 +91,8 @@ impl Upkeep {
 
 async fn retain(store: CheckpointStore, retention: TopicRetention, mut turns: watch::Receiver<()>) {
     while turns.changed().await.is_ok() {
-        let (began, now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        match store.retain_topics(retention, now.as_millis() as u64).await {
+        let began = Instant::now();
+        match store.retain_topics(retention).await {
             Ok(()) => sleep(LONGEST_REST.min(began.elapsed() * REST_PER_LISTING)).await,
             Err(error) => tracing::warn!("old records of topics are kept for longer: {error}"),
         }

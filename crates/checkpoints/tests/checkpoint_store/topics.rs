@@ -1,0 +1,108 @@
+//! Native topics, from part to part.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_checkpoints::topics::TopicRetention;
+use ledgerline_checkpoints::{CheckpointStore, Verdict};
+use ledgerline_engine::TopicsPart;
+use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
+use ledgerline_protocol::{Epoch, LaneId, LaneState, ShardId};
+
+use crate::configurations::{TABLES, proposal};
+use crate::ledger::{Changes, IMPATIENT, Ledger, PARTITION, files_under, open_folder, wait};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// A checkpoint at this calendar time, with one batch whose bytes are its first offset.
+fn checkpoint_at(ledger: &mut Ledger, time_ms: u64) {
+    let (first, holder) = (ledger.result_count(), holder(ledger));
+    for (shard, mut part) in ledger.parts(&Changes::new()) {
+        let (epoch, bytes) = (part.epoch, first.to_string().into());
+        let batch =
+            TopicBatch { first, count: 5, epoch, history: 0, newest_timestamp_ms: 0, bytes };
+        let mut topics = TopicsPart { time_ms, ..TopicsPart::default() };
+        if shard == holder {
+            topics.shown.push([(PartitionId::of_events(PARTITION), batch)].into());
+            topics.sequences.insert(PARTITION, Sequences::inherited(first + 5, epoch));
+        } else {
+            part.lanes = part.lanes.iter().map(|it| LaneState::empty(it.lane)).collect();
+        }
+        part.topics = Some(Arc::new(topics));
+        wait(ledger.checkpoint_store.upload_part(shard, &part)).unwrap();
+        ledger.history.insert(epoch, BTreeMap::new());
+    }
+}
+
+fn holder(ledger: &Ledger) -> ShardId {
+    ledger.layout.sequencer_of(ledger.layout.lane_of(PARTITION))
+}
+
+/// The offsets that a checkpoint holds, each of which must be readable.
+fn offsets_at(store: &CheckpointStore, epoch: Epoch, shard: ShardId) -> Option<Range<u64>> {
+    let manifest = wait(store.manifest(epoch)).unwrap();
+    let catalog = wait(store.catalogs_at(&manifest, shard)).unwrap().pop()?;
+    for offset in catalog.offsets().step_by(5) {
+        let read = wait(store.topics_shelf(0).read(&catalog, offset, 0)).unwrap();
+        assert_eq!(read[0].bytes, offset.to_string());
+    }
+    Some(catalog.offsets())
+}
+
+#[test]
+fn a_partition_takes_its_records_and_producers_to_the_shard_that_a_new_layout_gives_it() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    let (store, mut next) = (ledger.checkpoint_store.clone(), proposal(2, TABLES));
+    (next.identity.layout.lanes, next.identity.layout.moved) = (2, vec![(PARTITION, LaneId(1))]);
+    checkpoint_at(&mut ledger, 1);
+    let next = wait(store.propose(0, next)).unwrap();
+    wait(store.decide(1, Verdict::Approved)).unwrap();
+    ledger.ends_configuration = true;
+    checkpoint_at(&mut ledger, 2);
+    (ledger.ends_configuration, ledger.layout) = (false, next.identity.layout);
+
+    let manifest = wait(store.newest_manifest()).unwrap();
+    let tables = [0, 1].map(|shard| wait(store.sequences_at(&manifest, ShardId(shard))).unwrap());
+    assert_eq!(tables, [[].into(), [(PARTITION, Sequences::inherited(10, Epoch(20)))].into()]);
+    for time_ms in 3..40 {
+        checkpoint_at(&mut ledger, time_ms);
+        ledger.compact_and_collect(IMPATIENT);
+    }
+    let restarted = open_folder(ledger.folder());
+    let held = [0, 1].map(|shard| offsets_at(&restarted, ledger.newest(), ShardId(shard)));
+    assert_eq!(held, [None, Some(0..195)]);
+}
+
+#[test]
+fn retention_goes_by_the_ledgers_calendar_and_deletes_nothing_that_a_kept_checkpoint_has() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    let store = ledger.checkpoint_store.clone();
+    let retention = TopicRetention { age: Duration::from_millis(3 * HOUR_MS), bytes: u64::MAX };
+    // The calendar of the last checkpoint but one is unknown.
+    for hour in (1..=38).chain([0, 40]) {
+        checkpoint_at(&mut ledger, hour * HOUR_MS);
+        ledger.compact_and_collect(IMPATIENT);
+        wait(store.retain_topics(retention)).unwrap();
+        for kept in wait(store.checkpoints()).unwrap() {
+            offsets_at(&store, kept, ShardId(0));
+        }
+    }
+    checkpoint_at(&mut ledger, 41 * HOUR_MS);
+    assert_eq!(offsets_at(&store, ledger.newest(), ShardId(0)), Some(36 * 5..41 * 5));
+    assert!(files_under(&ledger.folder().join("topics")).len() <= 8);
+}
+
+#[test]
+fn a_running_node_makes_the_next_checkpoint_though_the_store_has_lost_the_catalogs() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    checkpoint_at(&mut ledger, 1);
+    offsets_at(&ledger.checkpoint_store, ledger.newest(), ShardId(0));
+    let mut files = files_under(ledger.folder());
+    files.retain(|file| file.extension().is_some_and(|it| it == "topics"));
+    std::fs::remove_file(&files[0]).unwrap();
+    checkpoint_at(&mut ledger, 2);
+    let restarted = open_folder(ledger.folder());
+    assert_eq!(offsets_at(&restarted, ledger.newest(), ShardId(0)), Some(0..10));
+}

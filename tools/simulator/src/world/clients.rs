@@ -7,6 +7,7 @@ use ledgerline_engine::Input;
 use ledgerline_protocol::{Epoch, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket};
 
 use super::World;
+use super::consumer_groups::{Coordinators, GroupQuestion};
 use crate::dice::millis;
 use crate::history::Question;
 use crate::model::stored_key;
@@ -28,10 +29,12 @@ pub struct Clients {
     pub planned: u64,
     /// The newest epoch that somebody wants a snapshot of.
     pub wanted_checkpoint: Epoch,
+    pub coordinators: Coordinators,
 }
 
 pub(super) enum Purpose {
     Decision,
+    Group(GroupQuestion),
     /// The seal of the posted request with this index.
     Seal(usize),
     Read(u64, Question),
@@ -49,6 +52,9 @@ impl World<'_> {
         }
         for _ in 0..self.dice.within(1..=events / 12 + 1) {
             self.plan(span, |world| world.start_reader());
+        }
+        if self.scenario.has_native_topics {
+            self.plan_commits((events / 8).clamp(1, 40), span);
         }
         if self.dice.one_in(3) {
             self.plan(span, |world| world.want_snapshot());
@@ -179,6 +185,10 @@ impl World<'_> {
             check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
             match purpose {
                 Purpose::Decision => {}
+                &Purpose::Group(question) => {
+                    self.clients.answered_reads.insert(number);
+                    self.take_group_answer(question, &body.open())?;
+                }
                 &Purpose::Seal(request) => self.take_seal(request),
                 Purpose::Read(..) if ReadAnswer::is_deferred(&body.open()) => {
                     self.coverage.note("reads deferred");

@@ -10,6 +10,7 @@ mod checkpoint_store;
 mod clients;
 mod clocks;
 mod configurations;
+mod consumer_groups;
 mod expiry;
 mod fan_out;
 mod faults;

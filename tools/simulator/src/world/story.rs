@@ -277,6 +277,7 @@ impl World<'_> {
             + self.unpublished()
             + self.clients.readers.len() as u64
             + self.open_requests()
+            + self.commits_left()
             + snapshots
             + self.reconfigurations_left()
     }

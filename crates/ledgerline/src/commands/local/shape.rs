@@ -211,7 +211,7 @@ impl ShapeFlags {
             format!("this cluster needs {count} free ports in a row; give another --port-base")
         })?;
         shape.port_base = port_base;
-        Ok((shape.with_log_servers(self.log_servers())?, reservation))
+        Ok((shape.with_log_servers(self.log_servers())?.with_kafka_ports()?, reservation))
     }
 
     pub fn log_servers(&self) -> u16 {

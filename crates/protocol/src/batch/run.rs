@@ -8,6 +8,7 @@ use ledgerline_record_batch::Batches;
 pub use ledgerline_record_batch::Scratch;
 
 use crate::codec::{Malformed, Reader};
+use crate::metadata::bounded;
 use crate::source::Record;
 use crate::{Metadata, Partition, Position};
 
@@ -60,7 +61,7 @@ impl Run {
                     let (time_ms, key, raw_headers) =
                         (batch.time_of(&record), record.key, record.raw_headers());
                     let metadata = Metadata { time_ms, key, raw_headers, is_cut: record.is_giant };
-                    outcome = visit(Record { offset, payload, metadata: metadata.bounded() });
+                    outcome = visit(Record { offset, payload, metadata: bounded(metadata) });
                     if outcome.is_ok() { Continue(()) } else { Break(()) }
                 });
             }

@@ -2,6 +2,7 @@
 
 use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::is_stored_key;
+use ledgerline_protocol::topics::GroupCall;
 use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Proposal, Read};
 
 use super::Replica;
@@ -63,6 +64,7 @@ impl Replica {
             }
             Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
             Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
+            Input::Produce(batches) => self.producers.handle_batches(batches, context),
             Input::Seal(seal) => {
                 let sequencer =
                     context.layout().sequencer_of(context.layout().lane_of_key(seal.key));
@@ -76,6 +78,11 @@ impl Replica {
                 self.queue_proposal(proposal);
             }
             Input::Propose(_) => {}
+            Input::Group(call) => {
+                let sequencer = context.layout().sequencer_of(LaneId(0));
+                context.tell(context.layout().nodes_of(sequencer), Message::Group(call.clone()));
+                self.queue_group_call(call);
+            }
             Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
             Input::EndConfiguration => {
                 let sequencer = context.layout().sequencer_of(LaneId(0));
@@ -153,8 +160,12 @@ impl Replica {
             Message::Post(post) => self.queue_post(post),
             Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
+            Message::Produce(_) | Message::ProduceInquiry(..) | Message::ProduceReplies(..) => {
+                self.handle_produce_message(from, message);
+            }
             Message::Seal(seal) => self.queue_seal(seal),
             Message::Propose(proposal) => self.queue_proposal(proposal),
+            Message::Group(call) => self.queue_group_call(call),
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
@@ -223,6 +234,12 @@ impl Replica {
         }
     }
 
+    fn queue_group_call(&mut self, call: GroupCall) {
+        if let Some(lane) = find(&mut self.lanes, LaneId(0)) {
+            lane.sequencer.intakes.group_calls.push(call);
+        }
+    }
+
     fn queue_proposal(&mut self, proposal: Proposal) {
         let (layout, partition) = (self.shard.context.layout(), proposal.decision.partition());
         if layout.knows(partition)
@@ -247,7 +264,7 @@ impl Replica {
     }
 }
 
-fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
+pub(super) fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
     lanes.iter_mut().find(|lane| lane.id() == id)
 }
 

@@ -238,6 +238,7 @@ impl Batches {
                 exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
+                context.show_results(&answers.results, stay.state_after.topics_history);
                 stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
             }
             epoch = epoch.next();

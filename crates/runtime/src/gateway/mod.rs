@@ -5,14 +5,15 @@
 
 mod allowance;
 mod clocks;
+mod listening;
 mod posting;
 mod posts;
 mod stored;
 mod tickets;
 mod window;
 
-use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,19 +22,22 @@ use futures::stream::FuturesUnordered;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::NodeConfig;
+use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Input, Report};
+use ledgerline_kafka_server::Broker;
 use ledgerline_mesh::Mesh;
 use ledgerline_protocol::{
     Decision, Epoch, NodeId, Page, Proposal, Read, ReadAnswer, Scan, Ticket,
 };
 use ledgerline_state::StateStore;
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 pub use self::allowance::Allowance;
 use self::clocks::Clocks;
+pub(crate) use self::listening::Standing;
 pub use self::posting::{Moment, Submission};
 pub use self::posts::WaitingClients;
 use self::stored::StoredAnswers;
@@ -44,6 +48,7 @@ use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
 use crate::samples::Samples;
 use crate::status::{DiskTroubles, Phase, Preparation, Status, cut_off, rollout_alert, stall};
+use crate::topics::{Logs, Producers};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
@@ -85,6 +90,8 @@ pub(crate) struct Running {
     pub node: NodeId,
     /// The current configuration's nodes, which the file may not have caught up with.
     pub members: Vec<NodeConfig>,
+    pub identity: Arc<Identity>,
+    pub bulletins: Bulletins,
     /// The version that it runs.
     pub application: Arc<Application>,
     pub inputs: Inputs,
@@ -108,6 +115,8 @@ pub struct Gateway {
     application: Arc<Application>,
     pub(crate) tickets: Tickets,
     pub(crate) posts: WaitingClients,
+    pub(crate) producers: Producers,
+    pub(crate) topics: Arc<Logs>,
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
@@ -125,6 +134,8 @@ pub struct Gateway {
     pub samples: Arc<Samples>,
     /// The ledger's id, once the node has read it from the checkpoint store.
     pub ledger: Arc<OnceLock<u64>>,
+    /// The node's side of Kafka's protocol, if it serves topics.
+    pub(crate) broker: OnceLock<Weak<Broker>>,
     name: String,
     /// Its part according to the configuration file, which is shown while it has no replica.
     node: NodeId,
@@ -148,6 +159,8 @@ impl Gateway {
             application,
             tickets: Tickets::new(),
             posts: WaitingClients::default(),
+            producers: Producers::default(),
+            topics: Arc::default(),
             window: Arc::default(),
             disk: Arc::default(),
             stored: StoredAnswers::new(),
@@ -157,6 +170,7 @@ impl Gateway {
             metrics: Metrics::new(),
             quarantine: Arc::default(),
             ledger: Arc::default(),
+            broker: OnceLock::new(),
             name: name.into(),
             node,
             started: Instant::now(),
@@ -172,6 +186,7 @@ impl Gateway {
     pub(crate) fn open(&self, running: Running) {
         self.has_caught_up.send_replace(false);
         self.posts.hand_over(running.node, &running.inputs);
+        self.producers.hand_over(running.node, &running.inputs);
         self.state.send_replace(State::Running(running));
     }
 
@@ -188,7 +203,11 @@ impl Gateway {
                 other => other,
             }
         });
-        while !self.tickets.are_all_settled() || !self.posts.are_all_settled() {
+        self.producers.hold();
+        while !self.tickets.are_all_settled()
+            || !self.posts.are_all_settled()
+            || !self.producers.are_all_settled()
+        {
             sleep(DRAIN_POLL).await;
         }
     }
@@ -228,6 +247,16 @@ impl Gateway {
             State::Running(running) | State::Draining(running) => running.mesh.clone(),
             State::Waiting(_) => None,
         }
+    }
+
+    /// The newest epoch that every lane is known to have logged.
+    pub(crate) fn logged(&self) -> Epoch {
+        Epoch(self.logged.load(Relaxed))
+    }
+
+    /// Follows the newest checkpoint that is known to be complete.
+    pub(crate) fn completions(&self) -> watch::Receiver<Epoch> {
+        self.newest_complete.subscribe()
     }
 
     pub(crate) fn note_complete(&self, epoch: Epoch) {
@@ -363,6 +392,7 @@ impl Gateway {
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
         status.admission = self.window.report();
+        status.listener = self.broker.get().and_then(Weak::upgrade).map(|it| it.usage().into());
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());

@@ -55,12 +55,22 @@ pub struct OutputTopic {
     /// Whether it gets no more records. Those that it has are still published.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_off: bool,
+    /// How often it has been turned off.
+    #[serde(default)]
+    pub interruptions: u32,
 }
 
 impl OutputTopic {
     /// An output that is on.
     pub fn new(id: OutputId, name: impl Into<String>, partitions: u32) -> OutputTopic {
-        OutputTopic { id, name: name.into(), partitions, has_schemas: false, is_off: false }
+        OutputTopic {
+            id,
+            name: name.into(),
+            partitions,
+            has_schemas: false,
+            is_off: false,
+            interruptions: 0,
+        }
     }
 
     /// Its partitions, in order.
@@ -139,9 +149,14 @@ impl Layout {
     /// Keeps every output of `running` with its partitions, and turns off those that this lacks.
     pub(crate) fn keep_outputs_of(&mut self, running: &Layout) {
         for earlier in &running.outputs {
+            let OutputTopic { partitions, interruptions, is_off, .. } = *earlier;
             self.set_output(match self.output(earlier.id) {
-                Some(own) => OutputTopic { partitions: earlier.partitions, ..own.clone() },
-                None => OutputTopic { is_off: true, ..earlier.clone() },
+                Some(own) => OutputTopic { partitions, interruptions, ..own.clone() },
+                None => OutputTopic {
+                    is_off: true,
+                    interruptions: interruptions + u32::from(!is_off),
+                    ..earlier.clone()
+                },
             });
         }
     }

@@ -178,7 +178,11 @@ impl<'a> Follower<'a> {
     }
 
     /// An epoch is over, and may have a marker.
-    pub fn end_epoch(&mut self, (epoch, layout): (Epoch, &Layout), is_checkpoint: bool) -> Verdict {
+    pub fn end_epoch(
+        &mut self,
+        (epoch, layout): (Epoch, &Layout),
+        (version, is_checkpoint): (u32, bool),
+    ) -> Verdict {
         let changes = std::mem::take(&mut self.changes);
         let markers = topic(layout, "scripts.epochs");
         let Some(markers) = markers.filter(|_| is_checkpoint || !changes.is_empty()) else {
@@ -189,10 +193,13 @@ impl<'a> Follower<'a> {
             let counts =
                 Vec::from_iter(feed.all_partitions().map(|it| self.counts.get(&it).unwrap_or(&0)));
             let count = changes.get(table).unwrap_or(&0);
-            Some(json!({ "data_collection": table, "event_count": count, "counts": counts }))
+            Some(json!({
+                "data_collection": table, "event_count": count, "counts": counts,
+                "interruptions": feed.interruptions,
+            }))
         });
         let expected = json!({
-            "status": "END", "id": epoch.to_string(), "epoch": epoch,
+            "status": "END", "id": epoch.to_string(), "epoch": epoch, "version": version,
             "event_count": changes.values().sum::<u64>(), "data_collections": Vec::from_iter(feeds),
         });
         let found = self.next(markers.id.partition(0)).map(|it| parse(&it.value)).transpose()?;

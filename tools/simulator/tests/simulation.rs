@@ -210,6 +210,9 @@ fn emits_and_changes_are_those_of_the_serial_run_under_all_faults() {
     let coverage = run_all((0..900).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_outputs();
         scenario.has_verdicts = seed % 5 == 0;
+        if seed % 7 < 3 {
+            scenario = scenario.with_native_topics();
+        }
         match seed % 6 {
             0 => scenario,
             1 => scenario.with_lane_changes(),

@@ -17,6 +17,8 @@ struct Marker<'a> {
     status: &'a str,
     id: String,
     epoch: Epoch,
+    /// The application's.
+    version: u32,
     event_count: u64,
     data_collections: Vec<Collection<'a>>,
 }
@@ -27,6 +29,7 @@ struct Collection<'a> {
     event_count: u64,
     /// How many changes each partition has had, up to the epoch's end.
     counts: Vec<u64>,
+    interruptions: u32,
 }
 
 /// How many changes each partition of every feed has had.
@@ -76,12 +79,14 @@ impl Markers {
                 data_collection: setup.application.tables()[usize::from(feed.id.table()?.0)].name(),
                 event_count: added.get(&Some(feed.id)).copied().unwrap_or(0),
                 counts: counts.collect(),
+                interruptions: feed.interruptions,
             })
         });
         let marker = Marker {
             status: "END",
             id: epoch.to_string(),
             epoch,
+            version: setup.application.version(),
             event_count: added.values().sum(),
             data_collections: collections.collect(),
         };

@@ -33,7 +33,6 @@ pub(crate) use self::merge::Merged;
 use crate::Stop;
 use crate::context::Urgency;
 use crate::exchange::Gather;
-use crate::sequencer::batches;
 use crate::shard::Shard;
 
 /// The shards that hold a partition of any of these outputs, as far as they are on.
@@ -227,7 +226,7 @@ fn publish(pieces: &mut [Results], counts: &mut BTreeMap<Partition, u64>, shard:
         by_lane.entry((piece.epoch, lane)).or_default().push(piece.clone());
     }
     for (batch, pieces) in by_lane {
-        batches::publish(&pieces, shard.batches.is_ours(batch), &mut shard.context);
+        shard.batches.publish(batch, &pieces, &mut shard.context);
     }
 }
 

@@ -238,8 +238,10 @@ impl Batches {
                 exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
-                context.show_results(&answers.results, stay.state_after.topics_history);
-                stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
+                let Answers { replies, results, .. } = std::mem::take(answers);
+                replies.into_iter().for_each(|(node, replies)| context.reply(node, replies));
+                stay.publish(&results, context);
+                stay.stage = Stage::Released(results);
             }
             epoch = epoch.next();
         }
@@ -250,9 +252,9 @@ impl Batches {
         self.lanes.iter().map(|(&lane, cursors)| (lane, cursors.released))
     }
 
-    /// Whether this replica appended a batch of an open epoch.
-    pub fn is_ours(&self, batch: (Epoch, LaneId)) -> bool {
-        self.batches[&batch].ours
+    /// Hands the records of a lane's outputs to their topics, along with its batch of an open epoch.
+    pub fn publish(&self, batch: (Epoch, LaneId), records: &[Results], context: &mut Context) {
+        self.batches[&batch].publish(records, context);
     }
 
     /// Whether an open epoch ends in a checkpoint. Only lane 0's sequencer may ask.
@@ -286,18 +288,12 @@ impl Batches {
     }
 }
 
-/// Sends answers on their way, and returns the results for the next checkpoint.
-fn send(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
-    for (node, replies) in answers.replies {
-        context.reply(node, replies);
-    }
-    publish(&answers.results, leading, context);
-    answers.results
-}
-
-/// Hands one lane's records of one epoch to their topics.
-pub(crate) fn publish(results: &[Results], leading: bool, context: &mut Context) {
-    if context.settings().publishes && !results.is_empty() {
-        context.log(LogCommand::Publish { results: results.to_vec(), leading });
+impl Stay {
+    /// Hands records of its lane and epoch to their topics, on the nodes or in Kafka.
+    fn publish(&self, results: &[Results], context: &mut Context) {
+        context.show_results(results, self.state_after.topics_history);
+        if context.settings().publishes && !results.is_empty() {
+            context.log(LogCommand::Publish { results: results.to_vec(), leading: self.ours });
+        }
     }
 }

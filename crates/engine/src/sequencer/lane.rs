@@ -175,7 +175,7 @@ impl Lane {
             state.claim = self.claim;
         }
         state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
-        self.sequencer.intakes.produced.judge(&mut batch, state);
+        self.sequencer.intakes.produced.judge(&mut batch, state, context);
         let first_results = batch.runs.iter().map(|run| {
             if run.partition.is_posted() {
                 return state.posted.get(&run.partition.stream).copied().unwrap_or(0);

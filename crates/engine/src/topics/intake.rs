@@ -86,11 +86,16 @@ impl ProducedIntake {
     }
 
     /// Judges the copies in a batch that counts, and gives it a run for each partition that takes any.
-    pub fn judge(&mut self, batch: &mut Batch, state: &mut LaneState) {
+    pub fn judge(&mut self, batch: &mut Batch, state: &mut LaneState, context: &Context) {
         let now = Moment { epoch: batch.header.epoch, time: batch.header.time };
         let mut judged = Judged { epoch: now.epoch, ..Judged::default() };
         let claimed = batch.topics.as_ref().map(|section| section.history);
-        let Some(history) = claimed.max(state.topics_history) else { return };
+        // Without Kafka, outputs need topics from their first epoch on, though no node may serve them to
+        // Kafka clients. That epoch's batch may have been cut before the outputs existed.
+        let has_outputs = !context.settings().publishes && !context.layout().outputs.is_empty();
+        let Some(history) = claimed.max(state.topics_history).max(has_outputs.then_some(0)) else {
+            return;
+        };
         let at = |first| TopicBatch {
             first,
             count: 0,

@@ -20,7 +20,7 @@ use crate::{Epoch, OutputKind, Partition};
 
 /// The kinds of output that are topics. A topic's number is its stream's, shifted by a byte, plus 0
 /// for the source, or plus its place here counted from 1. Segments store it, so only add at the end.
-const KINDS: &[OutputKind] = &[OutputKind::Results, OutputKind::Posted];
+const KINDS: &[OutputKind] = &[OutputKind::Results, OutputKind::Posted, OutputKind::Emitted];
 
 /// One partition of a topic that the ledger serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -130,6 +130,17 @@ impl View {
             topics.extend(output(format!("{stream}.results"), source, schema.partitions));
             topics.extend(output(format!("{stream}.posted"), posted, layout.lanes_ever().into()));
         }
+        for output in &layout.outputs {
+            let (first, name) = (output.id.partition(0), output.name.clone());
+            topics.extend(PartitionId::of_output(first).map(|id| Topic {
+                number: id.topic,
+                // A token that is limited to some streams covers an output only by naming it.
+                stream: name.clone(),
+                name,
+                is_source: false,
+                replicas: replicas(first, output.partitions),
+            }));
+        }
         topics
     }
 }

@@ -36,7 +36,8 @@ impl History {
         for (point, moment) in self.moments(checkpoints) {
             let (epoch, at) = (point.0, (point.0, version_of(point.0).1));
             while entered < epoch {
-                outputs.end_epoch((entered, version_of(entered).1), false)?;
+                let (version, layout) = version_of(entered);
+                outputs.end_epoch((entered, layout), (version.version(), false))?;
                 // A feed shows in just which epoch each row has expired.
                 entered = if at.1.has_change_feed() { entered.next() } else { epoch };
                 let expired = model.enter_epoch(self.times.of(entered)?, version_of(entered).0);
@@ -47,7 +48,7 @@ impl History {
                 Moment::Checkpoint(tables) => {
                     let agrees = model.equals(tables);
                     check!(agrees, Atomic, "checkpoint {epoch} is not the serial run");
-                    outputs.end_epoch(at, epoch > Epoch(0))?;
+                    outputs.end_epoch(at, (version_of(epoch).0.version(), epoch > Epoch(0)))?;
                     outputs.check_nothing_else(epoch)?;
                 }
                 Moment::Read(keys, answer) => {
@@ -57,7 +58,7 @@ impl History {
                     check!(agrees, Atomic, "the read at {point:?} is not the serial run");
                 }
                 Moment::Page(scan, page) => {
-                    let agrees = scan.finds(page, &model, &version_of(epoch));
+                    let agrees = scan.finds(page, &model, &version_of(epoch).0);
                     check!(agrees, Atomic, "{page:?} is not the serial run's for {scan:?}");
                 }
                 Moment::Event(id, json, fields) => {

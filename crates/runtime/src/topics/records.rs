@@ -11,6 +11,7 @@ use futures::future::{self, BoxFuture, select_all};
 use futures::{FutureExt, TryFutureExt};
 use ledgerline_kafka::{BatchWriter, Compression};
 use ledgerline_kafka_server::{ProducedBatch, Reply, Unavailable};
+use ledgerline_protocol::metadata::read_headers;
 use ledgerline_protocol::topics::{Extent, PartitionId, Produced, ProducerId, TopicBatch, Verdict};
 use ledgerline_protocol::{Epoch, Partition, Results, Ticket};
 use tokio::sync::Mutex;
@@ -209,7 +210,7 @@ fn served(id: PartitionId, batch: TopicBatch) -> TopicBatch {
     let Some(output) = id.partition().filter(|_| !id.is_source()) else { return batch };
     let mut writer = BatchWriter::with_capacity(batch.bytes.len() + 12 * batch.count as usize);
     for record in results_in(output, batch.clone()).whole_records() {
-        writer.push_raw(record.key, record.value, record.raw_headers);
+        writer.push_any(record.key, record.value, read_headers(record.raw_headers));
     }
     TopicBatch {
         bytes: writer.finish_at(batch.newest_timestamp_ms, None, Compression::None),

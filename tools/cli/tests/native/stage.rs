@@ -78,13 +78,24 @@ impl Site {
         Site { reaper: Reaper::start().unwrap(), embedded: None, root, ports }
     }
 
-    pub fn cluster(flags: &str) -> Site {
+    /// With the tables that `bench` needs.
+    pub fn generated() -> Site {
         let site = Site::new();
-        site.succeeds(&format!(
-            "local up --dir ledger --brokers 0 --from tables --tune memory_mib=1024 --port-base {} {flags}",
-            site.ports.base()
-        ));
+        fs::remove_file(site.path("tables")).unwrap();
+        site.succeeds("generate --wallets 1000 --out tables");
         site
+    }
+
+    pub fn cluster(flags: &str) -> Site {
+        Site::new().with_cluster(flags)
+    }
+
+    pub fn with_cluster(self, flags: &str) -> Site {
+        self.succeeds(&format!(
+            "local up --dir ledger --brokers 0 --from tables --tune memory_mib=1024 --port-base {} {flags}",
+            self.ports.base()
+        ));
+        self
     }
 
     pub fn embedded() -> Site {

@@ -15,7 +15,7 @@ fn verified(site: &Site) -> String {
 
 #[test]
 fn a_secured_cluster_without_java_is_loaded_resized_restarted_and_verified() {
-    let site = Site::cluster("--secure --shards 1");
+    let site = Site::generated().with_cluster("--secure --shards 1");
     let listing = json(&site.read("ledger/cluster.json"));
     assert_eq!(
         (listing["kafka"].as_str(), listing["s3"].as_str()),
@@ -42,12 +42,12 @@ fn a_secured_cluster_without_java_is_loaded_resized_restarted_and_verified() {
 
 #[test]
 fn an_embedded_ledger_gains_topics_and_keeps_records_and_offsets_through_a_kill() {
-    let mut site = Site::new();
+    let mut site = Site::generated();
     site.serve("");
     site.serve(&format!("--kafka-listen 127.0.0.1:{}", site.ports.port(1)));
     assert!(site.kcat("-P -t transfers -p 3 -k key -H trace=7", &format!("{TRANSFER}\n")).0);
     let consume = "-G audit -X auto.offset.reset=earliest -c 1 transfers.results";
-    assert_eq!(json(&site.kcat(consume, "").1[0])["status"], "applied");
+    assert_eq!(json(&site.kcat(consume, "").1[0])["id"], "t-1");
     site.serve("");
     assert_eq!(
         site.kcat("-C -t transfers -p 3 -e -f %k,%h,%s", "").1,

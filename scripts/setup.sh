@@ -29,6 +29,7 @@ if [ "${1:-}" != --build-only ]; then
   command -v java >/dev/null || missing+=(default-jre-headless)
   command -v curl >/dev/null || missing+=(curl)
   command -v kcat >/dev/null || missing+=(kcat)
+  command -v pg_ctl >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/pg_ctl' >/dev/null || missing+=(postgresql)
   command -v mvn >/dev/null || missing+=(maven)
   command -v unzip >/dev/null || missing+=(unzip)
   command -v strace >/dev/null || missing+=(strace)

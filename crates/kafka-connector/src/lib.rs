@@ -9,6 +9,7 @@ extern crate ledgerline_planted;
 pub mod brokers;
 mod lag;
 mod lost_disk;
+mod read_back;
 pub mod results;
 mod sources;
 mod start;
@@ -51,6 +52,7 @@ use self::trim::Trimmer;
 pub struct KafkaLog {
     client: Client,
     config: KafkaConfig,
+    producer_id: i64,
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
     publishing: Publishing,
@@ -127,6 +129,7 @@ impl KafkaLog {
         Ok(Self {
             client,
             config,
+            producer_id: ids.producer_id,
             topics,
             wishes,
             publishing,

@@ -10,6 +10,7 @@ mod ending;
 #[cfg(feature = "mimalloc")]
 mod memory;
 mod poison;
+mod postgres_sink;
 mod process;
 pub mod reconfiguration;
 mod replay;
@@ -44,3 +45,8 @@ pub fn main(application: Application) -> ExitCode {
 #[doc = include_str!("../../../docs/columns.md")]
 #[doc = include_str!("../../../docs/ordered-tables.md")]
 struct Tutorial;
+
+/// Likewise, that of the page on outputs.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/outputs.md")]
+struct Outputs;

@@ -22,7 +22,7 @@ pub const MAX_EMIT_BYTES: usize = 512 << 10;
 pub const MAX_EMITTED_BYTES: usize = 4 << 20;
 
 /// The publisher's own headers begin so.
-const RESERVED_HEADERS: &str = "ledgerline-";
+pub const RESERVED_HEADERS: &str = "ledgerline-";
 
 /// One of an application's outputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -14,7 +14,9 @@ mod table;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::emits::Emits;
-pub use self::emits::{Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema};
+pub use self::emits::{
+    Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema, RESERVED_HEADERS,
+};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};

@@ -109,6 +109,7 @@ impl Init {
         config: &Config,
         checkpoint_store: &CheckpointStore,
     ) -> anyhow::Result<()> {
+        config.change_feed.check_tables(application)?;
         checkpoint_store.claim().await?;
         let origin = match &self.from_store {
             Some(named) => {

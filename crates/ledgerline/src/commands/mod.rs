@@ -14,6 +14,7 @@ mod poison;
 mod reconfiguration;
 mod results;
 mod serve;
+mod sink;
 mod skip_input;
 mod snapshot;
 mod status;
@@ -52,6 +53,9 @@ pub enum Command {
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Copies the tables that have a change feed into another database.
+    #[command(subcommand)]
+    Sink(sink::Sink),
     /// Acts on a results partition that is held, or on results that a replay would change.
     #[command(subcommand)]
     Results(results::Results),
@@ -105,6 +109,7 @@ impl Command {
             Self::Layout(command) => command.run(application).await,
             Self::Zones(command) => command.run(&application).await,
             Self::Version(command) => command.run(application).await,
+            Self::Sink(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,
         }
     }

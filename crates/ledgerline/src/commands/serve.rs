@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use crate::embedded::{EmbeddedLedger, Options};
+use crate::reconfiguration::apply_change_feed;
 use crate::{Application, shutdown_signal};
 
 pub(super) async fn run(options: Options, application: Arc<Application>) -> anyhow::Result<()> {
     let name = application.name().to_owned();
-    let ledger = EmbeddedLedger::open(application, &options).await?;
+    let ledger = EmbeddedLedger::open(application.clone(), &options).await?;
     let url = ledger.config().security.url(ledger.address());
     tracing::info!("serving {name} from {} at {url}", options.dir.display());
     if let Some(kafka) = &ledger.config().nodes[0].kafka {
@@ -15,5 +16,15 @@ pub(super) async fn run(options: Options, application: Arc<Application>) -> anyh
     }
     #[cfg(feature = "mimalloc")]
     crate::memory::stay_within(ledger.memory());
-    ledger.run(shutdown_signal()).await
+    let config = ledger.config().clone();
+    let feed = async {
+        if let Err(error) = apply_change_feed(&application, &config, |_| {}).await {
+            tracing::error!("the change feed stays as it was: {error:#}");
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = ledger.run(shutdown_signal()) => ended,
+        never = feed, if !options.change_feed.is_empty() => never,
+    }
 }

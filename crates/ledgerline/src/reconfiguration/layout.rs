@@ -31,6 +31,7 @@ pub async fn apply_layout(
         configuration: running.configuration.with_members(config),
         ..running.clone()
     };
+    config.change_feed.check_tables(version)?;
     next.configure(config).check_zones()?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = store.proposal_after(running.configuration.number).await? {
@@ -45,7 +46,12 @@ pub async fn apply_layout(
         return reconfiguration.carry_out_as(pending, &wanted, progress).await.map(|()| true);
     }
     if !describes(config, version, running) {
-        ensure!(config.is_cluster(), "an embedded ledger's layout cannot be changed");
+        let mut fed = running.clone();
+        fed.layout.outputs.clone_from(&next.layout.outputs);
+        ensure!(
+            config.is_cluster() || describes(config, version, &fed),
+            "an embedded ledger's layout cannot be changed, apart from its change feed"
+        );
         let history = store.all_identities().await?;
         let mut earlier =
             history.iter().filter(|it| it.configuration.number < running.configuration.number);
@@ -72,6 +78,18 @@ pub async fn apply_layout(
         }
     }
     reconfiguration.carry_out(proposal(next, version), progress).await.map(|()| true)
+}
+
+/// As [`apply_layout`], if the ledger's change feed is not the one that `config` describes.
+pub(crate) async fn apply_change_feed(
+    application: &Arc<Application>,
+    config: &Config,
+    progress: impl FnMut(&str),
+) -> Result<bool> {
+    let running = Reconfiguration::open(application, config).await?.running;
+    let wanted = config.layout(running.version_in(application)?).after(&running.layout);
+    Ok(wanted.outputs != running.layout.outputs
+        && apply_layout(application, config, false, progress).await?)
 }
 
 /// Whether the file has this configuration's nodes and layout, apart from what no file says.

@@ -25,6 +25,7 @@ use ledgerline_protocol::{Epoch, Layout, StreamTopic};
 use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
+pub(crate) use self::layout::apply_change_feed;
 pub use self::layout::apply_layout;
 use crate::{Application, snapshot};
 
@@ -212,8 +213,10 @@ pub(crate) fn proposal(identity: Identity, version: &Application) -> Proposal {
 fn describe(Identity { layout, configuration, .. }: &Identity) -> String {
     let counted = |count: u16, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     let shards = counted(layout.shards, "shard");
+    let feeds = layout.live_outputs().filter(|output| output.id.table().is_some());
+    let feeds = String::from_iter(feeds.map(|feed| format!(" and {}", feed.name)));
     format!(
-        "version {} on {shards} of {}, with {}",
+        "version {} on {shards} of {}, with {}{feeds}",
         configuration.version,
         counted(layout.replicas.into(), "replica"),
         counted(layout.lanes, "lane")

@@ -6,6 +6,7 @@
 mod allowance;
 mod clocks;
 mod listening;
+mod outputs;
 mod posting;
 mod posts;
 mod stored;

@@ -8,8 +8,10 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
@@ -21,7 +23,8 @@ use ledgerline_protocol::{
     SourceState,
 };
 use ledgerline_support::{
-    Alert, Bulletins, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
+    Alert, Bulletins, HeldResults, Inputs, KafkaTimes, OutputPage, PageWanted, SourceLag, Tasks,
+    supervise,
 };
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -311,5 +314,12 @@ impl Sink for Kafka {
 
     fn held_results(&self) -> Vec<HeldResults> {
         self.started.get().map(KafkaLog::held_results).unwrap_or_default()
+    }
+
+    fn read(&self, wanted: PageWanted) -> BoxFuture<'static, Result<OutputPage>> {
+        match self.started.get() {
+            Some(log) => log.read_back(wanted).boxed(),
+            None => future::err(anyhow!(WAITING_FOR_KAFKA)).boxed(),
+        }
     }
 }

@@ -14,12 +14,13 @@ pub mod order;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use ledgerline_engine::LogCommand;
 use ledgerline_protocol::{
     Checkpoint, Decision, Epoch, LaneId, Partition, Position, Published, Receipts, Results,
     SourceState,
 };
-use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
+use ledgerline_support::{Alert, HeldResults, KafkaTimes, OutputPage, PageWanted, SourceLag};
 
 use crate::status::Status;
 
@@ -113,6 +114,9 @@ pub trait Sink: Send + Sync {
 
     /// The partitions that wait for an operator's release.
     fn held_results(&self) -> Vec<HeldResults>;
+
+    /// Reads back some of what any shard has published to an output.
+    fn read(&self, wanted: PageWanted) -> BoxFuture<'static, anyhow::Result<OutputPage>>;
 }
 
 /// One replica's order log, with its sources and its sink if it has them.

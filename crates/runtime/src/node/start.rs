@@ -53,6 +53,14 @@ impl Node {
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
+        if self.config.layout(application).after(&identity.layout).outputs
+            != identity.layout.outputs
+        {
+            tracing::warn!(
+                "the ledger has other outputs than the file that this node started with. If you have \
+                 edited [change_feed] and not applied it, run `layout apply`"
+            );
+        }
         let place = (&identity.layout, node.shard);
         let (key_bytes, result_bytes) = self.budget(role).spare_bytes();
         checkpoint_store.keep_spares(key_bytes, result_bytes);

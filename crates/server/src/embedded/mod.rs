@@ -56,6 +56,9 @@ pub struct Options {
     /// The memory to use, at least 512. It is remembered, and is half of the machine's at first.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
     pub memory_mib: Option<u64>,
+    /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered.
+    #[arg(long, value_name = "TABLES", value_delimiter = ',')]
+    pub change_feed: Vec<String>,
     /// Confirms, for a ledger that 61cd04c made, that the application's types are those that it ran.
     #[arg(long)]
     pub application_unchanged: bool,
@@ -123,6 +126,10 @@ impl EmbeddedLedger {
             wanted.nodes[0].kafka = Some(with_port(named, address));
         }
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
+        if !options.change_feed.is_empty() {
+            wanted.change_feed.tables.clone_from(&options.change_feed);
+            wanted.change_feed.check_tables(&application)?;
+        }
         wanted.check_memory(application.tables().len())?;
         // An unchanged file keeps its comments, and needs no room on a full disk.
         if found.as_ref().map(toml::to_string).transpose()? != Some(toml::to_string(&wanted)?) {

@@ -35,9 +35,10 @@ fn grant_shown<'k>(keys: &'k Keyring, headers: &HeaderMap) -> Option<&'k Grant> 
     keys.grant_of(token)
 }
 
-/// A stream's name never needs escaping, so one that is escaped in the path matches none.
+/// The name of a stream or an output never needs escaping, so one that is escaped matches none.
 fn reaches(grant: &Grant, path: &str) -> bool {
-    let stream = path.strip_prefix("/v1/streams/").and_then(|rest| rest.split_once('/'));
+    let rest = path.strip_prefix("/v1/streams/").or(path.strip_prefix("/v1/outputs/"));
+    let stream = rest.and_then(|rest| rest.split_once('/'));
     stream.map_or(grant.streams.is_none(), |(stream, _)| grant.covers(stream))
 }
 

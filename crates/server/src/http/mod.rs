@@ -16,9 +16,11 @@ mod idempotency;
 mod metadata;
 mod operations;
 mod outcomes;
+mod outputs;
 mod pages;
 mod pauses;
 pub(crate) mod probe;
+mod relay;
 mod rows;
 mod understood;
 mod web_pages;
@@ -47,6 +49,7 @@ use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
 use self::probe::Probed;
+use self::relay::Relay;
 use self::understood::Parameters;
 use self::web_pages::Hosts;
 
@@ -63,6 +66,7 @@ struct Api {
     gateway: Arc<Gateway>,
     admission: Admission,
     reads: Admission,
+    relay: Relay,
     survey: Survey,
 }
 
@@ -79,7 +83,8 @@ pub(crate) fn serve(
     let reads = admission.for_reads();
     let ledger = gateway.ledger.clone();
     let survey = Survey::new(config, ledger.clone());
-    let api = Arc::new(Api { gateway, admission, reads, survey });
+    let relay = Relay::new(config, ledger.clone());
+    let api = Arc::new(Api { gateway, admission, reads, relay, survey });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     let places = ConnectionSlots::of_node(config.memory_bytes(), config.security.http.is_some());
     accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)
@@ -146,6 +151,8 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(pages::read_page))
+        .routes(routes!(outputs::list_outputs))
+        .routes(routes!(outputs::read_records))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))

@@ -300,6 +300,13 @@ impl Cluster {
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 
+    /// Names the tables that have a change feed, and keeps the configuration's other settings.
+    pub fn write_change_feed(&self, tables: &[String]) -> Result<()> {
+        let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
+        config.change_feed.tables = tables.into();
+        self.write(CONFIG_FILE, &toml::to_string(&config)?)
+    }
+
     /// Writes `cluster.json`. A process that is down has a null `pid`.
     pub fn write_listing(&self) -> Result<()> {
         let servers = &self.servers;

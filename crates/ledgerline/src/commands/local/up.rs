@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::{CheckpointStore, block_on};
-use ledgerline_config::{Config, Tuning};
+use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
 use ledgerline_security::TestFiles;
 
@@ -19,6 +19,8 @@ use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in
 use super::node::this_executable;
 use super::shape::ShapeFlags;
 use super::{order_log, resize};
+use crate::commands::reconfiguration::show_progress;
+use crate::reconfiguration::apply_change_feed;
 use crate::{Application, shutdown_signal};
 
 /// How long an interrupted start may take to notice that its processes are gone, and to clean up.
@@ -34,6 +36,9 @@ pub struct Up {
     /// A folder of starting tables, loaded when the cluster is created
     #[arg(long, value_name = "TABLES")]
     from: Option<PathBuf>,
+    /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered
+    #[arg(long, value_name = "TABLES", value_delimiter = ',')]
+    change_feed: Vec<String>,
     /// A line for the [tuning] section of a new cluster's ledgerline.toml; may be repeated
     #[arg(long, value_name = "NAME=VALUE")]
     tune: Vec<String>,
@@ -61,6 +66,7 @@ impl Up {
 
     fn start(self, application: &Arc<Application>) -> Result<()> {
         application.check_overflow()?;
+        ChangeFeedConfig::of(self.change_feed.clone()).check_tables(application)?;
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
@@ -114,7 +120,14 @@ impl Up {
             Err(error) => return cluster.write_listing().and(Err(error)),
         };
         let started = cluster.start_nodes();
-        started.and(cluster.write_listing()).map(|()| cluster)
+        started.and(cluster.write_listing())?;
+        if !self.change_feed.is_empty() {
+            cluster.write_change_feed(&self.change_feed)?;
+            let config = Config::load(&cluster.config_file())?;
+            let applied = apply_change_feed(application, &config, show_progress());
+            tokio::runtime::Handle::current().block_on(applied)?;
+        }
+        Ok(cluster)
     }
 
     fn confirm_unchanged(&self, cluster: &Cluster, application: &Arc<Application>) -> Result<()> {
@@ -157,6 +170,7 @@ impl Up {
             TestFiles::create(&dir, &["localhost".into(), "127.0.0.1".into()])?;
         }
         cluster.write_config(tuning)?;
+        cluster.write_change_feed(&self.change_feed)?;
         eprintln!("Starting the servers");
         cluster.start_servers()?;
 

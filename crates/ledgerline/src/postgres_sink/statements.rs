@@ -1,0 +1,132 @@
+//! The SQL for one table. Rows reach it only as a parameter, which is a JSON array of objects.
+
+use anyhow::{Result, ensure};
+use ledgerline_api::erased::{Column, ColumnKind, TableSchema};
+
+/// PostgreSQL silently cuts longer names short.
+const MAX_NAME_BYTES: usize = 63;
+
+pub(super) struct Statements<'a> {
+    name: String,
+    table: &'a TableSchema,
+}
+
+impl<'a> Statements<'a> {
+    pub fn new(schema: &str, table: &'a TableSchema) -> Result<Statements<'a>> {
+        for name in table.columns().iter().map(|it| it.name).chain([table.name(), schema]) {
+            ensure!(name.len() <= MAX_NAME_BYTES, "`{name}` is too long for a name in PostgreSQL");
+        }
+        Ok(Statements { name: format!("{}.{}", quoted(schema), quoted(table.name())), table })
+    }
+
+    /// Leaves the table empty, with all its columns. One that `is_new` must not exist, as it would be
+    /// somebody else's. An old one keeps its indexes, views and grants.
+    pub fn prepare(&self, is_new: bool) -> String {
+        let (name, columns) = (&self.name, self.table.columns());
+        let define = |it: &Column| {
+            let constraint = if it.nullable { "" } else { " NOT NULL" };
+            format!("{} {}{constraint}", quoted(it.name), sql_type(it))
+        };
+        if is_new {
+            return format!(
+                "CREATE TABLE {name} ({}, PRIMARY KEY ({}))",
+                list(columns, define),
+                self.key()
+            );
+        }
+        let additions = list(columns, |it| format!("ADD COLUMN IF NOT EXISTS {}", define(it)));
+        // After TRUNCATE, a reader with an older snapshot would find the table empty.
+        format!("DELETE FROM {name}; ALTER TABLE {name} {additions}")
+    }
+
+    pub fn insert(&self) -> String {
+        let columns = self.table.columns();
+        format!(
+            "INSERT INTO {} ({}) {}",
+            self.name,
+            list(columns, |it| quoted(it.name)),
+            select(columns)
+        )
+    }
+
+    pub fn upsert(&self) -> String {
+        let others = &self.table.columns()[self.table.key_columns().len()..];
+        let updates = list(others, |it| format!("{0} = excluded.{0}", quoted(it.name)));
+        let action = if others.is_empty() { "NOTHING" } else { "UPDATE SET" };
+        format!("{} ON CONFLICT ({}) DO {action} {updates}", self.insert(), self.key())
+    }
+
+    pub fn delete(&self) -> String {
+        format!(
+            "DELETE FROM {} WHERE ({}) IN ({})",
+            self.name,
+            self.key(),
+            select(self.table.key_columns())
+        )
+    }
+
+    fn key(&self) -> String {
+        list(self.table.key_columns(), |it| quoted(it.name))
+    }
+}
+
+/// Selects these columns of the parameter's rows.
+fn select(columns: &[Column]) -> String {
+    let value = |it: &Column| match it.kind {
+        ColumnKind::Bytes => format!("decode({}, 'base64')", quoted(it.name)),
+        _ => quoted(it.name),
+    };
+    let member = |it: &Column| {
+        let kind = if it.kind == ColumnKind::Bytes { "text" } else { sql_type(it) };
+        format!("{} {kind}", quoted(it.name))
+    };
+    format!(
+        "SELECT {} FROM json_to_recordset($1::text::json) AS given ({})",
+        list(columns, value),
+        list(columns, member)
+    )
+}
+
+fn sql_type(column: &Column) -> &'static str {
+    match column.kind {
+        ColumnKind::Bool => "boolean",
+        _ if column.fits_i64() => "bigint",
+        ColumnKind::I64
+        | ColumnKind::U64
+        | ColumnKind::I128
+        | ColumnKind::U128
+        | ColumnKind::Decimal(_) => "numeric",
+        ColumnKind::Text => "text",
+        ColumnKind::Timestamp => "timestamptz",
+        ColumnKind::Uuid => "uuid",
+        ColumnKind::Bytes => "bytea",
+        ColumnKind::List(_) | ColumnKind::Struct(_) => "jsonb",
+    }
+}
+
+fn list(columns: &[Column], item: impl Fn(&Column) -> String) -> String {
+    Vec::from_iter(columns.iter().map(item)).join(", ")
+}
+
+pub(super) fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Takes rows until they come to `most_bytes`, and returns them as a statement's parameter.
+///
+/// PostgreSQL cannot store U+0000, so that becomes U+FFFF and `0`. U+FFFF is no character, and is
+/// doubled, so that distinct keys stay distinct.
+pub(super) fn array_of(rows: impl Iterator<Item = impl AsRef<str>>, most_bytes: usize) -> String {
+    let mut array = String::new();
+    for row in rows {
+        array.push(if array.is_empty() { '[' } else { ',' });
+        array += row.as_ref();
+        if array.len() >= most_bytes {
+            break;
+        }
+    }
+    array.push(']');
+    let escape =
+        |part: &str| part.replace('\u{ffff}', "\u{ffff}\u{ffff}").replace(r"\u0000", "\u{ffff}0");
+    Vec::from_iter(array.split(r"\\").map(escape)).join(r"\\")
+}

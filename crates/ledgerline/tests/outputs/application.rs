@@ -1,0 +1,96 @@
+//! A bank that notifies each payee, and remembers each payer's last memo for a moment.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use ledgerline::{
+    Application, Decimal, Event, Keys, Output, Rejection, Table, Timestamp, Transaction, Uuid,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    balance: i64,
+}
+
+/// It has a column of every kind.
+#[derive(Serialize, Deserialize)]
+struct Memo {
+    number: u64,
+    small: Option<u8>,
+    is_odd: bool,
+    wide: i128,
+    fee: Decimal<2>,
+    at: Timestamp,
+    uuid: Uuid,
+    bytes: Vec<u8>,
+    accounts: Vec<Account>,
+}
+
+const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
+const MEMOS: Table<(u64, String), Memo> = Table::new("memos", &["account", "text"]);
+const SESSIONS: Table<u64, Account> =
+    Table::new("sessions", &["id"]).expires_after(Duration::from_secs(2));
+const NOTICES: Output<u64> = Output::new("notices");
+const BLOBS: Output<u8> = Output::encoded_by("blobs", |&byte, out| out.push(byte));
+
+#[derive(Deserialize)]
+struct Transfer {
+    id: u64,
+    from: u64,
+    to: u64,
+    amount: i64,
+    memo: String,
+}
+
+impl Event for Transfer {
+    type Output = ();
+
+    fn id(&self) -> Option<impl Display> {
+        Some(self.id)
+    }
+
+    fn declare(&self, keys: &mut Keys) {
+        keys.read_write(ACCOUNTS, &self.from).read_write(ACCOUNTS, &self.to);
+        keys.write(MEMOS, &(self.from, self.memo.clone())).write(SESSIONS, &self.id);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
+        let &Transfer { id, from, to, amount, .. } = self;
+        transaction.emit_with_headers(NOTICES, to, &id, &[("payer", from.to_string().as_bytes())]);
+        transaction.emit(BLOBS, "", &0xff);
+        for (account, amount) in [(from, -amount), (to, amount)] {
+            let balance =
+                transaction.get(ACCOUNTS, &account).ok_or("unknown_account")?.balance + amount;
+            if balance < 0 {
+                return Err("insufficient_funds".into());
+            }
+            transaction.put(ACCOUNTS, &account, &Account { balance });
+        }
+        transaction.put(SESSIONS, &id, &Account { balance: amount });
+        let memo = Memo {
+            number: u64::MAX - id,
+            small: id.try_into().ok(),
+            is_odd: id % 2 == 1,
+            wide: i128::MIN,
+            fee: Decimal::from_units(-125),
+            at: Timestamp::from_unix_micros(1),
+            uuid: Uuid::from_u128(7),
+            bytes: vec![0, 0xff],
+            accounts: vec![Account { balance: 1 }],
+        };
+        match id % 5 {
+            0 => transaction.delete(MEMOS, &(from, self.memo.clone())),
+            _ => transaction.put(MEMOS, &(from, self.memo.clone()), &memo),
+        }
+        Ok(())
+    }
+}
+
+pub fn build() -> Application {
+    let tables = Application::builder("bank", 1).table(ACCOUNTS).table(MEMOS).table(SESSIONS);
+    let stream = tables
+        .stream::<Transfer>("transfers", 2)
+        .once_per_id("transfers", Duration::from_secs(3600));
+    stream.output(NOTICES, 3).output(BLOBS, 1).build().unwrap()
+}

@@ -110,6 +110,9 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 ## Applications and operating
 
+- [outputs](outputs.md): emitted records and changes are merged in lane order, after the receipts.
+- [expiries-in-the-feed](expiries-in-the-feed.md): the shard that publishes a row's changes also keeps its deadline.
+- [postgresql-sink](postgresql-sink.md): a command of the application's binary, which reads over HTTP and commits whole epochs.
 - [application-api](application-api.md): serde types outside, and bytes inside.
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.

@@ -63,7 +63,8 @@ impl World<'_> {
         let Some(request) = waiting.get(&number).cloned() else { return };
         let question = GroupQuestion { request: number, confirmed: *confirmed };
         if let Some(id) = self.any_process() {
-            let ticket = self.ticket(self.process(id).node, Purpose::Group(question));
+            let node = self.process(id).node;
+            let ticket = self.ticket(node, Purpose::Group(question));
             let delay = self.delay(millis(1));
             self.give_later(id, delay, Input::Group(GroupCall { ticket, request }));
         }

@@ -266,6 +266,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_gap",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="producer_gap",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="source_lost_tail",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="open_transaction",subject="transfers-0",job="ledgerline",instance="a"}
@@ -277,6 +279,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlineSourceHeld"}', value: 7 }
           - { labels: '{alertname="LedgerlineSourceLostTail"}', value: 1 }
+          - { labels: '{alertname="LedgerlineProducerGap"}', value: 1 }
           - { labels: '{alertname="LedgerlineOpenTransaction"}', value: 1 }
 
   - interval: 15s

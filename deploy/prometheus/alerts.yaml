@@ -82,6 +82,13 @@ groups:
           summary: "Kafka has lost the last records of {{ $labels.subject }}."
           runbook: docs/operations.md#ledgerlinesourcelosttail
 
+      - alert: LedgerlineProducerGap
+        expr: max by (job, subject) (ledgerline_alert{kind="producer_gap"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} lacks records that a producer has numbered."
+          runbook: docs/operations.md#ledgerlineproducergap
+
       - alert: LedgerlineUnsafeTopic
         expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1
         labels: { severity: critical }

@@ -19,7 +19,8 @@
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
 //! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
-//! creator.json   a random mark, by which the ledger knows the topics that it created
+//! creator.json   a random mark, with which the ledger claims its results topics
+//! created/       the sources that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
 //! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
 //! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
@@ -142,6 +143,7 @@ pub use self::samples::{Sample, SampleBytes};
 pub use self::scratch::Scratch;
 pub use self::sightings::{Poller, Survey, patience_of};
 pub use self::sorter::SlotSorter;
+pub use self::sources::Creation;
 use self::spares::Spares;
 pub use self::staging::StagedTable;
 

@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_protocol::{Checkpoint, Partition, Position, StreamTopic};
+use serde::{Deserialize, Serialize};
 
 use super::objects::is_number;
 use super::{CheckpointStore, Result, document};
 
 const CREATOR: &str = "creator.json";
+const CREATED: &str = "created";
 const OLD_GAPS: &str = "old-gaps";
 const LANDMARKS: &str = "landmarks";
 const ORDERED: &str = "ordered";
@@ -28,7 +30,29 @@ type Positions = BTreeMap<Partition, Position>;
 /// A partition, and its topic's `LaneState::topic_since`.
 type Source = (Partition, u32);
 
+/// How far the ledger has got in creating a source. Only a source that it has created is trimmed.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Creation {
+    /// Kafka may have been asked for a topic with these settings.
+    Asked(Vec<(String, String)>),
+    /// The topic with this id is the ledger's.
+    Done(String),
+    /// Kafka has created nothing.
+    Refused,
+}
+
 impl CheckpointStore {
+    /// Notes how far the creation of a source has got.
+    pub async fn note_creation(&self, topic: &str, creation: &Creation) -> Result<()> {
+        self.objects.put(&format!("{CREATED}/{topic}.json"), document::encode(creation)).await
+    }
+
+    /// What [`note_creation`](Self::note_creation) has noted last, if anything.
+    pub async fn creation_of(&self, topic: &str) -> Result<Option<Creation>> {
+        self.objects.find_whole(&format!("{CREATED}/{topic}.json")).await
+    }
+
     /// A number that is drawn once for this checkpoint store, before its ledger creates any topic.
     pub async fn creator_mark(&self) -> Result<u32> {
         let drawn = document::encode(&rand::random::<u32>());

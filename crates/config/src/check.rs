@@ -20,6 +20,7 @@ impl Config {
         self.check_nodes()?;
         let is_flat = self.checkpoints.more.iter().all(|location| location.more.is_empty());
         require(is_flat, "more", 0, || "list every location as [[checkpoints.more]]".into())?;
+        self.check_streams()?;
         self.tuning.check()?;
         self.change_feed.check()?;
         self.check_order_log()?;
@@ -32,6 +33,7 @@ impl Config {
         require(guarded, "mechanism", 0, || {
             format!("PLAIN would send the password unencrypted; add [kafka.tls], {OR_ALLOW}")
         })?;
+        kafka.check_tokens(self.security.allow_insecure_network)?;
         require(kafka.replication > 0, "replication", 0, || "give at least 1".into())
     }
 

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::check::Mistake;
-use super::{CheckpointsConfig, Config, KafkaConfig};
+use super::{CheckpointsConfig, Config};
 
 impl Config {
     /// Reads and checks a configuration file.
@@ -27,10 +27,9 @@ impl Config {
         config.order_log.tmpfs.iter_mut().for_each(|tmpfs| *tmpfs = folder.join(&tmpfs));
         config.security.start_at(&folder);
         let lane_count = config.lanes();
-        if let Some(KafkaConfig { tls, sasl, lanes, .. }) = &mut config.kafka {
-            *lanes = lane_count;
-            tls.iter_mut().for_each(|files| files.start_at(&folder));
-            sasl.iter_mut().for_each(|sasl| sasl.password.start_at(&folder));
+        if let Some(kafka) = &mut config.kafka {
+            kafka.lanes = lane_count;
+            kafka.start_at(&folder);
         }
         config.checkpoints.start_at(&folder);
         Ok(config)

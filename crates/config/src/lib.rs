@@ -5,27 +5,30 @@ mod change_feed;
 mod check;
 mod file;
 pub mod identity;
+mod kafka;
 mod order_log;
 pub mod security;
+mod streams;
 mod tuning;
 mod zones;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
 pub use budget::{Budget, ScaledDown};
 pub use change_feed::ChangeFeedConfig;
+pub use kafka::{KafkaConfig, OauthConfig, SaslConfig};
 use ledgerline_api::Application;
 pub use ledgerline_kafka::Mechanism;
-use ledgerline_kafka::{Client, Login, Security};
 use ledgerline_protocol::{Layout, NodeId, ShardId};
-use ledgerline_security::{SecretSource, TlsFiles};
+use ledgerline_security::SecretSource;
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
 use serde::{Deserialize, Serialize};
+pub use streams::{StreamConfig, TopicChoice, check_topics};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
 pub use zones::zones_of;
 
-use self::order_log::usual_lanes;
 use crate::security::SecurityConfig;
 
 /// A whole ledger.
@@ -39,6 +42,9 @@ pub struct Config {
     /// The tables whose changes are published.
     #[serde(default, skip_serializing_if = "ChangeFeedConfig::is_default")]
     pub change_feed: ChangeFeedConfig,
+    /// Each stream's own topics, under `[streams.NAME]`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub streams: BTreeMap<String, StreamConfig>,
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
     pub order_log: OrderLogConfig,
@@ -95,81 +101,6 @@ impl CheckpointsConfig {
     }
 }
 
-/// The Kafka cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct KafkaConfig {
-    /// Some of the brokers, as `host:port`.
-    pub brokers: Vec<String>,
-    /// Put before the name of every topic, so that ledgers can share a cluster.
-    #[serde(default)]
-    pub topic_prefix: String,
-    /// How many brokers hold each partition. Less than 3 is for trials only.
-    #[serde(default = "default_replication")]
-    pub replication: u8,
-    /// A copy of `lanes` under `[order_log]`, for code that is given only this section.
-    #[serde(skip, default = "usual_lanes")]
-    pub lanes: u16,
-    /// Leaves the placement of new topics to Kafka. Otherwise each lane's sources and results go on
-    /// one of several disjoint groups of brokers, so that a slow broker delays only its own group.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub let_kafka_place_partitions: bool,
-    /// Allows sources that brokers do not fsync. They are faster, but a power cut on all of a
-    /// partition's brokers can lose events that Kafka acknowledged.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_event_loss_on_power_cut: bool,
-    /// Allows sources with a finite `retention.ms` or `retention.bytes`. Kafka can then delete
-    /// events that the ledger has not read, and at once if their timestamps are old.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_event_loss_by_retention: bool,
-    /// Reads producers' transactions though a broker runs Kafka 4.3 or newer, or may. Such a broker
-    /// can skip a transaction's marker, so that committed events are lost and aborted ones run.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_event_loss_by_skipped_markers: bool,
-    /// How long an event stays in its source after the ledger has ordered it, by default 604800,
-    /// which is a week. The ledger trims only the sources that it created.
-    pub trim_sources_after_seconds: Option<u64>,
-    /// The least time between two fetches of sources from one broker, by default 5. A shorter one
-    /// trades the brokers' CPU for latency.
-    pub fetch_interval_ms: Option<u64>,
-    /// Encrypts every connection. A `certificate` and `key` are for brokers that ask for one.
-    pub tls: Option<TlsFiles>,
-    /// Logs in on every connection.
-    pub sasl: Option<SaslConfig>,
-}
-
-/// A user of the Kafka cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SaslConfig {
-    /// `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`.
-    pub mechanism: Mechanism,
-    /// The user's name.
-    pub username: String,
-    /// Where the user's password is.
-    pub password: SecretSource,
-}
-
-impl KafkaConfig {
-    /// A client of the cluster. It must be made inside a tokio runtime.
-    pub fn client(&self) -> anyhow::Result<Client> {
-        Client::secured(&self.brokers, &self.security()?)
-    }
-
-    /// What the brokers ask of a client, with the password read.
-    pub fn security(&self) -> anyhow::Result<Security> {
-        let login = |SaslConfig { mechanism, username, password }| {
-            let password = password.renewed().context("cannot get the password for Kafka")?;
-            anyhow::Ok(Login { mechanism, username, password })
-        };
-        Ok(Security { tls: self.tls.clone(), login: self.sasl.clone().map(login).transpose()? })
-    }
-}
-
-fn default_replication() -> u8 {
-    3
-}
-
 /// One node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -196,7 +127,7 @@ impl Config {
         let shards = self.shards();
         let replicas = (self.nodes.len() / usize::from(shards)) as u8;
         let usual = Layout::new(application, shards, replicas, self.lanes());
-        let usual = self.change_feed.add_to(usual, application);
+        let usual = self.route_streams(self.change_feed.add_to(usual, application), application, 0);
         let Tuning { events_per_executor, relay_above_shards, .. } = self.tuning;
         Layout {
             events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),

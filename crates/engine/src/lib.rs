@@ -57,7 +57,7 @@ pub use owner::rows::{
 pub use part::Part;
 pub use posted::request_keys::{KeyRecords, RestoredKeys};
 pub use replica::Replica;
-pub use report::{Awaited, Report, Trace, Wait};
+pub use report::{Awaited, Report, StreamCounts, Trace, Wait};
 pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use threads::Threads;

@@ -122,8 +122,8 @@ pub struct Trace {
     pub time: LedgerTime,
     /// Events of this shard's lanes.
     pub events: u32,
-    /// How many of them were rejected, by reason.
-    pub rejections: BTreeMap<Vec<u8>, u32>,
+    /// The same by stream, with their rejections.
+    pub streams: BTreeMap<String, StreamCounts>,
     /// How far the partitions of this shard's lanes have results.
     pub sources: Vec<SourceState>,
     /// If this shard planned the epoch, a few of its transactions: the keys that each writes.
@@ -168,4 +168,22 @@ pub struct Trace {
     pub returned: Option<Duration>,
     /// When its lanes' results had their receipts, and left.
     pub answered: Option<Duration>,
+}
+
+/// Some events of one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StreamCounts {
+    /// How many there were.
+    pub events: u32,
+    /// How many of them were rejected, by reason.
+    pub rejections: BTreeMap<String, u32>,
+}
+
+impl StreamCounts {
+    pub(crate) fn count_rejections(&mut self, reason: &str, count: u32) {
+        match self.rejections.get_mut(reason) {
+            Some(known) => *known += count,
+            None => _ = self.rejections.insert(reason.into(), count),
+        }
+    }
 }

@@ -43,7 +43,7 @@ pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
     Checkup, NewTopics, Prepared, TopicNames, check, create_for_trial, create_scratch_topic, fix,
-    patiently, prepare, prepare_existing, prepare_lanes, prepare_version,
+    patiently, prepare, prepare_existing, prepare_lanes, prepare_next,
 };
 use self::trim::Trimmer;
 
@@ -75,7 +75,7 @@ impl KafkaLog {
         inputs: &Inputs,
     ) -> anyhow::Result<Self> {
         let (client, shard) = (config.client()?, bulletins.own.shard);
-        let names = TopicNames::new(config, application);
+        let names = TopicNames::new(config, application, &identity.layout);
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);

@@ -11,7 +11,7 @@ use ledgerline_kafka::{Client, OffsetOf, TopicPartition};
 use ledgerline_protocol::{Partition, Position};
 use ledgerline_tables::{SourcePositions, TopicPositions};
 
-use super::{Prepared, TopicNames};
+use super::Prepared;
 
 /// Where to begin in sources that hold records already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -53,7 +53,7 @@ impl Prepared {
             "the starting tables have no source positions to start at. Only `init` can take them, \
              from an export or a checkpoint of a ledger on Kafka. Pass `--start earliest` or `latest`",
         );
-        let (client, names) = (config.client()?, TopicNames::new(config, application));
+        let (client, names) = (config.client()?, &self.names);
         let mut starts = Vec::new();
         for (stream, schema) in names.streams().zip(application.streams()) {
             let (topic, old) = (names.source(stream), exported.get(&*schema.name));

@@ -55,6 +55,27 @@ impl Client {
         topic: &NewTopic,
         placement: Option<Vec<Vec<BrokerId>>>,
     ) -> Result<()> {
+        match self.ask_to_create(topic, placement, false).await {
+            Err(error) if error.code() != Some(ErrorCode::TopicAlreadyExists) => Err(error),
+            _ => self.await_partitions(&topic.name, 1).await,
+        }
+    }
+
+    /// Fails as creating the topic would, but creates nothing.
+    pub async fn try_topic(
+        &self,
+        topic: &NewTopic,
+        placement: Option<Vec<Vec<BrokerId>>>,
+    ) -> Result<()> {
+        self.ask_to_create(topic, placement, true).await
+    }
+
+    async fn ask_to_create(
+        &self,
+        topic: &NewTopic,
+        placement: Option<Vec<Vec<BrokerId>>>,
+        dry_run: bool,
+    ) -> Result<()> {
         let counts =
             if placement.is_some() { (-1, -1) } else { (topic.partitions, topic.replicas) };
         let assignments = (0..).zip(placement.unwrap_or_default()).map(|(index, brokers)| {
@@ -73,6 +94,7 @@ impl Client {
             .with_configs(settings.collect());
         let request = CreateTopicsRequest::default()
             .with_topics(vec![creatable])
+            .with_validate_only(dry_run)
             .with_timeout_ms(CONTROLLER_WAIT.as_millis() as i32);
         let subject = &format!("topic `{}`", topic.name);
         let create = || async {
@@ -80,10 +102,7 @@ impl Client {
             let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
             check(subject, answer.error_code, answer.error_message.as_deref())
         };
-        match self.retry(create).await {
-            Err(error) if error.code() != Some(ErrorCode::TopicAlreadyExists) => Err(error),
-            _ => self.await_partitions(&topic.name, 1).await,
-        }
+        self.retry(create).await
     }
 
     /// Adds partitions to a topic unless it has `count` already, and waits for their leaders.
@@ -161,16 +180,7 @@ impl Client {
     /// Changes some of a topic's settings. Brokers learn of it a moment later.
     pub async fn alter_topic(&self, topic: &str, settings: &[(String, String)]) -> Result<()> {
         let edits = settings.iter().map(|(name, value)| (name.clone(), Edit::Set(value.clone())));
-        self.alter(topic, edits.collect()).await
-    }
-
-    /// Adds an item to the end of a setting that is a list, unless it is there. That is atomic.
-    pub async fn append_to_setting(&self, topic: &str, name: &str, item: &str) -> Result<()> {
-        self.alter(topic, [(name.to_owned(), Edit::Append(vec![item.to_owned()]))].into()).await
-    }
-
-    async fn alter(&self, topic: &str, edits: Edits) -> Result<()> {
-        let edits = &[(topic.to_owned(), edits)].into();
+        let edits = &[(topic.to_owned(), edits.collect::<Edits>())].into();
         self.retry(|| async { self.connect_to_any().await?.alter_topics(edits, false).await }).await
     }
 

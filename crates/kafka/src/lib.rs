@@ -82,5 +82,5 @@ pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;
 pub use produce::{Acks, Appended};
 pub use rights::{Operation, Rights};
-pub use security::{Login, Mechanism, Security};
+pub use security::{Bearer, ClientCredentials, Login, Mechanism, Security};
 pub use settings::{BrokerSettings, Edit, Edits, Settings};

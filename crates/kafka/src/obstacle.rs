@@ -158,6 +158,19 @@ impl Probe {
             .map_or(free, |it| it.end))
     }
 
+    /// A broker that cannot read its remote store in time answers with no records and no error.
+    async fn check_local(&self, offset: i64) -> Result<()> {
+        match self.connection.offset(&self.asked.partition, OffsetOf::LocalStart).await {
+            Ok(start) if offset < start => Err(Error::Refused {
+                subject: self.asked.partition.to_string(),
+                code: ErrorCode::KafkaStorageError,
+                message: format!("its tiered storage has not served offset {offset} in time"),
+            }),
+            Err(error) if error.code() != Some(ErrorCode::UnsupportedVersion) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     async fn fetch(&mut self, offset: i64) -> Result<Result<Fetched, Cause>> {
         let asked = [FetchPartition { from: Position::at(offset), ..self.asked.clone() }];
         let outcome = self.connection.fetch_intact(&asked, LIMITS).await?.swap_remove(0);
@@ -167,7 +180,7 @@ impl Probe {
         }
         match outcome {
             Ok(FetchOutcome::Records(it)) if it.is_blocked() && offset < it.last_stable_offset => {
-                Ok(Err(Cause::Gap))
+                self.check_local(offset).await.map(|()| Err(Cause::Gap))
             }
             Ok(FetchOutcome::Records(fetched)) => Ok(Ok(fetched)),
             Ok(FetchOutcome::Diverged(_)) => Err(Error::unanswered(&self.asked.partition)),

@@ -32,6 +32,8 @@ const DELETE_WAIT: Duration = Duration::from_secs(5);
 pub enum OffsetOf {
     /// The first that has not been deleted.
     Start,
+    /// The first on the broker's own disk. With tiered storage, earlier ones are in a remote store.
+    LocalStart,
     /// The high watermark: the one after the last replicated record.
     End,
     /// Like `End`, but not past the start of an open transaction.
@@ -47,7 +49,11 @@ impl Connection {
     ) -> impl Future<Output = Result<i64>> + Send + use<> {
         let asked = ListOffsetsPartition::default()
             .with_partition_index(partition.index)
-            .with_timestamp(if which == OffsetOf::Start { -2 } else { -1 });
+            .with_timestamp(match which {
+                OffsetOf::Start => -2,
+                OffsetOf::LocalStart => -4,
+                OffsetOf::End | OffsetOf::StableEnd => -1,
+            });
         let topic = ListOffsetsTopic::default().with_name(topic_name(&partition.topic));
         let request = ListOffsetsRequest::default()
             .with_replica_id(CONSUMER.into())

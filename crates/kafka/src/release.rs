@@ -24,6 +24,13 @@ impl Connection {
         check(format_args!("broker {}", self.broker()), response.error_code, None)?;
         Ok(!is_older_than_4_3(&response))
     }
+
+    /// Whether this broker runs the jars that `kafka mend` writes.
+    pub async fn is_mended(&self) -> Result<bool> {
+        let response = self.send(&Served::question(), Duration::ZERO).await?;
+        check(format_args!("broker {}", self.broker()), response.error_code, None)?;
+        Ok(response.supported_features.iter().any(|it| &*it.name == "ledgerline.mend"))
+    }
 }
 
 fn is_older_than_4_3(response: &ApiVersionsResponse) -> bool {

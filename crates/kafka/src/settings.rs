@@ -36,8 +36,6 @@ pub enum Edit {
     Set(String),
     /// Returns it to its default.
     Delete,
-    /// Adds these items to the end of a list, except those that it has. That is atomic.
-    Append(Vec<String>),
 }
 
 /// A broker's settings.
@@ -123,7 +121,6 @@ fn resource(kind: i8, name: &str, edits: &Edits) -> AlterConfigsResource {
         let (operation, value) = match edit {
             Edit::Set(value) => (0, Some(text(value))),
             Edit::Delete => (1, None),
-            Edit::Append(items) => (2, Some(text(&items.join(",")))),
         };
         let config = AlterableConfig::default().with_name(text(key));
         config.with_config_operation(operation).with_value(value)

@@ -60,11 +60,15 @@ versions! {
     HeartbeatRequest = 4..=4,
     IncrementalAlterConfigsRequest = 1..=1,
     InitProducerIdRequest = 3..=4,
-    ListOffsetsRequest = 6..=7,
+    JoinGroupRequest = 6..=6,
+    LeaveGroupRequest = 4..=4,
+    ListOffsetsRequest = 6..=8,
     MetadataRequest = 12..=12,
     OffsetCommitRequest = 8..=8,
+    OffsetFetchRequest = 6..=7,
     OffsetForLeaderEpochRequest = 4..=4,
     ProduceRequest = 7..=9,
+    SyncGroupRequest = 4..=4,
 }
 
 /// The versions that one broker serves. The default stands for a broker that has not said.

@@ -136,7 +136,8 @@ impl<'a> Results<'a> {
         let marks = self.lanes.iter().map(|lane| self.checkpoint_store.load_marks(lane));
         let marks = BTreeMap::from_iter(try_join_all(marks).await?.into_iter().flatten());
         let due = self.lanes.iter().flat_map(|lane| {
-            let counts = lane.result_counts();
+            let counts =
+                lane.result_counts().filter(|(partition, _)| kafka.has_topic_for(*partition));
             counts.filter(|&(partition, count)| count > count_given_up(lane, partition))
         });
         let due = Vec::from_iter(due);

@@ -31,6 +31,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let checkpoints = CheckpointsConfig { url, ..Default::default() };
     let config = Config {
         checkpoints,
+        streams: Default::default(),
         order_log: Default::default(),
         log_servers: Vec::new(),
         kafka: None,

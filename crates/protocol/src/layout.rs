@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Epoch, ExecutorId, LaneId, Limits, NodeId, OutputId, OutputKind, OutputTopic, Partition,
-    RangeId, RequestKey, ShardId,
+    RangeId, RequestKey, ShardId, StreamRoute,
 };
 
 /// A ledger with fewer shards than this has several executors on each. With so many, running an
@@ -35,6 +35,9 @@ pub struct Layout {
     /// Every output that the ledger has had, sorted by id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outputs: Vec<OutputTopic>,
+    /// The streams whose topics are not the usual ones, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub routes: Vec<StreamRoute>,
     /// An epoch gets one executor for about this many events.
     pub events_per_executor: u32,
     /// With more shards than this, payloads for or from most of them go through relays.
@@ -55,6 +58,7 @@ impl Default for Layout {
             moved: Vec::new(),
             retired_lanes: 0,
             outputs: Vec::new(),
+            routes: Vec::new(),
             events_per_executor: 1500,
             relay_above_shards: 48,
             limits: Limits::default(),

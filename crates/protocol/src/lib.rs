@@ -27,6 +27,7 @@ pub mod posted;
 pub mod receipt;
 pub mod replacement;
 pub mod results;
+pub mod routes;
 pub mod settings;
 pub mod source;
 pub mod spilled;
@@ -52,6 +53,7 @@ pub use posted::{
 pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::{OutputRecord, Results};
+pub use routes::StreamRoute;
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
 pub use spilled::Spillable;

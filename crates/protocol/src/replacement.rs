@@ -32,6 +32,15 @@ impl StreamTopic {
         }
     }
 
+    /// One of its partitions.
+    pub fn partition(self, index: u32) -> Partition {
+        match self {
+            Self::Source(stream) | Self::Results(stream) => Partition::of_source(stream, index),
+            Self::Posted(stream) => Partition { stream, output: OutputKind::Posted, index },
+            Self::Output(id) => id.partition(index),
+        }
+    }
+
     /// The topic that takes a partition's results.
     pub fn for_results_of(partition: Partition) -> StreamTopic {
         match partition.output {

@@ -87,6 +87,7 @@ impl Publisher {
     ) -> Publisher {
         let lanes = checkpoint.lanes.iter().filter(|lane| layout.sequencer_of(lane.lane) == shard);
         let counts = lanes.clone().flat_map(LaneState::result_counts);
+        let counts = counts.filter(|(partition, _)| layout.publishes(*partition));
         let mut publisher = Publisher {
             outlets: counts.map(|(partition, count)| (partition, Outlet::new(count))).collect(),
             settings,

@@ -7,8 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
+use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
-use ledgerline_protocol::{Checkpoint, Epoch, Position};
+use ledgerline_protocol::{Checkpoint, Epoch, Position, StreamTopic};
 use ledgerline_support::{Versioned, check_version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -148,23 +149,21 @@ pub fn source_positions(
     checkpoint: &Checkpoint,
 ) -> SourcePositions {
     let streams = application.streams();
-    let (Some(kafka), Some(first)) = (&identity.kafka, streams.first()) else {
+    let names = identity.layout.topic_names(application);
+    let (Some(kafka), Some(first)) = (&identity.kafka, names.values().next()) else {
         return SourcePositions::new();
     };
     // A checkpoint store alone does not say what `topic_prefix` is, but only one fits all of its
     // topics.
     let has = |topic: String| kafka.topic_ids.contains_key(&topic);
-    let mut prefixes = kafka.topic_ids.keys().filter_map(|it| it.strip_suffix(&*first.name));
-    let prefix = prefixes.find(|prefix| {
-        let mut sources = streams.iter().map(|stream| format!("{prefix}{}", stream.name));
-        sources.all(|source| has(format!("{source}.results")) && has(source))
-    });
+    let mut prefixes = kafka.topic_ids.keys().filter_map(|it| it.strip_suffix(first));
+    let prefix = prefixes.find(|prefix| names.values().all(|name| has(format!("{prefix}{name}"))));
     let Some(prefix) = prefix else { return SourcePositions::new() };
     let sources = checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
     let describe = |(stream, id): (&ledgerline_api::erased::StreamSchema, u16)| {
         let own = sources.clone().filter(|source| source.partition.stream.0 == id);
         let partitions = own.map(|source| (source.partition.index, source.position)).collect();
-        let topic = format!("{prefix}{}", stream.name);
+        let topic = format!("{prefix}{}", names[&StreamTopic::Source(StreamId(id))]);
         let topic_id = kafka.topic_ids[&topic].clone();
         let is_trimmed = kafka.created_sources.contains(&topic);
         (stream.name.to_string(), TopicPositions { topic, topic_id, partitions, is_trimmed })

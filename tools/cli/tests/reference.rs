@@ -134,7 +134,11 @@ fn describe_sections(parent: &str, prefix: &str, items: &Items, page: &mut Strin
             continue;
         }
         let path = format!("{prefix}{}", section.ident.as_ref().unwrap());
-        let title = if wrapper == "Vec" { format!("[[{path}]]") } else { format!("[{path}]") };
+        let title = match wrapper.as_str() {
+            "Vec" => format!("[[{path}]]"),
+            "BTreeMap" => format!("[{path}.NAME]"),
+            _ => format!("[{path}]"),
+        };
         *page += &format!("\n## `{title}`\n\n{}\n", documentation(&section.attrs));
         if name == parent {
             *page += &format!("Each has the fields of `[{}]`.\n", prefix.trim_end_matches('.'));
@@ -152,6 +156,7 @@ fn describe_value(field: &Field, items: &Items) -> Option<String> {
         _ if !fields_of(&name, items).is_empty() => return None,
         _ if serde_options(&field.attrs).split(" ,").any(|it| it == "skip") => return None,
         "String" | "Mechanism" => ("text", "empty"),
+        "TopicChoice" => ("text or boolean", "unset"),
         "PathBuf" => ("path", "empty"),
         "SecretSource" => ("secret", "unset"),
         "bool" => ("boolean", "`false`"),

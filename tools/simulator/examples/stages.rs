@@ -248,7 +248,10 @@ impl Rig {
                 self.log.0.push((self.appended, batch));
                 self.appended += 1;
             }
-            Output::Done(trace) => self.rejected += trace.rejections.values().sum::<u32>(),
+            Output::Done(trace) => {
+                self.rejected +=
+                    trace.streams.values().flat_map(|it| it.rejections.values()).sum::<u32>()
+            }
             Output::Stop(stop) => panic!("{stop}"),
             _ => {}
         }

@@ -2,21 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{Outcome, OutcomeFrame, Status};
+use ledgerline_api::erased::{Outcome, OutcomeFrame, Status, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{
-    Digest, Epoch, LaneId, NodeId, Payload, Reply, Results, Spillable, Ticket,
+    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, Ticket,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Setup;
 use crate::outputs::capture;
 use crate::outputs::parcels::Parcels;
 use crate::posted::lines::{Lines, Passage};
 use crate::sequencer::declare::{Declared, Envelope};
+use crate::sequencer::pass_on;
+use crate::{Setup, StreamCounts};
 
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
 pub(crate) struct Outcomes {
@@ -43,7 +44,7 @@ pub(crate) struct Answers {
     /// What it owes to the shards that hold outputs.
     pub parcels: Vec<Payload>,
     pub replies: BTreeMap<NodeId, Vec<Reply>>,
-    pub rejections: BTreeMap<Vec<u8>, u32>,
+    pub streams: BTreeMap<StreamId, StreamCounts>,
 }
 
 pub(crate) fn answer(
@@ -72,15 +73,18 @@ pub(crate) fn answer(
     let (mut digest, mut names) = (outcomes.writes as u64, (outcomes.writes >> 64) as u64);
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
-    let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
+    let (mut kept_runs, mut json, mut headers) = (declared.records.iter(), Vec::new(), Vec::new());
     let (mut lines, publishes) = (Lines::new(&declared.pieces), setup.settings.publishes);
     let mut parcels = Parcels::new(setup, (epoch, lane));
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
-        let posted = partition.is_posted().then(|| posted_runs.next()).flatten();
-        let mut events = posted.map(|records| Reader(records));
+        let mut events = kept_runs.next().and_then(Option::as_ref).map(|records| Reader(records));
+        let (stream, is_posted) = (partition.stream, partition.is_posted());
+        let (copied, dead_letters) =
+            (setup.layout.copied_headers(stream), setup.layout.dead_letters(stream));
+        answers.streams.entry(stream).or_default().events += count;
         let (mut first, end) = (first, first + u64::from(count));
-        let usual_bytes = if posted.is_some() && publishes { 320 } else { 176 };
+        let usual_bytes = if is_posted && publishes { 320 } else { 176 };
         while first < end {
             let mut records = Vec::with_capacity((end - first) as usize * usual_bytes);
             let mut count = 0;
@@ -92,10 +96,8 @@ pub(crate) fn answer(
                 let (writes, frame) = capture::split(frame)?;
                 let outcome =
                     OutcomeFrame(frame).read().ok_or(Malformed("an outcome is damaged"))?;
-                if let Status::Rejected { reason } = outcome.status {
-                    answers.count_rejection(reason.as_bytes());
-                }
-                let offset = posted.is_none().then_some(envelope.offset);
+                let event = events.as_mut().map(Record::read).transpose()?;
+                let offset = (!is_posted).then_some(envelope.offset);
                 let start =
                     write_result(&mut json, (offset, envelope.id), epoch, position, &outcome);
                 digest = xxh3_64_with_seed(&json[start..json.len() - 1], digest);
@@ -106,22 +108,34 @@ pub(crate) fn answer(
                 if !(outcome.emitted.is_empty() && writes.is_empty()) {
                     parcels.add(outcome.emitted, writes, position)?;
                 }
-                (position, count) = (position + 1, count + 1);
-                if let Some(events) = &mut events {
-                    lines.push(&json);
-                    if publishes {
-                        lines.wrap(&mut json, Record::read(events)?.payload);
+                if let Status::Rejected { reason } = outcome.status {
+                    answers.streams.entry(stream).or_default().count_rejections(reason, 1);
+                    if let Some((id, event)) = dead_letters.zip(event.as_ref())
+                        && pass_on::is_fault(reason)
+                    {
+                        let letter =
+                            pass_on::dead_letter((partition, event), (reason, &json), &mut headers);
+                        parcels.add_record(id, letter, position)?;
                     }
                 }
-                records.put_optional(envelope.id.filter(|_| publishes));
-                records.put_bytes(&json);
+                (position, count) = (position + 1, count + 1);
+                if let Some(event) = event.as_ref().filter(|_| is_posted) {
+                    lines.push(&json);
+                    if publishes {
+                        lines.wrap(&mut json, event.payload);
+                    }
+                }
+                let raw_headers =
+                    event.map_or(&[][..], |it| pass_on::copied_headers(&it, copied, &mut headers));
+                let key = envelope.id.filter(|_| publishes);
+                OutputRecord { key, value: Some(&json), raw_headers }.write(&mut records);
             }
             let keep = |bytes: Vec<u8>| match bytes.len() > count as usize * USUAL_OUTCOME_BYTES {
                 true => setup.spill.keep(bytes),
                 false => bytes.into(),
             };
             lines.finish(keep, &mut answers.posted);
-            if publishes || posted.is_some() {
+            if publishes || is_posted {
                 answers.results.push(Results {
                     partition,
                     epoch,
@@ -152,13 +166,6 @@ pub(crate) fn answer(
 }
 
 impl Answers {
-    fn count_rejection(&mut self, reason: &[u8]) {
-        match self.rejections.get_mut(reason) {
-            Some(count) => *count += 1,
-            None => _ = self.rejections.insert(reason.to_vec(), 1),
-        }
-    }
-
     fn reply(&mut self, Ticket { node, number }: Ticket, body: Spillable) {
         self.replies.entry(node).or_default().push(Reply { number, body });
     }

@@ -198,8 +198,11 @@ impl Batches {
         mut answers: Answers,
         context: &mut Context,
     ) {
-        for (reason, count) in std::mem::take(&mut answers.rejections) {
-            *context.trace(epoch).rejections.entry(reason).or_default() += count;
+        for (stream, own) in std::mem::take(&mut answers.streams) {
+            let name = context.setup.application.streams()[usize::from(stream.0)].name.clone();
+            let all = context.trace(epoch).streams.entry(name).or_default();
+            all.events += own.events;
+            own.rejections.iter().for_each(|(reason, &count)| all.count_rejections(reason, count));
         }
         self.stay(epoch, lane).stage = Stage::Answered(answers);
     }

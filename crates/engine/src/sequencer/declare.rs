@@ -41,9 +41,9 @@ pub(crate) struct Declared {
     /// An [`Envelope`] for each event.
     pub(crate) envelopes: Vec<u8>,
     pub(crate) reads: Vec<Ticket>,
-    /// The records of each run of posted events.
-    pub(crate) posted: Vec<Bytes>,
-    /// How many of them each piece has.
+    /// The records of each run, if its answers need them.
+    pub(crate) records: Vec<Option<Bytes>>,
+    /// How many posted events each piece has.
     pub(crate) pieces: Vec<u16>,
 }
 
@@ -154,7 +154,11 @@ pub(crate) fn declare(
         }
         Transaction::Read(&out.keys[start..]).write(&mut out.transactions);
     }
-    let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
+    let passes_on = |partition @ Partition { stream, .. }| {
+        partition.is_posted()
+            || !layout.copied_headers(stream).is_empty()
+            || layout.dead_letters(stream).is_some()
+    };
     // If the keys took too much, the later events are `Transaction::Undeclared`.
     out.keys[keys_start - 1] = (out.event_bytes > out.most_bytes).into();
     // Payloads may be kept until the next checkpoint, and are charged only for their length. They are
@@ -172,7 +176,11 @@ pub(crate) fn declare(
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: batch.reads.iter().map(|read| read.ticket).collect(),
-        posted: posted.map(|run| run.records.clone()).collect(),
+        records: batch
+            .runs
+            .iter()
+            .map(|run| passes_on(run.partition).then(|| run.records.clone()))
+            .collect(),
         pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),
     })
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ledgerline_kafka::{Batches, Fetched, Metadata};
-use ledgerline_protocol::{Partition, Results, SourceState};
+use ledgerline_protocol::{OutputKind, Partition, Results, SourceState};
 use ledgerline_publisher::Published;
 use ledgerline_support::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};
 use parking_lot::Mutex;
@@ -76,7 +76,7 @@ impl Timings {
     /// Says that these results are going to the publisher.
     pub fn publishing(&self, results: &[Results], leading: bool) {
         let (mut all, now) = (self.0.lock(), Instant::now());
-        for results in results.iter().filter(|it| !it.partition.is_posted()) {
+        for results in results.iter().filter(|it| it.partition.output == OutputKind::Results) {
             let parts = all.entry(results.partition).or_default();
             parts.is_led_here = leading;
             if leading {
@@ -106,7 +106,7 @@ impl Timings {
             let (source, results) =
                 (names.source(partition.stream), names.results(partition.stream));
             for (part, (samples, topic)) in
-                samples.iter().zip([source, source, results]).enumerate()
+                samples.iter().zip([source, source].into_iter().chain(results)).enumerate()
             {
                 let topic = metadata.topic(topic).ok();
                 let Some(held) = topic.and_then(|it| it.partitions.get(partition.index as usize))

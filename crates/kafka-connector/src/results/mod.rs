@@ -66,11 +66,7 @@ impl Publishing {
         checkpoint_store: CheckpointStore,
         inputs: Inputs,
     ) -> Result<Publishing> {
-        destinations
-            .topics
-            .iter()
-            .chain(&destinations.posted)
-            .for_each(|topic| client.track(topic));
+        destinations.topics.values().for_each(|topic| client.track(topic));
         let (troubles, timings) = (Arc::default(), Arc::default());
         // This node may have released results that only a lost topic had.
         let replacements = checkpoint.lanes.iter().flat_map(|lane| &lane.replacements);
@@ -170,6 +166,8 @@ impl Shell {
         let _saving =
             AbortOnDropHandle::new(tokio::spawn(save_marks(self.checkpoint_store.clone())));
         self.load_marks();
+        let counts = Vec::from_iter(self.lanes.iter().flat_map(LaneState::result_counts));
+        self.pass_over(counts.into_iter());
         loop {
             while let Some(output) = self.publisher.poll(self.started_at.elapsed()) {
                 self.carry_out(output);
@@ -192,7 +190,31 @@ impl Shell {
         }
     }
 
-    fn handle(&mut self, input: Input) {
+    /// Results that are turned off count as published at once.
+    fn pass_over(&self, counts: impl Iterator<Item = (Partition, u64)>) {
+        let ResultsTopics { layout, shard, .. } = &*self.topics;
+        let mut published = Vec::new();
+        for (partition, count) in counts.filter(|(partition, _)| !layout.publishes(*partition)) {
+            self.checkpoint_store.release_results(partition, u64::MAX);
+            if layout.sequencer_of(layout.lane_of(partition)) == *shard {
+                published.push(ledgerline_publisher::Published {
+                    partition,
+                    count,
+                    mark: Mark::default(),
+                });
+            }
+        }
+        if !published.is_empty() {
+            self.timings.published(&published);
+            self.inputs.send(ledgerline_engine::Input::Published(published));
+        }
+    }
+
+    fn handle(&mut self, mut input: Input) {
+        if let Input::Publish { results, .. } = &mut input {
+            self.pass_over(results.iter().map(|it| (it.partition, it.end())));
+            results.retain(|it| self.topics.layout.publishes(it.partition));
+        }
         if let Input::Recalled(partition, results) = &input {
             self.recalled_epochs.extend(results.last().map(|last| (*partition, last.epoch)));
         }

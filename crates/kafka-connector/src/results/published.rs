@@ -73,9 +73,14 @@ impl Published {
         application: &Application,
         identity: &Identity,
     ) -> Result<Published> {
-        let names = TopicNames::new(config, application);
+        let names = TopicNames::new(config, application, &identity.layout);
         let topics = ResultsTopics::new(Destinations::of(&names), identity, ShardId(0))?;
         Ok(Published { client: config.client()?, names, topics, connections: Mutex::default() })
+    }
+
+    /// Whether a partition's results are published at all.
+    pub fn has_topic_for(&self, partition: Partition) -> bool {
+        self.topics.layout.publishes(partition)
     }
 
     /// The partition as Kafka's tools name it.
@@ -85,8 +90,7 @@ impl Published {
 
     /// Every results partition, but for those of topics that were deleted or created anew.
     pub async fn partitions(&self) -> Vec<Partition> {
-        let Destinations { topics, posted, .. } = Destinations::of(&self.names);
-        let names = [topics, posted].concat();
+        let names = Vec::from_iter(Destinations::of(&self.names).topics.into_values());
         let described = || async {
             let metadata = self.client.describe(&names).await?;
             // A topic that a broker cannot describe for a moment is a witness all the same.

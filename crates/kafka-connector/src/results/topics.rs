@@ -1,13 +1,12 @@
 //! Where in Kafka a shard's results go, and under whose name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
-use ledgerline_protocol::{LaneId, Layout, OutputKind, Partition, ShardId, StreamTopic};
+use ledgerline_protocol::{Layout, Partition, ShardId, StreamTopic};
 use ledgerline_publisher::{Broker, Leader};
 use parking_lot::Mutex;
 
@@ -20,29 +19,23 @@ pub type Withheld = Arc<Mutex<BTreeSet<StreamTopic>>>;
 
 /// Where a ledger's results go.
 pub struct Destinations {
-    /// Each stream's results topic, in the order of the streams.
-    pub topics: Vec<String>,
-    /// Likewise, the topic for each stream's posted events.
-    pub posted: Vec<String>,
-    /// Those of either kind that are not safe to write to.
+    /// The name of each topic that the ledger writes to.
+    pub topics: BTreeMap<StreamTopic, String>,
+    /// Those that are not safe to write to.
     pub withheld: Withheld,
 }
 
 impl Destinations {
     pub(crate) fn of(names: &TopicNames) -> Destinations {
-        Destinations {
-            topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
-            posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
-            withheld: Withheld::default(),
-        }
+        let written = names.topics().filter(|topic| !matches!(topic, StreamTopic::Source(_)));
+        let topics = written.map(|topic| (topic, names.of(topic).to_owned())).collect();
+        Destinations { topics, withheld: Withheld::default() }
     }
 }
 
 pub struct ResultsTopics {
-    /// Each stream's results topic, with the id that the ledger's identity gives it.
-    topics: Vec<(Arc<str>, TopicId)>,
-    /// Likewise for posted events.
-    posted: Vec<(Arc<str>, TopicId)>,
+    /// Each topic's name, with the id that the ledger's identity gives it.
+    topics: BTreeMap<StreamTopic, (Arc<str>, TopicId)>,
     withheld: Withheld,
     pub layout: Layout,
     pub shard: ShardId,
@@ -56,14 +49,13 @@ impl ResultsTopics {
         shard: ShardId,
     ) -> Result<ResultsTopics> {
         let kafka = identity.kafka.as_ref().context("an embedded ledger has no results topics")?;
-        let with_id = |name: String| {
+        let with_id = |(topic, name): (StreamTopic, String)| {
             let id = kafka.topic_ids.get(&name).and_then(|id| id.parse().ok());
             let id = id.with_context(|| format!("`{name}` is not a topic of this ledger"))?;
-            Ok((name.into(), id))
+            Ok((topic, (name.into(), id)))
         };
         Ok(ResultsTopics {
             topics: destinations.topics.into_iter().map(with_id).collect::<Result<_>>()?,
-            posted: destinations.posted.into_iter().map(with_id).collect::<Result<_>>()?,
             withheld: destinations.withheld,
             layout: identity.layout.clone(),
             shard,
@@ -72,11 +64,7 @@ impl ResultsTopics {
     }
 
     fn topic(&self, partition: Partition) -> &(Arc<str>, TopicId) {
-        let topics = match partition.output {
-            OutputKind::Results => &self.topics,
-            OutputKind::Posted | OutputKind::Emitted => &self.posted,
-        };
-        &topics[usize::from(partition.stream.0)]
+        &self.topics[&StreamTopic::for_results_of(partition)]
     }
 
     pub fn partition(&self, partition: Partition) -> TopicPartition {
@@ -89,31 +77,26 @@ impl ResultsTopics {
 
     /// The topics that this view shows to be lost, and those that are withheld.
     pub fn lost(&self, metadata: &Metadata) -> Vec<StreamTopic> {
-        let results = self.topics.iter().zip((0..).map(StreamId).map(StreamTopic::Results));
-        let posted = self.posted.iter().zip((0..).map(StreamId).map(StreamTopic::Posted));
-        let lost = results.chain(posted).filter(|((name, id), _)| is_lost(metadata, name, *id));
-        lost.map(|(_, topic)| topic).chain(self.withheld.lock().iter().copied()).collect()
+        let lost = self.topics.iter().filter(|(_, (name, id))| is_lost(metadata, name, *id));
+        lost.map(|(topic, _)| *topic).chain(self.withheld.lock().iter().copied()).collect()
     }
 
     /// The partitions of all shards, each with its leader if it has one. A topic that is missing or
     /// was created anew has none.
     pub fn partitions(&self, metadata: &Metadata) -> Vec<(Partition, Option<Leader>)> {
         let mut partitions = Vec::new();
-        let results = self.topics.iter().zip(0..).map(|topic| (topic, false));
-        let posted = self.posted.iter().zip(0..).map(|topic| (topic, true));
-        for (((name, id), stream), is_posted) in results.chain(posted) {
-            let Some(topic) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
-            for (described, index) in topic.partitions.iter().zip(0..) {
-                let partition = match is_posted {
-                    false => Partition::of_source(StreamId(stream), index),
-                    true if index >= self.layout.lanes_ever().into() => break,
-                    true if planted!("a-retired-lane-is-not-published")
-                        && index >= self.layout.lanes.into() =>
-                    {
-                        break;
-                    }
-                    true => Partition::posted(StreamId(stream), LaneId(index as u16)),
-                };
+        for (&topic, (name, id)) in &self.topics {
+            let Some(found) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
+            let used = match topic {
+                StreamTopic::Posted(_) if planted!("a-retired-lane-is-not-published") => {
+                    self.layout.lanes.into()
+                }
+                StreamTopic::Posted(_) => self.layout.lanes_ever().into(),
+                StreamTopic::Output(id) => self.layout.output(id).map_or(0, |it| it.partitions),
+                StreamTopic::Source(_) | StreamTopic::Results(_) => u32::MAX,
+            };
+            for (described, index) in found.partitions.iter().zip(0..used) {
+                let partition = topic.partition(index);
                 let leader =
                     |broker| Leader { broker: Broker(broker), epoch: described.leader_epoch };
                 partitions.push((partition, described.leader.map(leader)));

@@ -291,7 +291,9 @@ fn learn<T>(fact: &mut Option<Result<T, Doubt>>, answer: kafka::Result<Result<T,
         Err(error) if error.is_retriable() && fact.is_some() => return,
         Err(error) => Err(Doubt::Pending(format!(
             "topic `{TRANSACTION_STATE_TOPIC}` cannot be checked. Allow the nodes' user to \
-             `Describe` and `DescribeConfigs` on it, and reading goes on by itself: {error}"
+             `Describe` and `DescribeConfigs` on it, and reading goes on by itself. Where a service \
+             hides it, set `allow_event_loss_on_power_cut` and `allow_event_loss_by_skipped_markers` \
+             under [kafka]: {error}"
         ))),
     });
 }

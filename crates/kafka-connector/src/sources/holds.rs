@@ -9,7 +9,9 @@ use ledgerline_protocol::{Decision, Partition, Position};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
-/// How long `status` tells of a tail that Kafka lost.
+use super::sequences::Gap;
+
+/// How long `status` tells of records that Kafka lost.
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(3600);
 
 /// The arguments with which `skip-input` gives up these offsets. An alert that holds them is the
@@ -27,14 +29,34 @@ fn short(partition: &TopicPartition) -> String {
 pub(super) struct Holds {
     held: Mutex<BTreeMap<TopicPartition, Alert>>,
     losses: Mutex<BTreeMap<TopicPartition, (Instant, Alert)>>,
+    producer_gaps: Mutex<BTreeMap<TopicPartition, (Instant, Alert)>>,
     decisions: Mutex<Vec<Decision>>,
 }
 
 impl Holds {
     pub fn alerts(&self) -> Vec<Alert> {
-        let mut losses = self.losses.lock();
-        losses.retain(|_, (since, _)| since.elapsed() < LOSS_SHOWN_FOR);
-        self.held.lock().values().chain(losses.values().map(|(_, alert)| alert)).cloned().collect()
+        let mut alerts = Vec::from_iter(self.held.lock().values().cloned());
+        for losses in [&self.losses, &self.producer_gaps] {
+            let mut losses = losses.lock();
+            losses.retain(|_, (since, _)| since.elapsed() < LOSS_SHOWN_FOR);
+            alerts.extend(losses.values().map(|(_, alert)| alert.clone()));
+        }
+        alerts
+    }
+
+    pub fn report_producer_gap(&self, name: &TopicPartition, gap: Gap) {
+        let Gap { producer_id, numbers, offset } = gap;
+        let message = format!(
+            "{name} lacks the records that producer {producer_id} numbered {numbers:?}, which belong \
+             before offset {offset}. Unless that producer reported them as failed, Kafka has lost \
+             them. Send again the events that have no result, and see docs/mending-kafka.md"
+        );
+        let alert = Alert { kind: "producer_gap".into(), subject: short(name), message };
+        let mut gaps = self.producer_gaps.lock();
+        if gaps.get(name).is_none_or(|(since, _)| since.elapsed() > Duration::from_secs(1)) {
+            tracing::warn!("{}", alert.message);
+            gaps.insert(name.clone(), (Instant::now(), alert));
+        }
     }
 
     pub fn decide(&self, decision: &Decision) {

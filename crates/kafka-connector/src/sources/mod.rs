@@ -12,6 +12,7 @@ mod holds;
 mod landmarks;
 mod markers;
 mod rhythm;
+mod sequences;
 mod side_jobs;
 mod transactions;
 mod wishes;
@@ -39,6 +40,7 @@ use self::holds::Holds;
 pub use self::holds::skip_arguments;
 pub use self::landmarks::Landmarks;
 use self::markers::Marked;
+use self::sequences::Sequences;
 use self::side_jobs::Finding;
 use self::wishes::Wish;
 pub use self::wishes::Wishes;
@@ -114,6 +116,7 @@ struct Source {
     /// The position before which the leader was last found to have lost records.
     lost_before: Option<Position>,
     marked: Marked,
+    sequences: Sequences,
 }
 
 impl Sources {
@@ -203,6 +206,7 @@ impl Sources {
                     is_checking: false,
                     lost_before: None,
                     marked: Marked::default(),
+                    sequences: Sequences::default(),
                 };
                 self.followed.insert(name.clone(), source);
                 true
@@ -330,6 +334,9 @@ impl Sources {
         }
         let (holds, old_gaps) = (self.holds.clone(), self.followed[name].old_gaps.clone());
         self.landmarks.note(name, &fetched);
+        if let Some(gap) = self.source(name).sequences.pass(&fetched) {
+            self.holds.report_producer_gap(name, gap);
+        }
         let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
             let old_gaps = old_gaps.as_deref().unwrap_or_default();
             let may_pass = |at, gap: &Range<i64>| holds.may_pass(partition, old_gaps, at, gap);

@@ -175,7 +175,12 @@ impl Sources {
                 self.skip_or_hold(name, at, &obstacle, caught_up(self.followed[name].partition));
             }
             // An election or an outage has an alert of its own, if it lasts.
-            Finding::Obstacle(at, Err(error)) if error.is_retriable() => self.fetch_from(name, at),
+            Finding::Obstacle(at, Err(error))
+                if error.is_retriable()
+                    && error.code() != Some(kafka::ErrorCode::KafkaStorageError) =>
+            {
+                self.fetch_from(name, at)
+            }
             Finding::Obstacle(at, Err(error)) => {
                 self.holds.hold_unreadable(name, at.offset, &error.to_string());
                 self.fetch_from(name, at);

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_api::Application;
 use ledgerline_config::KafkaConfig;
 use ledgerline_kafka::{BrokerId, Client, Error, ErrorCode, Settings, TRANSACTION_STATE_TOPIC};
 use ledgerline_protocol::StreamTopic;
@@ -135,12 +134,12 @@ fn audited(names: &TopicNames) -> impl Iterator<Item = (&str, Role)> {
 }
 
 /// Makes the unsafe settings of a ledger's existing topics safe, and returns what it changed.
-pub async fn fix(config: &KafkaConfig, application: &Application) -> anyhow::Result<Vec<String>> {
-    let (client, names) = (config.client()?, TopicNames::new(config, application));
+pub async fn fix(config: &KafkaConfig, names: &TopicNames) -> anyhow::Result<Vec<String>> {
+    let client = config.client()?;
     client.describe(&[""; 0]).await.context(UNREACHABLE)?;
     let mut changed = fix_topics(&client, config, &Vec::from_iter(names.all())).await?;
     if !config.allow_event_loss_on_power_cut {
-        changed.extend(sync_transactions(&client, config, &names).await.with_context(|| {
+        changed.extend(sync_transactions(&client, config, names).await.with_context(|| {
             format!(
                 "topic `{TRANSACTION_STATE_TOPIC}` is not known to be fsynced, so the nodes may read \
                  no producer's transaction. The ledger's own topics are fixed. Start as many brokers as \

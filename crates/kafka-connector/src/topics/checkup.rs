@@ -9,6 +9,7 @@ use ledgerline_kafka::Operation::{self, *};
 use ledgerline_kafka::{BrokerId, Client, ErrorCode, NewTopic, TRANSACTION_STATE_TOPIC};
 use ledgerline_protocol::{LaneId, StreamTopic};
 
+use super::creation::within_policy;
 use super::placement::Wanted;
 use super::settings::{self, Role};
 use super::{TopicNames, check_unused, is_lost, leftovers, recorded_id};
@@ -86,6 +87,7 @@ impl Checkup {
     pub async fn rights(
         &mut self,
         client: &Client,
+        config: &KafkaConfig,
         names: &TopicNames,
         identity: Option<&KafkaIdentity>,
     ) -> anyhow::Result<()> {
@@ -101,8 +103,11 @@ impl Checkup {
             let is_results = matches!(topic, StreamTopic::Results(_));
             let needs = [
                 (true, (true, Read, "no node can run")),
-                (true, (true, Write, "no node can run")),
-                (true, (true, DescribeConfigs, "no node can run")),
+                (!matches!(topic, StreamTopic::Source(_)), (true, Write, "no node can run")),
+                (
+                    !config.allow_loss_by_unchecked_settings,
+                    (true, DescribeConfigs, "unsafe settings go unnoticed"),
+                ),
                 (is_new && !cluster.allow(Create), (true, Create, "`init` fails")),
                 (is_trimmed, (false, Delete, "the sources grow for ever")),
                 (is_results, (false, Alter, "the nodes cannot follow new source partitions")),
@@ -166,10 +171,10 @@ pub async fn create_scratch_topic(
     config: &KafkaConfig,
     (name, partitions): (&str, u32),
     brokers: &[BrokerId],
-) -> ledgerline_kafka::Result<()> {
+) -> anyhow::Result<()> {
     let (role, lanes, metadata) = (Role::Source, config.lanes, client.metadata());
     let lane_of = &|index| LaneId((index % u32::from(lanes)) as u16);
-    let wanted = Wanted { name, role, partitions, lanes, lane_of, settled: Vec::new() };
+    let wanted = Wanted { role, partitions, lanes, lane_of, settled: Vec::new() };
     let brokers: Vec<_> = brokers.iter().map(|&id| (id, metadata.rack(id))).collect();
     let copies = brokers.len().min(config.replication.into());
     let placement = wanted.place(&brokers, copies).filter(|_| !config.let_kafka_place_partitions);
@@ -182,5 +187,6 @@ pub async fn create_scratch_topic(
         replicas: copies as i16,
         settings: settings.into_iter().collect(),
     };
-    client.create_topic_on(&topic, placement).await
+    let (topic, placement) = within_policy(client, config, role, (topic, placement)).await?;
+    Ok(client.create_topic_on(&topic, placement).await?)
 }

@@ -1,19 +1,19 @@
 //! Keeps a new ledger off the results topics of another one. Both would run every event.
-
-use std::time::Duration;
+//!
+//! A topic that has records shows that it is taken. Until then, a note in the consumer group
+//! `TOPIC.ledgerline` does, for as long as Kafka keeps offsets.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_kafka::{Client, OffsetOf};
-use tokio::time::{sleep, timeout};
+use ledgerline_kafka::{Client, ErrorCode, OffsetOf, Settings, TopicId};
 
-use super::settings;
+use super::visible_settings;
 
-/// A topic's list of `PARTITION:BROKER` pairs. A bid names a partition that does not exist, and so
-/// throttles nothing.
-const BIDS: &str = "leader.replication.throttled.replicas";
-const NO_PARTITION: &str = "2147483647:";
-/// How long brokers get to learn of a bid.
-const SPREAD_PATIENCE: Duration = Duration::from_secs(60);
+/// The ways in which a cluster can have no such group for this user.
+const NO_GROUP: [ErrorCode; 3] = [
+    ErrorCode::GroupAuthorizationFailed,
+    ErrorCode::CoordinatorNotAvailable,
+    ErrorCode::UnsupportedVersion,
+];
 
 pub async fn check_unused(client: &Client, name: &str) -> Result<()> {
     ensure!(
@@ -25,20 +25,13 @@ pub async fn check_unused(client: &Client, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a results topic that a ledger with another mark has claimed. A topic that a ledger
-/// creates has the claim from the start. One that somebody else created gets it here.
-pub async fn claim(client: &Client, name: &str, mark: u32) -> Result<()> {
-    let is_ours = match settings::claimant(&client.topic_settings(name).await?) {
+/// Claims a topic, and refuses one that a ledger with another mark has claimed.
+pub async fn claim(client: &Client, (name, id): (&str, TopicId), mark: u32) -> Result<()> {
+    let is_ours = match earlier_claimant(&visible_settings(client, name).await?) {
         Some(claimant) => claimant == mark,
-        None => claim_unless_outbid(client, name, mark).await.with_context(|| {
-            let (setting, value) = settings::claim(mark);
-            format!(
-                "cannot claim topic `{name}` for this ledger. Make sure that no other ledger has \
-                 this `topic_prefix`, have Kafka's administrator run `kafka-configs.sh \
-                 --bootstrap-server BROKER --alter --topic {name} --add-config {setting}={value}`, \
-                 and try again"
-            )
-        })?,
+        None => bid(client, (name, id), mark)
+            .await
+            .with_context(|| format!("cannot claim topic `{name}`"))?,
     };
     ensure!(
         is_ours,
@@ -50,24 +43,26 @@ pub async fn claim(client: &Client, name: &str, mark: u32) -> Result<()> {
     Ok(())
 }
 
-/// Kafka cannot set a setting on condition, but it appends to a list atomically. So each `init`
-/// appends a bid, and the first bid in the list wins.
-async fn claim_unless_outbid(client: &Client, name: &str, mark: u32) -> Result<bool> {
-    let bid = format!("{NO_PARTITION}{}", mark >> 1);
-    client.append_to_setting(name, BIDS, &bid).await?;
-    let first_bid = async {
-        loop {
-            let list = client.topic_settings(name).await?.remove(BIDS).unwrap_or_default();
-            match list.split(',').find(|item| item.starts_with(NO_PARTITION)) {
-                Some(first) => return anyhow::Ok(first.to_owned()),
-                None => sleep(Duration::from_millis(20)).await,
-            }
+async fn bid(
+    client: &Client,
+    (name, id): (&str, TopicId),
+    mark: u32,
+) -> ledgerline_kafka::Result<bool> {
+    let (group, prefix) = (format!("{name}.ledgerline"), format!("topic {id} is claimed by "));
+    let own = format!("{prefix}{mark}");
+    match client.note_once((&group, name), &own, |note| note.starts_with(&prefix)).await {
+        Err(error) if error.code().is_some_and(|code| NO_GROUP.contains(&code)) => {
+            tracing::warn!(
+                "topic `{name}` cannot be claimed, so make sure that no other ledger has it: {error}"
+            );
+            Ok(true)
         }
-    };
-    let has_won = bid == timeout(SPREAD_PATIENCE, first_bid).await??;
-    // The label outlasts the list, which Kafka's tool for reassignments empties.
-    if has_won {
-        client.alter_topic(name, &[settings::claim(mark)]).await?;
+        note => Ok(note? == own),
     }
-    Ok(has_won)
+}
+
+/// Ledgers before format 4 have their claim in a setting, as their mark plus 222 years.
+fn earlier_claimant(settings: &Settings) -> Option<u32> {
+    let label: i64 = settings.get("delete.retention.ms")?.parse().ok()?;
+    label.checked_sub(7_000_000_000_000)?.try_into().ok()
 }

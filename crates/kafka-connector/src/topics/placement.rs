@@ -17,7 +17,6 @@ use super::settings::Role;
 
 /// A topic that is about to be created.
 pub(super) struct Wanted<'a> {
-    pub name: &'a str,
     pub role: Role,
     pub partitions: u32,
     pub lanes: u16,
@@ -102,7 +101,7 @@ mod tests {
     ) -> Option<Vec<Vec<BrokerId>>> {
         let (brokers, lane_of): (Vec<_>, _) =
             ((0..).zip(racks.iter().copied()).collect(), &|index| LaneId(index as u16 % 8));
-        Wanted { name: "a", role, partitions: 64, lanes: 8, lane_of, settled }.place(&brokers, 3)
+        Wanted { role, partitions: 64, lanes: 8, lane_of, settled }.place(&brokers, 3)
     }
 
     fn sorted(replicas: &[BrokerId]) -> BTreeSet<BrokerId> {

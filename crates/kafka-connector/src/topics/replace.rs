@@ -6,17 +6,13 @@ use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{Client, OffsetOf, ReplicaOrders, TopicPartition};
-use ledgerline_protocol::{
-    LaneId, Mark, Partition, Replacement, Sequence, StreamTopic, TopicOffset,
-};
+use ledgerline_protocol::{Mark, Replacement, Sequence, StreamTopic, TopicOffset};
 use tokio::time::{Instant, sleep};
 
 use super::claims::claim;
-use super::placement::Wanted;
+use super::creation::Creator;
 use super::settings::Role;
-use super::{
-    LEADERLESS_PATIENCE, LEADERLESS_RETRY, TopicNames, Topics, audit, create, find, recorded_id,
-};
+use super::{LEADERLESS_PATIENCE, LEADERLESS_RETRY, Topics, audit, find, recorded_id};
 
 /// New topics that are ready for a ledger to switch to.
 pub struct NewTopics {
@@ -39,32 +35,26 @@ impl NewTopics {
         checkpoint_store: &CheckpointStore,
         wanted: &[StreamTopic],
     ) -> Result<NewTopics> {
-        let (client, names) = (config.client()?, TopicNames::new(config, application));
-        let (mark, layout) = (checkpoint_store.creator_mark().await?, &running.layout);
+        let creator = Creator::new(config, (application, &running.layout), Some(checkpoint_store))?;
+        let (client, names) = (creator.client.clone(), &creator.names);
+        let mark = checkpoint_store.creator_mark().await?;
         let mut kafka = running.kafka.clone().context("the ledger has no topics")?;
         let oldest = checkpoint_store.oldest_results().await?;
         let former_ids = former_topic_ids(checkpoint_store, running).await?;
         let (mut replacements, mut strays) = (Vec::new(), Vec::new());
         for &topic in wanted {
-            let (name, role, stream) = (
-                names.of(topic),
-                Role::of(topic),
-                topic.stream().context("an output has no stream")?,
-            );
+            let (name, role) = (names.of(topic), Role::of(topic));
             let recorded = recorded_id(&kafka, name)?;
-            let partition = |index| match role {
-                Role::Posted => Partition::posted(stream, LaneId(index as u16)),
-                _ => Partition::of_source(stream, index),
-            };
-            let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(partition(index)));
+            let partition = |index| topic.partition(index);
             let partitions = match role {
-                Role::Posted => layout.lanes_ever().into(),
-                _ => (oldest.keys().filter(|it| it.stream == stream && !it.is_posted()))
-                    .fold(1, |count, known| count.max(known.index + 1)),
+                Role::Source | Role::Results => {
+                    (oldest.keys().filter(|it| **it == partition(it.index)))
+                        .fold(1, |count, known| count.max(known.index + 1))
+                }
+                _ => creator.partitions_of(topic).await?,
             };
-            let shape = Wanted { name, role, partitions, lanes, lane_of, settled: Vec::new() };
-            let count = create(&client, config, shape, mark).await?;
-            let id = find(&client, name).await?.id;
+            let found = creator.create(topic, partitions).await?;
+            let id = found.id;
             if id == recorded {
                 continue;
             }
@@ -79,12 +69,10 @@ impl NewTopics {
             let mut origins = Vec::new();
             // More partitions in a source would part each key's next events from its earlier ones.
             if role != Role::Source {
-                if role == Role::Results {
-                    claim(&client, name, mark).await?;
+                if role != Role::Posted {
+                    claim(&client, (name, id), mark).await?;
                 }
-                if count < partitions {
-                    client.grow_topic(name, partitions as i32).await?;
-                }
+                creator.grow(topic, found.partitions.len() as u32, partitions).await?;
                 for index in 0..partitions {
                     let place = TopicPartition::new(name, index as i32);
                     let (origin, has_strays) =
@@ -97,12 +85,12 @@ impl NewTopics {
             audit::fix_topics(&client, config, &[(name, role)]).await?;
             kafka.topic_ids.insert(name.to_owned(), id.to_string());
             kafka.created_sources.remove(name);
+            kafka.created_sources.extend(creator.has_created(name).await?.then(|| name.into()));
             let after = running.configuration.number;
             replacements.push(Replacement { topic, after, origins, read_to: Vec::new() });
         }
         // No node gets ready for the switch unless this check passes.
-        let topics = Topics::check(&client, config, &names, Some(&kafka)).await?;
-        kafka.created_sources.extend(topics.created_with(mark));
+        Topics::check(&client, config, names, Some(&kafka)).await?;
         let identity = Identity { kafka: Some(kafka), ..running.clone() };
         Ok(NewTopics { identity, replacements, strays, client })
     }

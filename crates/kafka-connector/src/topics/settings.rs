@@ -6,13 +6,9 @@ use ledgerline_protocol::StreamTopic;
 
 const MIB: i64 = 1 << 20;
 const HOUR_MS: i64 = 3_600_000;
+/// Stands for the value of a setting that Kafka does not show.
+const HIDDEN: &str = "nothing";
 const MAX_BATCH_BYTES: &str = "max.message.bytes";
-/// Kafka has no labels for topics, so this setting serves as one. It has no effect on a topic that
-/// is not compacted.
-const CREATOR_LABEL: &str = "delete.retention.ms";
-/// The label of a results topic counts from here, which is 222 years. So no value that a person has
-/// chosen passes for one.
-const FIRST_CLAIM: i64 = 7_000_000_000_000;
 
 /// A replica of a results partition has fewer records than this that are not fsynced. It is far
 /// more than a batch holds, so that few results wait for an fsync.
@@ -24,6 +20,8 @@ pub enum Role {
     Source,
     Results,
     Posted,
+    Output,
+    DeadLetters,
     /// Kafka's own topic, which decides whether a transactional producer's events count.
     TransactionState,
 }
@@ -33,7 +31,9 @@ impl Role {
         match topic {
             StreamTopic::Source(_) => Role::Source,
             StreamTopic::Results(_) => Role::Results,
-            StreamTopic::Posted(_) | StreamTopic::Output(_) => Role::Posted,
+            StreamTopic::Posted(_) => Role::Posted,
+            StreamTopic::Output(id) if id.is_dead_letters() => Role::DeadLetters,
+            StreamTopic::Output(_) => Role::Output,
         }
     }
 }
@@ -84,7 +84,7 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
         Role::Source => {
             let unlimited = |name| {
                 let harm = "Kafka can delete events before the ledger reads them (to accept that, \
-                            set `allow_event_loss_by_retention` under [kafka])";
+                            set `allow_event_loss_by_retention = true` under [kafka])";
                 let allowed = config.allow_event_loss_by_retention;
                 rule(name, &-1, if allowed { Anything } else { OnlyThat }, harm)
             };
@@ -97,7 +97,7 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
                 rule("index.interval.bytes", &(MIB / 4), Anything, ""),
             ]);
             let harm = "a power cut can lose events that Kafka acknowledged (to accept that, set \
-                        `allow_event_loss_on_power_cut` under [kafka])";
+                        `allow_event_loss_on_power_cut = true` under [kafka])";
             rules
                 .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
         }
@@ -108,18 +108,25 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
             rules
                 .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
         }
-        Role::Results | Role::Posted => rules.extend([
+        Role::Results | Role::Posted | Role::Output | Role::DeadLetters => rules.extend([
             retained("brokers can forget the publisher and take a result twice"),
             stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
             rule(
                 "flush.messages",
                 &UNSYNCED_RESULTS,
-                PreferablyAtMost(UNSYNCED_RESULTS as i64),
-                "a power cut can erase old results that a broker has just copied",
+                match config.allow_result_loss_on_power_cut {
+                    true => Anything,
+                    false => PreferablyAtMost(UNSYNCED_RESULTS as i64),
+                },
+                "a power cut can erase old results that a broker has just copied (to accept that, \
+                 set `allow_result_loss_on_power_cut = true` under [kafka])",
             ),
             match role {
                 // Escaped as a JSON string, an event of 1 MiB can grow to more than 7 MiB.
-                Role::Posted => {
+                Role::DeadLetters => {
+                    rule(MAX_BATCH_BYTES, &(2 * MIB), AtLeast(2 * MIB), "large events do not fit")
+                }
+                Role::Posted | Role::Output => {
                     rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large events do not fit")
                 }
                 _ => {
@@ -148,20 +155,12 @@ pub fn for_new_topic(role: Role, config: &KafkaConfig) -> Vec<(String, String)> 
     rules(role, config).into_iter().map(|rule| (rule.name.to_owned(), rule.value)).collect()
 }
 
-/// The setting by which a later `init` knows a source that an interrupted one created.
-pub fn creator_label(mark: u32) -> (String, String) {
-    (CREATOR_LABEL.to_owned(), (25 * HOUR_MS + i64::from(mark)).to_string())
-}
-
-/// The setting by which a ledger claims a results topic, before it has published anything there.
-pub fn claim(mark: u32) -> (String, String) {
-    (CREATOR_LABEL.to_owned(), (FIRST_CLAIM + i64::from(mark)).to_string())
-}
-
-/// The mark of the ledger that has claimed a topic, if one has.
-pub fn claimant(settings: &Settings) -> Option<u32> {
-    let label: i64 = settings.get(CREATOR_LABEL)?.parse().ok()?;
-    label.checked_sub(FIRST_CLAIM)?.try_into().ok()
+/// What a promise loses if this setting is left to Kafka, whose default for it is unsafe.
+pub fn harm_of_the_default(role: Role, config: &KafkaConfig, name: &str) -> Option<&'static str> {
+    let rule = rules(role, config).into_iter().find(|rule| rule.name == name)?;
+    let is_unsafe = ["flush.messages", "retention.ms", "message.timestamp.type"].contains(&name);
+    (is_unsafe && matches!(rule.accepts, Accepts::OnlyThat | Accepts::PreferablyAtMost(_)))
+        .then_some(rule.harm)
 }
 
 /// The values that would make a topic's unsafe settings safe.
@@ -176,8 +175,9 @@ fn broken_rules<'a>(
     config: &KafkaConfig,
     settings: &'a Settings,
 ) -> impl Iterator<Item = (Rule, &'a str)> + use<'a> {
-    rules(role, config).into_iter().filter_map(|rule| {
-        let actual = settings.get(rule.name).map_or("nothing", String::as_str);
+    let hidden = (!config.allow_loss_by_unchecked_settings).then_some(HIDDEN);
+    rules(role, config).into_iter().filter_map(move |rule| {
+        let actual = settings.get(rule.name).map(String::as_str).or(hidden)?;
         (!rule.is_met_by(actual)).then_some((rule, actual))
     })
 }
@@ -194,6 +194,12 @@ pub fn unsafe_settings(
 
 fn describe(name: &str, config: &KafkaConfig, (rule, actual): (Rule, &str)) -> String {
     let (Rule { name: setting, value, harm, .. }, brokers) = (rule, config.brokers.join(","));
+    if actual == HIDDEN {
+        return format!(
+            "Kafka does not show whether topic `{name}` has {setting}={value}. Fix: allow \
+             `DescribeConfigs` on it, or set `allow_loss_by_unchecked_settings = true` under [kafka]"
+        );
+    }
     format!(
         "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
          --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
@@ -222,7 +228,7 @@ pub fn problems(
 
 /// Whether a topic's settings can make its brokers forget the publishers' producer id.
 pub fn may_double_results(role: Role, config: &KafkaConfig, settings: &Settings) -> bool {
-    matches!(role, Role::Results | Role::Posted)
+    !matches!(role, Role::Source | Role::TransactionState)
         && broken_rules(role, config, settings)
             .any(|(rule, _)| ["retention.ms", "message.timestamp.type"].contains(&rule.name))
 }

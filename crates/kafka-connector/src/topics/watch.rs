@@ -23,9 +23,10 @@ pub async fn watch(client: Client, topics: Arc<Topics>, inputs: Inputs) -> anyho
         let count = |name| topics.find(&metadata, name).map(|topic| topic.partitions.len() as u32);
         let mut lacking = Vec::new();
         for stream in topics.names.streams() {
-            let results = topics.names.results(stream);
-            let (Some(sources), Some(ready)) = (count(topics.names.source(stream)), count(results))
-            else {
+            let source = topics.names.source(stream);
+            // Without results, a partition waits for no other.
+            let results = topics.names.results(stream).unwrap_or(source);
+            let (Some(sources), Some(ready)) = (count(source), count(results)) else {
                 continue;
             };
             let announced = announced.entry(stream).or_default();

@@ -75,6 +75,7 @@ struct Ledger {
     client: Client,
     config: KafkaConfig,
     application: ledgerline_api::Application,
+    layout: Layout,
     names: TopicNames,
     created: Option<(Identity, Checkpoint)>,
 }
@@ -90,6 +91,11 @@ impl Ledger {
             allow_event_loss_on_power_cut: false,
             allow_event_loss_by_retention: false,
             allow_event_loss_by_skipped_markers: false,
+            allow_result_loss_on_power_cut: false,
+            allow_event_loss_by_unmended_brokers: false,
+            allow_loss_by_unchecked_settings: false,
+            oauth: None,
+            msk_iam_region: None,
             let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,
             tls: None,
@@ -98,9 +104,10 @@ impl Ledger {
         let application =
             ledgerline_api::Application::builder("desk", 1).stream::<Note>("notes", 2);
         let application = application.build().unwrap();
+        let layout = Layout::new(&application, 1, 1, 1);
         let (client, names) =
-            (Client::new(&config.brokers), TopicNames::new(&config, &application));
-        Self { kafka, client, config, application, names, created: None }
+            (Client::new(&config.brokers), TopicNames::new(&config, &application, &layout));
+        Self { kafka, client, config, application, layout, names, created: None }
     }
 
     async fn on(kafka: Arc<TestCluster>, replication: u8) -> Self {
@@ -114,8 +121,12 @@ impl Ledger {
     }
 
     async fn create(&mut self) -> anyhow::Result<()> {
-        let prepared =
-            kafka::prepare(&self.config, &self.application, &self.checkpoint_store()).await?;
+        let prepared = kafka::prepare(
+            &self.config,
+            (&self.application, &self.layout),
+            &self.checkpoint_store(),
+        )
+        .await?;
         let (start, store) = (Some(kafka::Start::Earliest), self.checkpoint_store());
         let exported = Default::default();
         let starts = prepared.starts_at(&self.config, &self.application, start, &exported, &store);
@@ -124,7 +135,7 @@ impl Ledger {
             ledger: 1,
             application: self.application.name().to_owned(),
             fingerprint: self.application.fingerprint(),
-            layout: Layout::new(&self.application, 1, 1, 1),
+            layout: self.layout.clone(),
             kafka: Some(prepared.identity),
             configuration: Default::default(),
         };

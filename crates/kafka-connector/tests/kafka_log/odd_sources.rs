@@ -482,7 +482,7 @@ async fn starting_from_an_export_refuses_a_gap_that_it_lacks_unless_told_to_skip
     ledger.three_batches().await(&keep_only(0));
     let Ledger { config, application, .. } = &ledger;
     let store = ledger.checkpoint_store();
-    let prepared = kafka::prepare(config, application, &store).await.unwrap();
+    let prepared = kafka::prepare(config, (application, &ledger.layout), &store).await.unwrap();
     let start_at = async |start, offset| {
         let topic = ledger.source().to_owned();
         let topic_id = prepared.identity.topic_ids[&topic].clone();

@@ -65,7 +65,10 @@ async fn a_restored_source_is_held_before_a_new_record_passes_for_an_old_one_and
     };
     let results = async || {
         let client = Client::new(&ledger.config.brokers);
-        client.offsets(ledger.names.results(STREAM), OffsetOf::End).await.map_or(0, |ends| ends[0])
+        client
+            .offsets(ledger.names.results(STREAM).unwrap(), OffsetOf::End)
+            .await
+            .map_or(0, |ends| ends[0])
     };
     publish(0);
     eventually("the first result is published", async || results().await == 1).await;
@@ -209,7 +212,7 @@ async fn a_lost_tail_that_a_start_from_an_older_export_has_accepted_may_be_refil
     lose_tail(&ledger.kafka, ledger.source(), kept_bytes);
 
     let (Ledger { config, application, .. }, store) = (&ledger, ledger.checkpoint_store());
-    let prepared = kafka::prepare(config, application, &store).await.unwrap();
+    let prepared = kafka::prepare(config, (application, &ledger.layout), &store).await.unwrap();
     let (topic, applied) = (ledger.source().to_owned(), Position::new(at.leader_epoch, at.offset));
     let (topic_id, partitions) =
         (prepared.identity.topic_ids[&topic].clone(), [(0, applied)].into());

@@ -107,7 +107,7 @@ async fn a_topic_made_unsafe_under_a_running_node_raises_an_alert_until_it_is_fi
     assert_says(alert(&node, "unsafe_topic").unwrap(), &[ledger.source(), "retention.ms=-1"]);
     assert_says(alert(&node, "unsynced_transactions").unwrap(), &["flush.messages=1"]);
 
-    assert_eq!(kafka::fix(&ledger.config, &ledger.application).await.unwrap().len(), 2);
+    assert_eq!(kafka::fix(&ledger.config, &ledger.names).await.unwrap().len(), 2);
     eventually("the alerts end", async || node.log.alerts().is_empty()).await;
 }
 
@@ -118,7 +118,7 @@ async fn a_ledger_owns_the_sources_of_its_interrupted_init_and_nobody_elses() {
     assert_eq!(ledger.created_sources(), [ledger.source()]);
 
     std::fs::remove_dir_all(ledger.kafka.dir().join(&ledger.config.topic_prefix)).unwrap();
-    ledger.delete_topic(ledger.names.results(STREAM)).await;
+    ledger.delete_topic(ledger.names.results(STREAM).unwrap()).await;
     ledger.create().await.unwrap();
     assert_eq!(ledger.created_sources(), [""; 0], "another checkpoint store is another ledger");
 }

@@ -173,7 +173,7 @@ async fn a_partition_added_later_is_announced_once_it_has_a_results_partition() 
     node.wait_for(|input| {
         matches!(input, Input::Partition(it) if it == partition(2)).then_some(())
     });
-    let results = ledger.client.topic(ledger.names.results(STREAM)).await.unwrap();
+    let results = ledger.client.topic(ledger.names.results(STREAM).unwrap()).await.unwrap();
     assert_eq!(results.partitions.len(), 3);
     ledger.send(2, &["new"]);
     node.follow(2, START);

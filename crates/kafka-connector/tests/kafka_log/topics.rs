@@ -27,15 +27,15 @@ async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
 async fn results_are_fsynced_every_five_thousand_and_a_topic_from_before_that_rule_is_reported_and_fixed()
  {
     let mut ledger = Ledger::planned(shared_broker(), 1);
-    let results = ledger.names.results(STREAM).to_owned();
+    let results = ledger.names.results(STREAM).unwrap().to_owned();
     ledger.create_topic(&results, 2, &[("message.timestamp.type", "LogAppendTime")]).await;
     ledger.create().await.unwrap();
-    let posted = ledger.client.topic_settings(ledger.names.posted(STREAM)).await.unwrap();
+    let posted = ledger.client.topic_settings(ledger.names.posted(STREAM).unwrap()).await.unwrap();
     assert_eq!(posted["flush.messages"], "5000");
 
     let node = ledger.start().await;
     assert_says(node.wait_for_alert("unsafe_topic"), &[&results, "flush.messages=5000"]);
-    kafka::fix(&ledger.config, &ledger.application).await.unwrap();
+    kafka::fix(&ledger.config, &ledger.names).await.unwrap();
     let has_ended = async || node.log.alerts().iter().all(|it| it.kind != "unsafe_topic");
     eventually("the alert ends", has_ended).await;
 }
@@ -43,13 +43,13 @@ async fn results_are_fsynced_every_five_thousand_and_a_topic_from_before_that_ru
 #[tokio::test(flavor = "multi_thread")]
 async fn every_unsafe_setting_is_refused_with_its_fix() {
     let mut ledger = Ledger::planned(shared_broker(), 1);
-    let results = ledger.names.results(STREAM).to_owned();
+    let results = ledger.names.results(STREAM).unwrap().to_owned();
     let source = ledger.source().to_owned();
     ledger
         .create_topic(&source, 2, &[("cleanup.policy", "compact"), ("retention.ms", "60000")])
         .await;
     ledger.create_topic(&results, 2, &[("unclean.leader.election.enable", "true")]).await;
-    let posted = ledger.names.posted(STREAM).to_owned();
+    let posted = ledger.names.posted(STREAM).unwrap().to_owned();
     ledger.create_topic(&posted, 2, &[]).await;
     ledger.config.replication = 3;
 
@@ -87,7 +87,8 @@ async fn a_starting_node_makes_the_same_checks_and_reads_on_though_a_source_is_u
 #[tokio::test(flavor = "multi_thread")]
 async fn a_starting_node_withholds_results_only_where_and_while_they_could_be_doubled() {
     let ledger = Ledger::new().await;
-    let (results, posted) = (ledger.names.results(STREAM), ledger.names.posted(STREAM));
+    let (results, posted) =
+        (ledger.names.results(STREAM).unwrap(), ledger.names.posted(STREAM).unwrap());
     let set = async |topic: &str, name: &str, value: &str| {
         ledger.client.alter_topic(topic, &[(name.into(), value.into())]).await.unwrap();
         let is_set = async || ledger.client.topic_settings(topic).await.unwrap()[name] == value;
@@ -133,7 +134,7 @@ async fn too_few_brokers_are_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_topics_of_another_ledger_are_refused() {
     let mut ledger = Ledger::new().await;
-    let results = ledger.names.results(STREAM).to_owned();
+    let results = ledger.names.results(STREAM).unwrap().to_owned();
     let (partition, mut batch) = (TopicPartition::new(results.as_str(), 0), BatchWriter::default());
     batch.push(None, Some(b"result"), &[]);
     let leader = ledger.client.connect_to_leader(&partition).await.unwrap();
@@ -145,16 +146,16 @@ async fn the_topics_of_another_ledger_are_refused() {
 async fn the_topics_of_a_ledger_that_has_published_nothing_are_refused_whoever_created_them() {
     for is_created_by_hand in [false, true] {
         let mut ledger = Ledger::planned(shared_broker(), 1);
-        let (results, label) = (ledger.names.results(STREAM).to_owned(), "delete.retention.ms");
+        let (results, label) =
+            (ledger.names.results(STREAM).unwrap().to_owned(), "delete.retention.ms");
         let week = "604800000";
         if is_created_by_hand {
             let settings = [("message.timestamp.type", "LogAppendTime"), (label, week)];
             ledger.create_topic(&results, 2, &settings).await;
         }
         ledger.create().await.unwrap();
-        let is_claimed =
-            async || ledger.client.topic_settings(&results).await.unwrap()[label] != week;
-        eventually("the broker knows of the claim", is_claimed).await;
+        let kept_for = ledger.client.topic_settings(&results).await.unwrap().remove(label).unwrap();
+        assert_eq!(kept_for, if is_created_by_hand { week } else { "86400000" });
 
         std::fs::remove_dir_all(ledger.kafka.dir().join(&ledger.config.topic_prefix)).unwrap();
         assert_says(ledger.create().await.unwrap_err(), &[&results, "claimed", "topic_prefix"]);
@@ -170,12 +171,14 @@ async fn exactly_one_of_several_racing_inits_gets_the_topics_whoever_created_the
         if is_created_by_hand {
             let settings = [("message.timestamp.type", "LogAppendTime")];
             ledger.create_topic(ledger.source(), 2, &retention::SAFE_SOURCE).await;
-            ledger.create_topic(ledger.names.results(STREAM), 2, &settings).await;
+            ledger.create_topic(ledger.names.results(STREAM).unwrap(), 2, &settings).await;
         }
         let init = async |number: u32| {
             let url = format!("{}-{number}", ledger.checkpoint_store().url());
             let store = CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() });
-            kafka::prepare(&ledger.config, &ledger.application, &store.unwrap()).await.map(drop)
+            kafka::prepare(&ledger.config, (&ledger.application, &ledger.layout), &store.unwrap())
+                .await
+                .map(drop)
         };
         // The winner may run again, and the others stay out.
         let mut winners = std::collections::BTreeSet::new();
@@ -192,19 +195,36 @@ async fn exactly_one_of_several_racing_inits_gets_the_topics_whoever_created_the
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_topic_that_init_cannot_claim_is_refused_with_the_command_that_claims_it() {
+async fn a_topic_that_an_earlier_release_has_claimed_is_refused() {
     let mut ledger = Ledger::planned(shared_broker(), 1);
-    let results = ledger.names.results(STREAM).to_owned();
-    // Nothing can be added to this list, which is as good as a missing right to alter it.
-    let all = ("leader.replication.throttled.replicas", "*");
-    ledger.create_topic(&results, 2, &[("message.timestamp.type", "LogAppendTime"), all]).await;
-    let error = format!("{:#}", ledger.create().await.unwrap_err());
-    let (_, setting) = error.split_once(&format!("--topic {results} --add-config ")).unwrap();
-    let (name, value) = setting.split_once('`').unwrap().0.split_once('=').unwrap();
-    ledger.client.alter_topic(&results, &[(name.into(), value.into())]).await.unwrap();
-    let is_set = async || ledger.client.topic_settings(&results).await.unwrap()[name] == value;
-    eventually("the broker knows of the claim", is_set).await;
-    ledger.create().await.unwrap();
+    let results = ledger.names.results(STREAM).unwrap().to_owned();
+    let claim = ("delete.retention.ms", "7000000000001");
+    ledger.create_topic(&results, 2, &[("message.timestamp.type", "LogAppendTime"), claim]).await;
+    assert_says(ledger.create().await.unwrap_err(), &[&results, "claimed"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_in_a_producers_sequence_raises_an_alert_and_holds_nothing() {
+    let ledger = Ledger::new().await;
+    let source = TopicPartition::new(ledger.source(), 0);
+    let send = async |producer_id, base_sequence, value: &str| {
+        let mut batch = BatchWriter::default();
+        batch.push(None, Some(value.as_bytes()), &[]);
+        let sequence =
+            ledgerline_kafka::ProducerSequence { producer_id, producer_epoch: 0, base_sequence };
+        let leader = ledger.client.connect_to_leader(&source).await.unwrap();
+        leader.produce_one(&source, batch.finish(Some(sequence), Compression::None)).await.unwrap();
+    };
+    let (node, mut at) = (ledger.start().await, Position::START);
+    node.follow(0, at);
+    send(7, 0, "a").await;
+    send(7, 1, "b").await;
+    node.values_until(&mut at, "b");
+    assert!(node.log.alerts().iter().all(|alert| alert.kind != "producer_gap"));
+    // A broker that knows nothing of a producer takes any sequence.
+    send(8, 5, "c").await;
+    assert_eq!(node.values_until(&mut at, "c"), ["c"]);
+    assert_says(node.wait_for_alert("producer_gap"), &["producer 8", "0..5", "offset 2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -278,7 +298,9 @@ async fn preparing_outlasts_the_clients_patience_while_a_source_has_no_leader() 
     let url = kafka.dir().join("store").display().to_string();
     let checkpoint_store =
         CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() }).unwrap();
-    let mut prepared = std::pin::pin!(kafka::prepare(&config, &application, &checkpoint_store));
+    let layout = Layout::new(&application, 1, 1, 8);
+    let mut prepared =
+        std::pin::pin!(kafka::prepare(&config, (&application, &layout), &checkpoint_store));
     while !client.describe(&["any"]).await.is_ok_and(|it| it.brokers().len() == 2) {}
     let early = tokio::time::timeout(std::time::Duration::from_secs(15), &mut prepared).await;
     assert!(early.is_err(), "it gave up: {:?}", early.map(Result::err));

@@ -14,7 +14,7 @@ const HELD: &str = "source_transaction_unsafe";
 impl Ledger {
     /// What `init --fix-topics` does for producers that use transactions.
     pub async fn sync_transactions(&self) {
-        kafka::fix(&self.config, &self.application).await.unwrap();
+        kafka::fix(&self.config, &self.names).await.unwrap();
     }
 
     fn commit(&self, value: &str) {
@@ -226,7 +226,7 @@ async fn fixing_topics_does_not_succeed_while_kafka_cannot_create_its_log_of_tra
     let kafka = kafka.setting("transaction.state.log.replication.factor", "2").start();
     let ledger = Ledger::planned(Arc::new(kafka), 1);
     // This outlasts the client's own retries.
-    let fixed = kafka::fix(&ledger.config, &ledger.application);
+    let fixed = kafka::fix(&ledger.config, &ledger.names);
     let early = tokio::time::timeout(Duration::from_secs(15), fixed).await;
     assert!(!matches!(early, Ok(Ok(_))), "it ended without that topic: {early:?}");
 }

@@ -29,7 +29,7 @@ async fn nothing_is_published_to_a_partition_until_its_last_result_has_been_chec
     node.log.handle(LogCommand::Publish { results: vec![result(0), result(1)], leading: true });
     // One broker leads both, so both results would have gone in one request.
     await_first_result(&node, partition(1));
-    let ends = ledger.client.offsets(ledger.names.results(STREAM), OffsetOf::End).await;
+    let ends = ledger.client.offsets(ledger.names.results(STREAM).unwrap(), OffsetOf::End).await;
     assert_eq!(ends.unwrap(), [0, 1]);
     node.provenance.send_modify(|it| it.unchecked.clear());
     await_first_result(&node, partition(0));
@@ -68,7 +68,8 @@ async fn a_binary_result_is_a_witness_by_the_header_on_the_first_result_of_its_e
         Input::Published(all) => all.into_iter().find(|it| it.count == 4),
         _ => None,
     });
-    let headers = headers_in(&ledger, &TopicPartition::new(ledger.names.results(STREAM), 0)).await;
+    let headers =
+        headers_in(&ledger, &TopicPartition::new(ledger.names.results(STREAM).unwrap(), 0)).await;
     let epochs = headers.iter().map(|it| it.last().map(|(_, it)| str::from_utf8(it).unwrap()));
     assert_eq!(Vec::from_iter(epochs), [Some("5"), None, Some("70"), None]);
 
@@ -101,8 +102,8 @@ async fn the_last_result_is_a_witness_whatever_the_application_puts_in_it_and_wh
         assert_eq!(last.map(|it| (it.epoch, it.read)), Some((Epoch(5), READ)), "{record}");
 
         let topic = match partition.is_posted() {
-            true => ledger.names.posted(STREAM),
-            false => ledger.names.results(STREAM),
+            true => ledger.names.posted(STREAM).unwrap(),
+            false => ledger.names.results(STREAM).unwrap(),
         };
         let (name, mut writer) = (TopicPartition::new(topic, 0), BatchWriter::default());
         let headers = headers_in(&ledger, &name).await.remove(0);
@@ -131,7 +132,7 @@ async fn a_result_above_a_stuck_high_watermark_is_a_witness_but_does_not_count_a
     };
     publish(0);
     await_first_result(&node, partition(0));
-    let topic = ledger.client.topic(ledger.names.results(STREAM)).await.unwrap();
+    let topic = ledger.client.topic(ledger.names.results(STREAM).unwrap()).await.unwrap();
     let identity = &ledger.created.as_ref().unwrap().0;
     let published = Published::new(&ledger.config, &ledger.application, identity).unwrap();
     published.partitions().await;

@@ -17,7 +17,7 @@ use ledgerline_kafka::{
 use ledgerline_kafka_connector::results::{Destinations, Publishing};
 use ledgerline_local::TestCluster;
 use ledgerline_protocol::{
-    Checkpoint, Epoch, Layout, NodeId, Partition, Results, ShardId, SourceState,
+    Checkpoint, Epoch, Layout, NodeId, Partition, Results, ShardId, SourceState, StreamTopic,
 };
 use ledgerline_publisher::{Doubt, Hold, Settings};
 use ledgerline_support::Inputs;
@@ -149,8 +149,7 @@ impl Ledger {
             &Client::new([self.kafka.bootstrap()]),
             (
                 Destinations {
-                    topics: vec![TOPIC.to_owned()],
-                    posted: Vec::new(),
+                    topics: [(StreamTopic::Results(StreamId(0)), TOPIC.to_owned())].into(),
                     withheld: Default::default(),
                 },
                 settings,

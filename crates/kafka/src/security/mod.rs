@@ -1,5 +1,7 @@
 //! How a client proves who it is, and checks who the brokers are: TLS first, then SASL.
 
+mod bearer;
+mod msk;
 mod scram;
 
 use std::io;
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+pub use self::bearer::{Bearer, ClientCredentials};
 use self::scram::{Hash, Scram};
 use crate::transport::exchange;
 
@@ -22,7 +25,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// For TLS, and again for the login.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A way to log in.
+const OAUTHBEARER: &str = "OAUTHBEARER";
+
+/// A way to log in with a password.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mechanism {
     /// Sends the password itself.
@@ -65,12 +70,15 @@ pub struct Security {
     pub tls: Option<TlsFiles>,
     /// Logs in on every connection.
     pub login: Option<Login>,
+    /// Logs in with a token instead.
+    pub bearer: Option<Bearer>,
 }
 
 /// [`Security`] with its files read.
 #[derive(Default)]
 pub(crate) struct Handshake {
     connector: Connector,
+    bearer: Option<Bearer>,
     login: Option<Login>,
 }
 
@@ -78,13 +86,19 @@ impl Handshake {
     pub fn new(security: &Security) -> anyhow::Result<Handshake> {
         let connector = security.tls.as_ref().map(TlsFiles::connector).transpose();
         let connector = connector.context("cannot set up TLS to Kafka")?.unwrap_or_default();
-        Ok(Handshake { connector, login: security.login.clone() })
+        Ok(Handshake { connector, bearer: security.bearer.clone(), login: security.login.clone() })
     }
 
     /// Dials a broker and logs in. A password's file and the brokers cannot change at the same
     /// moment, so if a renewed password is refused, the last one that worked gets a try.
     pub async fn connect(&self, address: &str) -> io::Result<Socket> {
         let mut socket = self.dial(address).await?;
+        if let Some(bearer) = &self.bearer {
+            let shown = timeout(HANDSHAKE_TIMEOUT, show_token(&mut socket, bearer)).await?;
+            shown.map_err(|why| {
+                io::Error::other(format!("cannot log in with {OAUTHBEARER}: {why:#}"))
+            })?;
+        }
         let Some(login) = &self.login else { return Ok(socket) };
         let password = login.password.current();
         let Err(error) = login.perform(&mut socket, &password).await else { return Ok(socket) };
@@ -125,9 +139,7 @@ impl Login {
     }
 
     async fn prove(&self, socket: &mut Socket, password: &Secret) -> anyhow::Result<()> {
-        let name = StrBytes::from_static_str(self.mechanism.name());
-        let offer = exchange(socket, &SaslHandshakeRequest::default().with_mechanism(name)).await?;
-        anyhow::ensure!(offer.error_code == 0, "the broker offers {:?}", offer.mechanisms);
+        choose(socket, self.mechanism.name()).await?;
         let hash = match self.mechanism {
             Mechanism::ScramSha256 => Hash::Sha256,
             Mechanism::ScramSha512 => Hash::Sha512,
@@ -141,6 +153,26 @@ impl Login {
         let (proof, expected) = scram.answer(&challenge, password)?;
         expected.check(&step(socket, proof).await?)
     }
+}
+
+async fn choose(socket: &mut Socket, mechanism: &'static str) -> anyhow::Result<()> {
+    let name = StrBytes::from_static_str(mechanism);
+    let offer = exchange(socket, &SaslHandshakeRequest::default().with_mechanism(name)).await?;
+    anyhow::ensure!(offer.error_code == 0, "the broker offers {:?}", offer.mechanisms);
+    Ok(())
+}
+
+async fn show_token(socket: &mut Socket, bearer: &Bearer) -> anyhow::Result<()> {
+    choose(socket, OAUTHBEARER).await?;
+    // In this mechanism, any answer but an empty one is a refusal.
+    let answer = step(socket, bearer.greeting().await?).await.and_then(|refusal| {
+        anyhow::ensure!(refusal.is_empty(), Refusal(String::from_utf8_lossy(&refusal).into()));
+        Ok(())
+    });
+    if answer.as_ref().is_err_and(|error| error.is::<Refusal>()) {
+        bearer.note_refused().await;
+    }
+    answer
 }
 
 async fn step(socket: &mut Socket, message: String) -> anyhow::Result<Bytes> {

@@ -11,6 +11,7 @@ mod secured;
 #[cfg(target_os = "linux")]
 mod slowed;
 mod stock_clients;
+mod tokens;
 
 use std::time::Duration;
 

@@ -11,7 +11,11 @@ const MECHANISMS: [Mechanism; 3] =
 
 fn security(files: &TestFiles, mechanism: Mechanism) -> Security {
     let (username, password) = (KAFKA_USER.into(), files.kafka_password().renewed().unwrap());
-    Security { tls: Some(files.client()), login: Some(Login { mechanism, username, password }) }
+    Security {
+        tls: Some(files.client()),
+        login: Some(Login { mechanism, username, password }),
+        bearer: None,
+    }
 }
 
 /// Why the broker never describes a topic to this client.
@@ -69,7 +73,7 @@ async fn a_renewed_password_is_used_and_one_that_the_broker_refuses_leaves_the_o
     };
     let (mechanism, username) = (Mechanism::ScramSha512, KAFKA_USER.into());
     let login = Some(Login { mechanism, username, password: password.clone() });
-    let security = Security { tls: Some(files.client()), login };
+    let security = Security { tls: Some(files.client()), login, bearer: None };
     let client = Client::secured([kafka.bootstrap()], &security).unwrap();
     assert!(client.describe(&["any"]).await.is_err());
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
+use ledgerline_config::check_topics;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
@@ -62,9 +63,13 @@ impl Init {
         if config.log_servers.is_empty() {
             tracing::warn!("no node can run yet: {NO_LOG_SERVERS}");
         }
+        config.check_stream_names(&application)?;
+        let layout = config.layout(&application);
+        check_topics((&application, &layout), None)?;
         let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
         if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
-            let changed = kafka::patiently(|| kafka::fix(brokers, &application)).await?;
+            let names = TopicNames::new(brokers, &application, &layout);
+            let changed = kafka::patiently(|| kafka::fix(brokers, &names)).await?;
             changed.iter().for_each(|it| println!("Set {it}"));
         }
         if checkpoint_store.identity().await?.is_none() {
@@ -91,6 +96,8 @@ impl Init {
         self.check_tables_were_loaded(application, config, checkpoint_store).await?;
         if let Some(brokers) = &config.kafka {
             let version = identity.version_in(application)?;
+            let wanted = config.layout(version).after(&identity.layout);
+            check_topics((version, &wanted), Some((version, &identity.layout)))?;
             let lost = kafka::patiently(|| kafka::check(brokers, version, &identity)).await?;
             lost.iter().for_each(|message| println!("Warning: {message}"));
         }
@@ -138,26 +145,28 @@ impl Init {
             );
             return Ok(());
         };
-        let existing = kafka::prepare_existing(brokers, application, checkpoint_store).await?;
+        let layout = config.layout(application);
+        let existing =
+            kafka::prepare_existing(brokers, (application, &layout), checkpoint_store).await?;
         self.check_nothing_is_missing(&exported, Some(&existing.identity))?;
         let starts_at = async |topics: &Prepared, past: &Past| {
             let (start, at, store) = (self.start, &past.positions, checkpoint_store);
             kafka::patiently(|| topics.starts_at(brokers, application, start, at, store)).await
         };
         let mut starts = starts_at(&existing, &exported).await?;
-        let loaded =
-            origin.load(application, &config.layout(application), checkpoint_store).await?;
+        let loaded = origin.load(application, &layout, checkpoint_store).await?;
         self.check_nothing_is_missing(&loaded.1, Some(&existing.identity))?;
         if loaded.1.positions != exported.positions && self.start != Some(Start::Latest) {
             starts = starts_at(&existing, &loaded.1).await?;
         }
 
-        let mut prepared = kafka::prepare(brokers, application, checkpoint_store).await?;
+        let mut prepared =
+            kafka::prepare(brokers, (application, &layout), checkpoint_store).await?;
         // The records that `latest` passes over have not run, so they are not ours to delete.
         if self.start != Some(Start::Latest) {
             exported.bequeath_sources(&mut prepared.identity);
         }
-        let names = TopicNames::new(brokers, application);
+        let names = TopicNames::new(brokers, application, &layout);
         let is_as_before = |(partition, _): &(Partition, Position)| {
             let source = names.source(partition.stream);
             existing.identity.topic_ids.get(source) == prepared.identity.topic_ids.get(source)
@@ -172,11 +181,16 @@ impl Init {
 
         println!("Created the ledger in {}", checkpoint_store.url());
         for stream in names.streams() {
-            println!("  events: {}, results: {}", names.source(stream), names.results(stream));
+            println!(
+                "  events: {}, results: {}",
+                names.source(stream),
+                names.results(stream).unwrap_or("none")
+            );
             if !trimmed.contains(names.source(stream)) {
                 println!("    The source existed already, so the ledger will never trim it.");
             }
         }
+        brokers.accepted_risks().iter().for_each(|risk| println!("Accepted risk: {risk}."));
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
 use ledgerline_kafka::Client;
 use ledgerline_kafka_connector::{TopicNames, give_up_disks};
 use tokio::time::timeout;
@@ -48,8 +49,14 @@ impl Kafka {
             Self::LostDisk { brokers, config } => {
                 let config = Config::load(&config)?;
                 let kafka = config.kafka.as_ref().context("this ledger has no section [kafka]")?;
-                let (client, names) = (kafka.client()?, TopicNames::new(kafka, application));
-                if is_before_init(&config, &client, &names).await {
+                let identity = stored_identity(&config).await;
+                let layout = match &identity {
+                    Some(Some(identity)) => identity.layout.clone(),
+                    _ => config.layout(application),
+                };
+                let (client, names) =
+                    (kafka.client()?, TopicNames::new(kafka, application, &layout));
+                if matches!(identity, Some(None)) && is_before_init(&client, &names).await {
                     "There is no ledger yet, so a broker may start on an empty disk.".to_owned()
                 } else {
                     give_up_disks(&client, &names, &brokers.into_iter().collect()).await?
@@ -64,13 +71,21 @@ impl Kafka {
     }
 }
 
+/// What the checkpoint store holds, if it answers.
+async fn stored_identity(config: &Config) -> Option<Option<Identity>> {
+    let store = CheckpointStore::open(&config.checkpoints).ok()?;
+    let read = async {
+        match store.identity().await? {
+            Some(_) => store.current_identity().await.map(Some),
+            None => Ok(None),
+        }
+    };
+    timeout(STORE_PATIENCE, read).await.ok()?.ok()
+}
+
 /// The first broker of a new cluster has no other to ask, so the checkpoint store must say so.
 /// Kafka overrules it, since a wrong `url` looks like an empty store.
-async fn is_before_init(config: &Config, client: &Client, names: &TopicNames) -> bool {
-    let Ok(store) = CheckpointStore::open(&config.checkpoints) else { return false };
-    if !matches!(timeout(STORE_PATIENCE, store.identity()).await, Ok(Ok(None))) {
-        return false;
-    }
+async fn is_before_init(client: &Client, names: &TopicNames) -> bool {
     let existing = client.topic_names().await.unwrap_or_default();
     !names.topics().any(|topic| existing.iter().any(|it| it == names.of(topic)))
 }

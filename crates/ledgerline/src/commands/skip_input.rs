@@ -38,7 +38,7 @@ impl SkipInput {
         let identity = CheckpointStore::open(&config.checkpoints)?.current_identity().await?;
         let config = identity.configure(&config);
         let kafka = config.kafka.as_ref().context("this ledger has no sources in Kafka")?;
-        let names = TopicNames::new(kafka, application);
+        let names = TopicNames::new(kafka, application, &identity.layout);
         let stream = names.streams().find(|stream| names.source(*stream) == &*name.topic);
         let stream =
             stream.with_context(|| format!("`{}` is not a source of this ledger", name.topic))?;

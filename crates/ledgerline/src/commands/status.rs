@@ -32,10 +32,14 @@ impl Status {
     pub(super) async fn run(self) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
         let overview = Surveyor::survey_ledger(&config).await?;
+        let accepted_risks = config.kafka.as_ref().map_or_else(Vec::new, |it| it.accepted_risks());
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&overview)?);
+            println!(
+                "{}",
+                serde_json::to_string_pretty(&Report { overview: &overview, accepted_risks })?
+            );
         } else {
-            print!("{}", describe(&overview));
+            print!("{}", describe(&overview, &accepted_risks));
         }
         let answered = overview.nodes.iter().any(|node| node.status.is_some());
         ensure!(answered, "no node of {} answers; is the ledger running?", self.config.display());
@@ -43,7 +47,15 @@ impl Status {
     }
 }
 
-fn describe(overview: &Overview) -> String {
+#[derive(serde::Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    overview: &'a Overview,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    accepted_risks: Vec<String>,
+}
+
+fn describe(overview: &Overview, accepted_risks: &[String]) -> String {
     let mut text = table(HEADINGS, overview.nodes.iter().map(row));
     if !overview.lanes.is_empty() {
         text += "\n";
@@ -70,6 +82,7 @@ fn describe(overview: &Overview) -> String {
     if let Some(reason) = engines.find_map(|engine| engine.forwarding_is_off.as_ref()) {
         text += &format!("Row forwarding is off, as {reason}. That lowers only the top rate.\n");
     }
+    text.extend(accepted_risks.iter().map(|risk| format!("Accepted risk: {risk}.\n")));
     text.extend(overview.findings.iter().map(|finding| format!("{finding}\n")));
     let are_nodes_ready = overview.nodes.iter().all(|node| node.ready);
     text + &match &overview.results {

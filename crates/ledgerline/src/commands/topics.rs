@@ -31,7 +31,7 @@ impl Topics {
         let config = Config::load(&config)?;
         let (checkpoint_store, identity) = snapshot::open(&application, &config).await?;
         let kafka = config.kafka.as_ref().context("this ledger has no topics in Kafka")?;
-        let names = TopicNames::new(kafka, identity.version_in(&application)?);
+        let names = TopicNames::new(kafka, identity.version_in(&application)?, &identity.layout);
         let find = |name: &String| {
             let topic = names.topics().find(|&topic| names.of(topic) == name);
             topic.with_context(|| format!("`{name}` is not a topic of this ledger"))

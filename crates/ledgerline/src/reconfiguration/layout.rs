@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
-use ledgerline_config::Config;
 use ledgerline_config::identity::{Identity, Member};
+use ledgerline_config::{Config, check_topics};
 use ledgerline_kafka_connector as kafka;
 use ledgerline_protocol::Layout;
 use ledgerline_runtime::log::order;
@@ -32,6 +32,8 @@ pub async fn apply_layout(
         ..running.clone()
     };
     next.configure(config).check_zones()?;
+    config.check_stream_names(application)?;
+    check_topics((version, &next.layout), Some((version, &running.layout)))?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = store.proposal_after(running.configuration.number).await? {
         if balances {
@@ -70,6 +72,12 @@ pub async fn apply_layout(
         if let Some(brokers) = &config.kafka {
             kafka::patiently(|| kafka::prepare_lanes(brokers, version, &next)).await?;
         }
+    }
+    if let Some(brokers) = &config.kafka
+        && next.layout.outputs.len() > running.layout.outputs.len()
+    {
+        let prepare = || kafka::prepare_next(brokers, (version, &next.layout), running, store);
+        next.kafka = Some(kafka::patiently(prepare).await?.identity);
     }
     reconfiguration.carry_out(proposal(next, version), progress).await.map(|()| true)
 }

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_config::security::Role;
-use ledgerline_config::{Config, NodeConfig};
+use ledgerline_config::{Config, NodeConfig, check_topics};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
@@ -88,9 +88,13 @@ pub async fn activate_version(
     reconfiguration.try_samples(versions, &accept_rejections_in, &mut progress).await?;
 
     let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
+    let layout = Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next);
+    let layout = config.route_streams(layout, next, versions.0.streams().len());
+    config.check_stream_names(application)?;
+    check_topics((next, &layout), Some((versions.0, &running.layout)))?;
     let identity = Identity {
         fingerprint: next.fingerprint(),
-        layout: Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next),
+        layout: layout.clone(),
         configuration: Configuration { rows_compared, ..running.configuration.with_version(next) },
         ..running.clone()
     };
@@ -98,7 +102,8 @@ pub async fn activate_version(
     if let Some(brokers) = &config.kafka {
         let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
         let prepared =
-            kafka::patiently(|| kafka::prepare_version(brokers, next, running, store)).await?;
+            kafka::patiently(|| kafka::prepare_next(brokers, (next, &layout), running, store))
+                .await?;
         // A resumed reconfiguration keeps the start positions of its proposal, since producers may
         // have begun to write since.
         if let Some(resumed) =
@@ -150,7 +155,7 @@ pub async fn replace_topics(
         if new.replacements.is_empty() {
             return Ok(());
         }
-        let names = TopicNames::new(brokers, version);
+        let names = TopicNames::new(brokers, version, &running.layout);
         let replaced = new.replacements.iter().map(|it| names.of(it.topic));
         if let Some(name) = reconfiguration.find_not_reported_lost(replaced.collect()).await {
             ensure!(

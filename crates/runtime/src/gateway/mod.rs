@@ -142,6 +142,7 @@ impl Gateway {
         idempotency_window: Duration,
     ) -> Gateway {
         Gateway {
+            metrics: Metrics::new(&application),
             samples: Arc::new(Samples::new(name, application.streams().len())),
             application,
             tickets: Tickets::new(),
@@ -152,7 +153,6 @@ impl Gateway {
             clocks: Clocks::new(idempotency_window),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
-            metrics: Metrics::new(),
             quarantine: Arc::default(),
             ledger: Arc::default(),
             name: name.into(),

@@ -36,7 +36,8 @@ type Durations<Labels> = Family<Labels, Histogram, fn() -> Histogram>;
 pub struct Metrics {
     registry: Registry,
     tallies: Mutex<Tallies>,
-    events: Counter,
+    events: Family<[(&'static str, String); 1], Counter>,
+    rejections: Family<[(&'static str, String); 2], Counter>,
     rejected_events: Counter,
     state_syncs: Counter,
     later_slices: Counter,
@@ -51,6 +52,7 @@ pub struct Metrics {
 
 /// What `status` shows too.
 struct Tallies {
+    events: u64,
     rejections: BTreeMap<String, u64>,
     hot_keys: HotKeys,
     recent: Recent,
@@ -67,9 +69,14 @@ fn sizes() -> Histogram {
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Metrics {
+    pub(crate) fn new(application: &Application) -> Metrics {
+        let none_yet = Family::<_, Counter>::default();
+        for stream in application.streams() {
+            none_yet.get_or_create(&[("stream", stream.name.clone())]).inc_by(0);
+        }
         let mut registry = Registry::with_prefix(PREFIX);
         let tallies = Mutex::new(Tallies {
+            events: 0,
             rejections: BTreeMap::new(),
             hot_keys: HotKeys::new(),
             recent: Recent::default(),
@@ -83,7 +90,8 @@ impl Metrics {
             }};
         }
         register! {
-            events: Counter::<u64>::default(), "Events of this shard's lanes that got a result";
+            rejections: Family::default(), "Rejected events of this shard's lanes";
+            events: none_yet, "Events of this shard's lanes that got a result";
             rejected_events: Counter::<u64>::default(), "Those of them that were rejected";
             state_syncs: Counter::<u64>::default(), "Restarts from a checkpoint, for being too far behind";
             later_slices: Counter::<u64>::default(),
@@ -103,7 +111,6 @@ impl Metrics {
     }
 
     pub(crate) fn record_epoch(&self, trace: &Trace) {
-        self.events.inc_by(trace.events.into());
         self.later_slices.inc_by(trace.later_slices.into());
         self.unplanned_epochs.inc_by(trace.unplanned.into());
         self.epochs_on_tracks.inc_by(trace.used_tracks.into());
@@ -115,15 +122,21 @@ impl Metrics {
         }
         self.epoch_seconds.observe(passage.took().as_secs_f64());
 
-        let Tallies { rejections, recent, .. } = &mut *self.tallies.lock();
+        let Tallies { events, rejections, recent, .. } = &mut *self.tallies.lock();
+        *events += u64::from(trace.events);
         recent.add(passage);
-        for (reason, &count) in &trace.rejections {
-            let mut reason = label(&String::from_utf8_lossy(reason));
-            if rejections.len() >= MAX_REASONS && !rejections.contains_key(&reason) {
-                reason = OTHER_REASONS.into();
+        for (stream, counts) in &trace.streams {
+            let stream = || ("stream", stream.clone());
+            self.events.get_or_create(&[stream()]).inc_by(counts.events.into());
+            for (reason, &count) in &counts.rejections {
+                let mut reason = label(reason);
+                if rejections.len() >= MAX_REASONS && !rejections.contains_key(&reason) {
+                    reason = OTHER_REASONS.into();
+                }
+                *rejections.entry(reason.clone()).or_default() += u64::from(count);
+                self.rejections.get_or_create(&[stream(), ("reason", reason)]).inc_by(count.into());
+                self.rejected_events.inc_by(count.into());
             }
-            *rejections.entry(reason).or_default() += u64::from(count);
-            self.rejected_events.inc_by(count.into());
         }
     }
 
@@ -159,7 +172,7 @@ impl Metrics {
 
     /// All events, and the rejected ones.
     pub(crate) fn events(&self) -> (u64, u64) {
-        (self.events.get(), self.rejected_events.get())
+        (self.tallies.lock().events, self.rejected_events.get())
     }
 
     /// Everything in the OpenMetrics text format, with gauges taken from `status`.

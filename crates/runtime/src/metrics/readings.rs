@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 
 use ledgerline_security::renewal;
 use ledgerline_support::{Alert, KafkaTimes, SourceLag, TimeSplit};
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -89,12 +89,6 @@ fn add_admission(window: &WindowReport, registry: &mut Registry) {
 }
 
 fn add_activity(activity: &Activity, registry: &mut Registry) {
-    let rejections = Family::<Labels, Counter>::default();
-    for (reason, count) in &activity.rejections {
-        rejections.get_or_create(&vec![("reason", reason.clone())]).inc_by(*count);
-    }
-    registry.register("rejections", "Rejected events of this shard's lanes", rejections);
-
     let shares = Gauges::default();
     // A key is its user's data, so only `status` shows it.
     for (hot, rank) in activity.hot_keys.iter().zip(1..) {

@@ -167,6 +167,7 @@ fn first_config() -> Config {
             ..CheckpointsConfig::default()
         },
         kafka: None,
+        streams: Default::default(),
         order_log: Default::default(),
         log_servers: Vec::new(),
         change_feed: Default::default(),

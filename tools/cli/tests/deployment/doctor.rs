@@ -346,3 +346,18 @@ fn it_names_each_missing_right_and_makes_no_topic_that_it_could_not_delete() {
     fs::write(site.path("secrets/kafka.password"), "wrong").unwrap();
     site.doctor().assert_finds("problem", "Authentication failed");
 }
+
+#[test]
+fn brokers_that_are_not_mended_are_a_problem_until_that_is_accepted() {
+    let kafka = TestCluster::builder().steady_broker().brokers(2).version("4.2-unmended").start();
+    let site = Site::new();
+    let sections = format!(
+        "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 256\nallow_exceeding_memory = true\n\
+         [kafka]\nbrokers = ['{}']\nreplication = 2\n",
+        kafka.bootstrap()
+    );
+    site.configure(&sections);
+    site.doctor().assert_finds("problem", "the brokers [0, 1] are not mended");
+    site.configure(&(sections + "allow_event_loss_by_unmended_brokers = true"));
+    assert!(site.doctor().findings("problem").iter().all(|it| !it.contains("mended")));
+}

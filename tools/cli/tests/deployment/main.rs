@@ -2,6 +2,7 @@
 
 mod doctor;
 mod guard;
+mod own_topics;
 mod rights;
 
 use std::fs;

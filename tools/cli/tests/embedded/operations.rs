@@ -18,13 +18,18 @@ fn metrics_count_rejections_by_reason_and_leave_naming_the_hot_key_to_the_status
     let reason = &json(results.lines().next().unwrap())["reason"];
 
     let metrics = eventually("the events are counted", || {
-        Some(server.client.get("/metrics")).filter(|it| it.contains("events_total 2002\n"))
+        Some(server.client.get("/metrics"))
+            .filter(|it| it.contains("events_total{stream=\"transfers\"} 2002\n"))
     });
     let lines = |name: &str| metrics.lines().filter(|it| it.starts_with(name)).collect::<Vec<_>>();
     let mut rejections = lines("ledgerline_rejections_total");
     rejections.sort();
-    let expected = format!("ledgerline_rejections_total{{reason={reason}}} 2000");
-    assert_eq!(rejections, [r#"ledgerline_rejections_total{reason="malformed"} 2"#, &expected]);
+    let expected =
+        format!("ledgerline_rejections_total{{stream=\"transfers\",reason={reason}}} 2000");
+    assert_eq!(
+        rejections,
+        [r#"ledgerline_rejections_total{stream="transfers",reason="malformed"} 2"#, &expected]
+    );
     let hot = lines(r#"ledgerline_hot_key_share{table="wallets""#);
     assert!(matches!(hot[..], [only] if only.contains(r#""wallets",rank="1"} "#)), "{hot:?}");
     assert_eq!(json(&server.client.get("/v1/status"))["activity"]["hot_keys"][0]["key"], "4");

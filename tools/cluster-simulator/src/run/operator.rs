@@ -38,7 +38,9 @@ pub async fn create_ledger(scenario: &'static Scenario) -> Result<()> {
     let store = CheckpointStore::open(&config.checkpoints)?;
     let (kafka, starts) = match &config.kafka {
         Some(brokers) => {
-            let prepared = connector::prepare(brokers, &application, &store).await?;
+            let prepared =
+                connector::prepare(brokers, (&application, &config.layout(&application)), &store)
+                    .await?;
             (Some(prepared.identity), prepared.starts)
         }
         None => (None, Vec::new()),
@@ -112,8 +114,13 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
             Proposal { identity, tables, expiring, starts: Vec::new(), replacements: Vec::new() };
         let upgrades = shape.version > running.configuration.version;
         while let Some(brokers) = config.kafka.as_ref().filter(|_| upgrades) {
-            if let Ok(prepared) =
-                connector::prepare_version(brokers, &version, &running, &store).await
+            if let Ok(prepared) = connector::prepare_next(
+                brokers,
+                (&version, &proposal.identity.layout),
+                &running,
+                &store,
+            )
+            .await
             {
                 (proposal.identity.kafka, proposal.starts) =
                     (Some(prepared.identity), prepared.starts);

@@ -35,6 +35,7 @@ public class Mend {
         Path broker = knownJar(libs, "kafka_2\\.\\d+-[\\d.]+\\.jar");
         boolean isKafka3 = broker.getFileName().toString().contains("-3.");
         mendLeaders(isKafka3);
+        announce();
         // Kafka 3 does not record which replicas had every acknowledged record.
         if (!isKafka3) {
             Path raft = knownJar(libs, "kafka-raft-[\\d.]+\\.jar");
@@ -64,6 +65,16 @@ public class Mend {
         // Another broker may have led between two of this one's terms, and its followers may have cut their logs.
         partition.instrument(replacing("resetReplicaState", "{ $proceed($1, $2, true, $4); }"));
         partition.writeFile(CLASSES.toString());
+    }
+
+    /** Clients ignore a feature that they do not know, and the controllers never hear of it. `doctor` looks for it. */
+    static void announce() throws Exception {
+        CtClass apis = POOL.get("kafka.server.KafkaApis");
+        String feature = "org.apache.kafka.common.message.ApiVersionsResponseData$SupportedFeatureKey";
+        apis.instrument(replacing("apiVersionResponse",
+            "{ $_ = $proceed($$); java.util.Collection features = $_.data().supportedFeatures();"
+                + " features.add(new " + feature + "().setName(\"ledgerline.mend\").setMinVersion((short) 1).setMaxVersion((short) 1)); }"));
+        apis.writeFile(CLASSES.toString());
     }
 
     static void compileAdditions() throws Exception {

@@ -232,7 +232,7 @@ impl Topics {
 }
 
 /// The same security, in librdkafka's words.
-pub(crate) fn stock_config(Security { tls, login }: &Security) -> ClientConfig {
+pub(crate) fn stock_config(Security { tls, login, .. }: &Security) -> ClientConfig {
     let mut config = ClientConfig::new();
     let protocol = match (tls, login) {
         (None, None) => "plaintext",

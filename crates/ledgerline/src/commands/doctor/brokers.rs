@@ -28,6 +28,11 @@ const LEAST_TIMEOUTS_MS: [(&str, u64); 2] =
 const NO_ELIGIBLE_LEADERS: &str = "\
     Kafka's eligible leader replicas are off, so one empty or damaged disk can erase a partition, even on \
     mended brokers. Fix: on Kafka 4, run `kafka-features.sh upgrade --feature eligible.leader.replicas.version=1`";
+const NOT_MENDED: &str = "\
+    are not mended, and Apache Kafka as published can lose events that it has acknowledged. Fix: run \
+    `kafka mend` on their jars (docs/mending-kafka.md), or use native topics in place of Kafka. Or have \
+    senders take only an event's result as its acknowledgement, and set \
+    `allow_event_loss_by_unmended_brokers = true` under [kafka]";
 
 /// `identity` is `None` if the checkpoint store did not say whether there is a ledger.
 pub(super) async fn check(
@@ -38,7 +43,8 @@ pub(super) async fn check(
 ) -> Result<()> {
     let ledger = identity.and_then(Option::as_ref);
     let application = ledger.and_then(|it| it.version_in(application).ok()).unwrap_or(application);
-    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    let layout = ledger.map_or_else(|| exam.config.layout(application), |it| it.layout.clone());
+    let (client, names) = (config.client()?, TopicNames::new(config, application, &layout));
     let metadata = client.describe(&[""; 0]).await;
     let metadata =
         metadata.context("start the brokers, or correct [kafka] in the configuration")?;
@@ -50,7 +56,7 @@ pub(super) async fn check(
         let outcome = async {
             // Without knowing of the ledger, its own topics would pass for another ledger's.
             if identity.is_some() {
-                checkup.rights(&client, &names, ids).await?;
+                checkup.rights(&client, config, &names, ids).await?;
                 checkup.topics(&client, config, &names, ids).await?;
             }
             anyhow::Ok(())
@@ -62,6 +68,11 @@ pub(super) async fn check(
     let times = async {
         let pings = join_all(brokers.iter().map(|&id| check_broker(exam, config, &client, id)));
         let live: Vec<_> = pings.await.into_iter().flatten().collect();
+        let mut unmended = exam.report().unmended_brokers.clone();
+        if !unmended.is_empty() {
+            unmended.sort_unstable();
+            exam.find(Severity::Problem, format!("the brokers {unmended:?} {NOT_MENDED}"));
+        }
         let sources: u32 = application.streams().iter().map(|it| it.partitions).sum();
         let partitions = sources.min(MOST_PARTITIONS).max(2 * live.len() as u32);
         let prefix = format!("{}.doctor-", names.group());
@@ -124,6 +135,11 @@ async fn check_broker(
         settings.iter().for_each(|it| check_speed_settings(exam, config, it));
         if config.replication > 1 {
             settings.iter().for_each(|it| check_timeouts(exam, it));
+            if !config.allow_event_loss_by_unmended_brokers
+                && !patiently(async { Ok(connection.is_mended().await?) }).await?
+            {
+                exam.report().unmended_brokers.push(id);
+            }
             if !patiently(async { Ok(connection.has_eligible_leaders().await?) }).await? {
                 exam.find(Severity::Warning, NO_ELIGIBLE_LEADERS);
             }

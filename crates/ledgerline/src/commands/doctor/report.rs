@@ -25,6 +25,8 @@ pub(super) struct Report {
     /// What the ledger relies on, and no client can see.
     pub unchecked: Vec<String>,
     pub servers: Vec<Server>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unmended_brokers: Vec<BrokerId>,
     /// The zones of a ledger that runs, and whether it would bear the loss of each.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub zones: Vec<ZoneOverview>,

@@ -88,6 +88,13 @@ async fn answer(broker: usize, call: Call, throttle_ms: i32) -> Result<Vec<u8>> 
             let as_in_4_2 = ApiVersionsResponse::default().with_api_keys(served.collect());
             call.answer(|_: ApiVersionsRequest| ready(as_in_4_2)).await
         }
+        Ok(ApiKey::OffsetFetch) => {
+            let denied = ErrorCode::GroupAuthorizationFailed.code();
+            call.answer(|_: OffsetFetchRequest| {
+                ready(OffsetFetchResponse::default().with_error_code(denied))
+            })
+            .await
+        }
         Ok(ApiKey::OffsetCommit) => {
             call.answer(|_: OffsetCommitRequest| ready(Default::default())).await
         }

@@ -9,6 +9,7 @@ mod kafka;
 mod order_log;
 pub mod security;
 mod streams;
+mod topics;
 mod tuning;
 mod zones;
 
@@ -26,6 +27,7 @@ use ledgerline_security::SecretSource;
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
 use serde::{Deserialize, Serialize};
 pub use streams::{StreamConfig, TopicChoice, check_topics};
+pub use topics::{TopicsAccess, TopicsConfig};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
 pub use zones::zones_of;
 
@@ -37,7 +39,7 @@ use crate::security::SecurityConfig;
 pub struct Config {
     /// Where checkpoints go.
     pub checkpoints: CheckpointsConfig,
-    /// Left out for an embedded ledger, and for a cluster that only takes posted events.
+    /// An outside Kafka. Left out for a ledger that serves its own topics, or only takes posted events.
     pub kafka: Option<KafkaConfig>,
     /// The tables whose changes are published.
     #[serde(default, skip_serializing_if = "ChangeFeedConfig::is_default")]
@@ -48,6 +50,9 @@ pub struct Config {
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
     pub order_log: OrderLogConfig,
+    /// The topics that the nodes serve themselves, if they have `kafka` addresses.
+    #[serde(default, skip_serializing_if = "TopicsConfig::is_default")]
+    pub topics: TopicsConfig,
     /// TLS and tokens for the nodes' ports.
     #[serde(default, skip_serializing_if = "SecurityConfig::is_default")]
     pub security: SecurityConfig,
@@ -119,6 +124,10 @@ pub struct NodeConfig {
     pub mesh: Option<String>,
     /// The `host:port` of its HTTP API.
     pub http: String,
+    /// The `host:port` at which Kafka clients reach it, if the ledger serves its own topics. Give it
+    /// to every node or to none, and leave out `[kafka]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kafka: Option<String>,
 }
 
 impl Config {

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{Epoch, LaneId, Name, Spillable, Step};
 
-use crate::context::Urgency;
+use crate::context::{Context, Urgency};
 use crate::exchange::Gather;
 use crate::executor::borrower::Borrower;
 use crate::executor::holder::Holder;
@@ -26,7 +26,7 @@ use crate::owner::Owner;
 use crate::planner::plan::Plan;
 use crate::sequencer::declare::{Declared, Split};
 use crate::shard::Shard;
-use crate::{Stop, planner};
+use crate::{Fetched, Stop, planner};
 
 pub(crate) struct Groups {
     epochs: BTreeMap<Epoch, Duties>,
@@ -64,6 +64,14 @@ impl Groups {
         };
         self.epochs.insert(epoch, duties);
         self.holders_for(epoch).for_each(|holder| holder.await_requests(epoch, shard));
+    }
+
+    /// The newest open or done epoch that is sure to run in this configuration. The plans of all
+    /// before it are here, and none of those ends the configuration.
+    pub fn last_final(&self, context: &Context) -> Epoch {
+        let unplanned = self.epochs.iter().find(|(_, duties)| duties.plan.is_some());
+        let newest = unplanned.or(self.epochs.last_key_value()).map_or(context.done, |it| *it.0);
+        context.last.map_or(newest, |last| last.min(newest))
     }
 
     /// One of this sequencer's batches is declared.
@@ -186,6 +194,15 @@ impl Groups {
         Ok(())
     }
 
+    /// The state store has read rows, or a page.
+    pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
+        let Some(index) = fetched.scan else {
+            shard.rows.fill(fetched);
+            return Ok(());
+        };
+        self.owner.scans.handle_page((fetched.epoch, index), fetched.rows, shard)
+    }
+
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         self.owner.step(shard)
@@ -194,6 +211,7 @@ impl Groups {
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.
     pub fn close(&mut self, epoch: Epoch) -> bool {
         let done = self.owner.returned >= epoch
+            && self.owner.scans.are_answered(epoch)
             && self.epochs[&epoch].borrowers.is_empty()
             && !self.holders.contains_key(&epoch);
         done && self.epochs.remove(&epoch).is_some()

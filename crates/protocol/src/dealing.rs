@@ -48,6 +48,7 @@ impl Checkpoint {
             let mut emitted: Vec<_> = emitted.copied().collect();
             emitted.sort();
             emitted.retain(|_| !planted!("a-deal-forgets-the-outputs-counts"));
+            let same = old.get(usize::from(lane.0));
             let decisions = old.iter().flat_map(|it| &it.decisions);
             let windows = old.iter().map(|it| (it, before.key_slots_of(it.lane)));
             self.lanes.push(LaneState {
@@ -59,10 +60,12 @@ impl Checkpoint {
                 time,
                 sources,
                 decisions: decisions.filter(|it| is_its(it.partition())).cloned().collect(),
+                consumer_groups: same.map(|it| it.consumer_groups.clone()).unwrap_or_default(),
                 replacements: replacements_among(&old, is_its),
                 posted,
                 emitted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),
+                topics_history: old.iter().filter_map(|it| it.topics_history).max(),
                 retired: Vec::new(),
             });
         }

@@ -100,6 +100,41 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn native_topics_keep_every_promise_through_faults_new_lanes_deploys_and_lone_survivors() {
+    let coverage = run_all((0..1200).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_native_topics();
+        match seed % 4 {
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_builds(),
+            _ => scenario.with_lane_changes().with_expiry().with_lone_survivors(),
+        }
+    }));
+    for what in ["produced batches repeated", "lanes retired", "partitions moved", "state syncs"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 100, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn pages_equal_the_serial_run_under_faults_expiry_reconfigurations_and_deploys() {
+    let coverage = run_all((0..800).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_pages();
+        match seed % 5 {
+            0 => scenario,
+            1 => scenario.with_expiry(),
+            2 => scenario.with_reconfigurations().with_expiry(),
+            3 => scenario.with_lane_changes(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    for what in ["empty pages", "full pages", "last pages", "rows flushed", "rows forwarded"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 100, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn an_id_keeps_its_outcome_though_the_engine_rejects_it_as_poison_or_too_large() {
     let coverage = run_all((0..200).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_reconfigurations().with_resends();
@@ -165,6 +200,39 @@ fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
         if seed % 3 == 0 { scenario.with_reconfigurations() } else { scenario }
     }));
     for what in ["clock leaps", "expired rows dropped", "expired rows fetched", "rows expired"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn emits_and_changes_are_those_of_the_serial_run_under_all_faults() {
+    let coverage = run_all((0..900).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_outputs();
+        scenario.has_verdicts = seed % 5 == 0;
+        if seed % 7 < 3 {
+            scenario = scenario.with_native_topics();
+        }
+        match seed % 6 {
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_reconfigurations().with_expiry(),
+            3 => scenario.with_resends(),
+            4 => scenario.with_lone_survivors(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    let rare_paths = [
+        "records emitted",
+        "inserts in the feed",
+        "updates in the feed",
+        "deletes in the feed",
+        "expiries in the feed",
+        "feeds changed",
+        "result backlogs",
+        "results recalled",
+    ];
+    for what in rare_paths {
         let count = coverage.0.get(what).copied().unwrap_or(0);
         assert!(count >= 200, "the seeds show `{what}` only {count} times");
     }

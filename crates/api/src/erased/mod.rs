@@ -21,7 +21,7 @@ pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_heade
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
-pub use crate::columns::{Cell, Column, ColumnKind, RowError};
+pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 

@@ -74,7 +74,7 @@ pub(crate) fn answer(
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
     let (mut kept_runs, mut json, mut headers) = (declared.records.iter(), Vec::new(), Vec::new());
-    let (mut lines, publishes) = (Lines::new(&declared.pieces), setup.settings.publishes);
+    let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
     let mut parcels = Parcels::new(setup, (epoch, lane));
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {

@@ -18,6 +18,7 @@ use crate::posted::lines::Passage;
 use crate::sequencer::answer::Answers;
 use crate::sequencer::declare::{Declared, Split};
 use crate::sequencer::dispatch::Dispatch;
+use crate::sequencer::pages::Pages;
 use crate::sequencer::receipts::ReceiptBook;
 use crate::sequencer::{answer, declare};
 use crate::{Awaited, LogCommand, Stop};
@@ -49,6 +50,7 @@ struct Stay {
     state_after: LaneState,
     /// Where its transactions go, from the plan's arrival until they are sent.
     route: Option<Route>,
+    pages: Pages,
     stage: Stage,
 }
 
@@ -129,6 +131,7 @@ impl Batches {
             };
             let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
             stay.ours = author == context.setup.node;
+            stay.pages = Pages::of(&batch, context.layout());
             let cursors = self.cursors(lane);
             (cursors.begun, cursors.waiting_bytes) = (epoch, cursors.waiting_bytes - batch.bytes);
             context.note_arrival(epoch, Awaited::Batch(lane, author));
@@ -179,12 +182,18 @@ impl Batches {
             if let Some(route) = stay.route.take() {
                 dispatch.split(at, (declared, route), exchange, context)?;
             }
-            let Some(outcomes) = dispatch.collect(at, exchange, context)? else { continue };
+            // An owner has no page before the plan exists, so none is asked for sooner.
+            let has_pages = dispatch.is_sent() && stay.pages.collect(at, exchange, context);
+            let Some(outcomes) = dispatch.collect(at, has_pages, exchange, context)? else {
+                continue;
+            };
             let (declared, first_results) =
                 (declared.clone(), std::mem::take(&mut stay.first_results));
             stay.stage = Stage::Answering;
+            let pages = std::mem::take(&mut stay.pages);
             context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                let answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
+                let mut answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
+                pages.answer(setup, epoch, &mut answers)?;
                 Ok(Product::Answers(at.1, answers))
             });
         }
@@ -232,7 +241,10 @@ impl Batches {
                 exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
-                stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
+                let Answers { replies, results, .. } = std::mem::take(answers);
+                replies.into_iter().for_each(|(node, replies)| context.reply(node, replies));
+                stay.publish(&results, context);
+                stay.stage = Stage::Released(results);
             }
             epoch = epoch.next();
         }
@@ -243,9 +255,9 @@ impl Batches {
         self.lanes.iter().map(|(&lane, cursors)| (lane, cursors.released))
     }
 
-    /// Whether this replica appended a batch of an open epoch.
-    pub fn is_ours(&self, batch: (Epoch, LaneId)) -> bool {
-        self.batches[&batch].ours
+    /// Hands the records of a lane's outputs to their topics, along with its batch of an open epoch.
+    pub fn publish(&self, batch: (Epoch, LaneId), records: &[Results], context: &mut Context) {
+        self.batches[&batch].publish(records, context);
     }
 
     /// Whether an open epoch ends in a checkpoint. Only lane 0's sequencer may ask.
@@ -279,18 +291,12 @@ impl Batches {
     }
 }
 
-/// Sends answers on their way, and returns the results for the next checkpoint.
-fn send(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
-    for (node, replies) in answers.replies {
-        context.reply(node, replies);
-    }
-    publish(&answers.results, leading, context);
-    answers.results
-}
-
-/// Hands one lane's records of one epoch to their topics.
-pub(crate) fn publish(results: &[Results], leading: bool, context: &mut Context) {
-    if context.settings().publishes && !results.is_empty() {
-        context.log(LogCommand::Publish { results: results.to_vec(), leading });
+impl Stay {
+    /// Hands records of its lane and epoch to their topics, on the nodes or in Kafka.
+    fn publish(&self, results: &[Results], context: &mut Context) {
+        context.show_results(results, self.state_after.topics_history);
+        if context.settings().publishes && !results.is_empty() {
+            context.log(LogCommand::Publish { results: results.to_vec(), leading: self.ours });
+        }
     }
 }

@@ -17,4 +17,5 @@ pub(crate) mod intake;
 pub(crate) mod lane;
 pub(crate) mod leadership;
 mod pass_on;
+pub(crate) mod pages;
 pub(crate) mod receipts;

@@ -318,9 +318,10 @@ fn it_names_each_missing_right_and_makes_no_topic_that_it_could_not_delete() {
     let site = Site::new();
     let kafka = site.start_secured(1, "replication = 1");
     let powerless = site.doctor();
-    for operation in ["Read", "Write", "Create", "DescribeConfigs"] {
+    for operation in ["Read", "Create", "DescribeConfigs"] {
         powerless.assert_finds("problem", &format!("`{operation}` on all of the ledger's topics"));
     }
+    powerless.assert_finds("problem", "`Write` on the topics `ours.transfers.results`, ");
     powerless.assert_finds("warning", "`DescribeConfigs` on the cluster");
     powerless.assert_finds("warning", "`Read` on group `ours.tallyway.ledgerline`");
 

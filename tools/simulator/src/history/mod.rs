@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::{Digest, Epoch, LaneId, Partition, ReadAnswer, Results};
+use ledgerline_protocol::{Digest, Epoch, LaneId, Page, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::outputs::Emitted;
+use crate::pages::NoteScan;
 use crate::script::Content;
 use crate::times::Times;
 use crate::verdict::{Verdict, broken, check};
@@ -23,7 +25,7 @@ type Point = (Epoch, u64);
 /// One source record or posted event. Its index is its script's id, unless it is a resend.
 pub struct Event {
     pub partition: Partition,
-    /// `None` if it was posted.
+    /// `None` if it was posted, or was produced to the ledger and has no number yet.
     pub offset: Option<i64>,
     /// Whether it is a later line of a request, and so must run after the event before it.
     follows: bool,
@@ -68,14 +70,21 @@ pub struct Question {
     asked_at: Point,
 }
 
+/// A scan, and how far answers had come when it was asked for.
+pub type PageQuestion = (NoteScan, Point);
+
 #[derive(Default)]
 pub struct History {
     events: Vec<Event>,
     /// The events whose results have no id, or that of an earlier event. Of those at one offset, only the first may be such.
     nameless: BTreeMap<(Partition, i64), usize>,
+    /// The events that were produced to the ledger, by the offsets that it gave them.
+    numbered: BTreeMap<(Partition, i64), usize>,
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
+    emitted: Emitted,
     answers: Vec<(Question, ReadAnswer)>,
+    pages: Vec<(NoteScan, Page)>,
     /// How far answers have come.
     newest: Point,
     /// Events that are not lost and have no result yet.
@@ -114,6 +123,29 @@ impl History {
         }
         self.unanswered += 1;
         self.add(partition, Some(offset), content, now);
+    }
+
+    pub fn produced(&mut self, partition: Partition, content: Content, now: Duration) {
+        self.unanswered += 1;
+        self.add(partition, None, content, now);
+    }
+
+    /// A replica said that these produced events have the offsets from `first` on.
+    pub fn numbered(&mut self, events: &[usize], first: u64) -> Verdict {
+        for (offset, &id) in (first.cast_signed()..).zip(events) {
+            let event = &mut self.events[id];
+            let (own, place) = (*event.offset.get_or_insert(offset), (event.partition, offset));
+            check!(own == offset, ExactlyOnce, "event {id} has the offsets {own} and {offset}");
+            let holder = *self.numbered.entry(place).or_insert(id);
+            check!(holder == id, Durable, "{place:?} was event {holder}, and is now event {id}");
+            self.nameless.insert(place, id);
+        }
+        Ok(())
+    }
+
+    /// Rises with the events of a source partition.
+    fn turn_of(&self, id: usize) -> Option<i64> {
+        if self.numbered.is_empty() { Some(id as i64) } else { self.events[id].offset }
     }
 
     pub fn posted(&mut self, partition: Partition, follows: bool, content: Content, now: Duration) {
@@ -163,6 +195,18 @@ impl History {
         Ok(())
     }
 
+    pub fn ask_page(&self, scan: NoteScan) -> PageQuestion {
+        (scan, self.newest)
+    }
+
+    pub fn paged(&mut self, (scan, asked_at): PageQuestion, page: Page) -> Verdict {
+        let point = (page.epoch, 0);
+        check!(point >= asked_at, RealTime, "a scan asked at {asked_at:?} ran at {point:?}");
+        self.newest = self.newest.max(point);
+        self.pages.push((scan, page));
+        Ok(())
+    }
+
     /// A replica gave this as the result of an event.
     pub fn resulted(&mut self, id: usize, json: &[u8]) -> Verdict {
         let event = &mut self.events[id];
@@ -198,6 +242,9 @@ impl History {
 
     fn take_results(&mut self, results: &Results, publishes: bool) -> Verdict {
         let partition = results.partition;
+        if partition.output_id().is_some() {
+            return self.emitted.note(results);
+        }
         for (count, (key, record)) in (results.first as usize..).zip(results.iter()) {
             let (event, json) = match partition.is_posted() && publishes {
                 true => unwrap_posted(record).map(|(event, json)| (Some(event), json))?,
@@ -243,19 +290,25 @@ impl History {
         };
         let known = self.published.entry(partition).or_default();
         check!(!known.contains(&id), ExactlyOnce, "event {id} has a second result {}", text(json));
-        let is_in_turn = partition.is_posted() || known.last() < Some(&id);
-        check!(is_in_turn, InputOrder, "event {id} is published after a later one");
+        let last = known.last().copied();
         known.push(id);
+        let is_in_turn =
+            partition.is_posted() || last.and_then(|it| self.turn_of(it)) < self.turn_of(id);
+        check!(is_in_turn, InputOrder, "event {id} is published after a later one");
         Ok(id)
     }
 
     /// How many results of a partition have been given for publishing.
     pub fn result_count(&self, partition: Partition) -> u64 {
         self.published.get(&partition).map_or(0, |known| known.len() as u64)
+            + self.emitted.count(partition)
     }
 
     /// Whether a record belongs at an offset of a results partition.
     pub fn belongs_at(&self, partition: Partition, offset: u64, record: &[u8]) -> bool {
+        if partition.output_id().is_some() {
+            return self.emitted.has_at(partition, offset, record);
+        }
         let id = self.published.get(&partition).and_then(|ids| ids.get(offset as usize));
         let result = id.and_then(|&id| self.events[id].result.as_ref());
         result.is_some_and(|(json, _)| match partition.is_posted() {

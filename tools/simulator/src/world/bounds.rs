@@ -25,6 +25,8 @@ pub struct Sizes {
     /// The keys of all tries of reads, and of all events, each with one more for itself.
     read_keys: usize,
     event_keys: usize,
+    /// The most that all pages which were asked for can take.
+    pub page_bytes: usize,
     /// No more than [`Sizes::transaction_bytes`], and much quicker.
     known_bytes: usize,
 }
@@ -98,7 +100,12 @@ impl World<'_> {
                 let lent_bytes = slice_bytes * (5 + shards) / 4 + keys * (small_row_bytes + 3);
                 (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
             }
+            // A change has its key, and its row before and after.
+            Step::Outcomes | Step::Emit if self.scenario.has_outputs => {
+                (body.len(), slice_bytes + RESULT_BYTES, 3)
+            }
             Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
+            Step::Pages => (body.len(), self.sizes.page_bytes, 0),
             Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };
         let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);

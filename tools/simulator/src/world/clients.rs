@@ -7,13 +7,14 @@ use ledgerline_engine::Input;
 use ledgerline_protocol::{Epoch, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket};
 
 use super::World;
+use super::consumer_groups::{Coordinators, GroupQuestion};
 use crate::dice::millis;
-use crate::history::Question;
+use crate::history::{PageQuestion, Question};
 use crate::model::stored_key;
 use crate::script::{Access, Content, Key, Script, Step};
 use crate::verdict::{Verdict, broken, check};
 
-const ASK_AGAIN_AFTER: Duration = millis(700);
+pub(super) const ASK_AGAIN_AFTER: Duration = millis(700);
 
 #[derive(Default)]
 pub struct Clients {
@@ -28,13 +29,24 @@ pub struct Clients {
     pub planned: u64,
     /// The newest epoch that somebody wants a snapshot of.
     pub wanted_checkpoint: Epoch,
+    pub coordinators: Coordinators,
 }
 
 pub(super) enum Purpose {
     Decision,
+    Group(GroupQuestion),
     /// The seal of the posted request with this index.
     Seal(usize),
     Read(u64, Question),
+    Page(u64, PageQuestion),
+}
+
+impl Clients {
+    pub(super) fn add_reader(&mut self, keys: Vec<Vec<u8>>) -> u64 {
+        self.readers_made += 1;
+        self.readers.insert(self.readers_made, keys);
+        self.readers_made
+    }
 }
 
 impl World<'_> {
@@ -49,6 +61,12 @@ impl World<'_> {
         }
         for _ in 0..self.dice.within(1..=events / 12 + 1) {
             self.plan(span, |world| world.start_reader());
+        }
+        if self.scenario.has_native_topics {
+            self.plan_commits((events / 8).clamp(1, 40), span);
+        }
+        for _ in 0..if self.scenario.workload.has_pages { events / 8 + 1 } else { 0 } {
+            self.plan(span, |world| world.start_scanners());
         }
         if self.dice.one_in(3) {
             self.plan(span, |world| world.want_snapshot());
@@ -68,6 +86,10 @@ impl World<'_> {
         });
     }
 
+    fn has_sources(&self) -> bool {
+        self.publishes() || self.scenario.has_native_topics
+    }
+
     fn add_partition(&mut self) {
         self.coverage.note("late partitions");
         let stream = self.any_partition().stream;
@@ -78,10 +100,10 @@ impl World<'_> {
 
     /// Some bursts come with a posted batch. An embedded ledger has no sources, and only those.
     pub(super) fn send_burst(&mut self, count: u64) {
-        if count > 0 && (!self.publishes() || self.dice.one_in(4)) {
-            self.post_request(count.min(if self.publishes() { 30 } else { 1_000 }));
+        if count > 0 && (!self.has_sources() || self.dice.one_in(4)) {
+            self.post_request(count.min(if self.has_sources() { 30 } else { 1_000 }));
         }
-        if !self.publishes() {
+        if !self.has_sources() {
             return;
         }
         let only = self.dice.one_in(3).then(|| self.any_partition());
@@ -92,7 +114,7 @@ impl World<'_> {
     }
 
     fn send_event(&mut self, partition: Partition) {
-        if !self.publishes() {
+        if !self.has_sources() {
             return self.post_request(1);
         }
         let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));
@@ -128,9 +150,8 @@ impl World<'_> {
         let keys = self.scenario.workload.read(&mut self.dice);
         self.sizes.note_reader(&keys);
         let keys = keys.into_iter().map(|key| stored_key(&self.application, key)).collect();
-        self.clients.readers_made += 1;
-        self.clients.readers.insert(self.clients.readers_made, keys);
-        self.read(self.clients.readers_made);
+        let reader = self.clients.add_reader(keys);
+        self.read(reader);
     }
 
     /// Asks any node, and then another with a new ticket, until one answers.
@@ -140,7 +161,7 @@ impl World<'_> {
             self.sizes.note_read(keys.len());
             let node = self.process(id).node;
             let ticket = self.ticket(node, Purpose::Read(reader, self.history.ask(keys.clone())));
-            self.give_later(id, Duration::ZERO, Input::Read(Read { ticket, keys }));
+            self.give_later(id, Duration::ZERO, Input::Read(Read::of_keys(ticket, keys)));
         }
         self.after(ASK_AGAIN_AFTER, move |world| {
             world.read(reader);
@@ -175,7 +196,15 @@ impl World<'_> {
             check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
             match purpose {
                 Purpose::Decision => {}
+                &Purpose::Group(question) => {
+                    self.clients.answered_reads.insert(number);
+                    self.take_group_answer(question, &body.open())?;
+                }
                 &Purpose::Seal(request) => self.take_seal(request),
+                Purpose::Page(reader, question) => {
+                    self.clients.answered_reads.insert(number);
+                    self.take_page(*reader, question.clone(), &body.open())?;
+                }
                 Purpose::Read(..) if ReadAnswer::is_deferred(&body.open()) => {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);

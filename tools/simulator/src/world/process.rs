@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{Fetch, Input, LogCommand, Output};
+use ledgerline_api::erased::table_of;
+use ledgerline_engine::{ExpiringRows, Fetch, Input, LogCommand, Output};
 use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
@@ -127,6 +128,7 @@ impl World<'_> {
         let (mut settings, publishing) =
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();
+        settings.serves_topics = scenario.has_native_topics;
         if scenario.flaw.is_some() {
             // A replica whose state sync skipped the flawed event would have nothing to disagree
             // about.
@@ -142,6 +144,12 @@ impl World<'_> {
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
+        let (mut expiring, of) = (ExpiringRows::default(), (&*application, &layout));
+        let tables = ExpiringRows::tables(of, node.shard);
+        let rows = self.checkpoint_store.tables(checkpoint.epoch).iter();
+        for (key, row) in rows.filter(|(key, _)| tables.contains(&table_of(key))) {
+            expiring.restore(of, (node.shard, checkpoint.time()), key, row);
+        }
         let filter = Filter::new(scenario.seed, id);
         filter.add(self.checkpoint_store.tables(checkpoint.epoch).keys());
         let pedigree =
@@ -160,13 +168,17 @@ impl World<'_> {
             filter: filter.for_replica(),
             issuer: Issuer { build: pedigree.build, has_regrouped, waivers, ..Issuer::default() },
         };
+        self.topics.start(id, &checkpoint.lanes);
+        let sequences = self.topics.sequences_at.entry(checkpoint.epoch).or_default().clone();
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
             machine,
             node,
             configuration,
             pedigree,
-            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead),
+            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead)
+                .with_sequences(sequences)
+                .with_expiring(expiring),
             publisher,
             holds: BTreeMap::new(),
             clock_lead,
@@ -288,6 +300,12 @@ impl World<'_> {
             Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
             Output::Replies(replies) => return self.replied(node, replies),
             Output::Posted(replies) => return self.posts_replied(id, replies),
+            Output::Produced(all) => {
+                return all
+                    .into_iter()
+                    .try_for_each(|(number, it)| self.take_verdict(id, number, it));
+            }
+            Output::Shown(shown) => return self.take_shown(id, &shown),
             Output::Save(part) => {
                 if part.rows.have_spilled() {
                     self.coverage.note("rows spilled");
@@ -392,7 +410,7 @@ impl World<'_> {
     fn fetch(&mut self, id: ProcessId, fetch: &Fetch) -> Verdict {
         let machine = self.machine_of(id).expect("only a live process has tasks");
         let (node, disk) = (machine.node, machine.disk.expect("a process starts on a full disk"));
-        let mut fetched = fetch.answer();
+        let mut fetched = fetch.scan().map_or(fetch.answer(), |it| self.scan_disk(id, disk, it));
         for key in fetch.keys() {
             let owns = self.layout_of(id).owner_of(key) == node.shard;
             check!(owns, Conduct, "{node} fetched another shard's row");

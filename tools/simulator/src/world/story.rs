@@ -74,6 +74,10 @@ impl World<'_> {
                 self.create_partition(Partition::of_source(stream, index), start);
             }
         }
+        let outputs = &self.configurations[self.configurations.len() - 1].layout.outputs;
+        for partition in outputs.iter().flat_map(|output| output.all_partitions()) {
+            self.results.create(partition, &mut self.dice);
+        }
         let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));
         let starts = starts.filter(|(_, start)| *start != Position::START);
         self.checkpoint_store
@@ -143,13 +147,15 @@ impl World<'_> {
         self.expect_rest()?;
         self.expect_time_to_pass()?;
 
-        if self.publishes() {
+        if self.publishes() || self.scenario.has_native_topics {
             self.history.check_all_published()?;
         }
         self.check_refusals()?;
+        self.check_producers_order()?;
         let (model, checkpoints) = (self.starting_model(), self.checkpoint_store.all_tables());
         let version_of = |epoch: Epoch| {
-            self.configurations[self.configuration_after(epoch.minus(1))].application.clone()
+            let it = &self.configurations[self.configuration_after(epoch.minus(1))];
+            (it.application.clone(), &it.layout)
         };
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
@@ -276,6 +282,7 @@ impl World<'_> {
             + self.unpublished()
             + self.clients.readers.len() as u64
             + self.open_requests()
+            + self.commits_left()
             + snapshots
             + self.reconfigurations_left()
     }
@@ -287,7 +294,7 @@ impl World<'_> {
     }
 
     fn replies_left(&self) -> u64 {
-        self.unanswered_lines()
+        self.unanswered_lines() + self.verdicts_left()
     }
 
     pub(super) fn catching_up_left(&self) -> u64 {

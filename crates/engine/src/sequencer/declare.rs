@@ -8,7 +8,7 @@ use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
 use ledgerline_protocol::batch::{Batch, Header, Run, Scratch};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::source::Record;
+use ledgerline_protocol::source::{ChunkBuilder, Record};
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Step, Ticket};
 
 use crate::Setup;
@@ -137,12 +137,25 @@ pub(crate) fn declare(
     out.keys.put_list(&Vec::from_iter(batch.scans()), |out, (_, scan)| scan.write(out));
     out.keys.push(false.into());
     let keys_start = out.keys.len();
-    let mut scratch = Scratch::default();
+    let (mut scratch, mut records) = (Scratch::default(), Vec::new());
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
             return Err(Malformed("a batch holds events of an unknown stream").into());
         }
-        run.read(&mut scratch, |it| out.add_event(application, guard, batch, run.partition, it))?;
+        let (stream, is_posted) = (run.partition.stream, run.partition.is_posted());
+        let passes_on =
+            !layout.copied_headers(stream).is_empty() || layout.dead_letters(stream).is_some();
+        // A producer's batch may be compressed, so its records are copied as they are read.
+        let mut copy = (passes_on && !is_posted).then(ChunkBuilder::default);
+        run.read(&mut scratch, |it| {
+            if let Some(copy) = &mut copy {
+                copy.push_record(it.offset, it.payload, Some(it.metadata));
+            }
+            out.add_event(application, guard, batch, run.partition, it)
+        })?;
+        records.push(
+            copy.map(|it| it.into_records().1).or_else(|| is_posted.then(|| run.records.clone())),
+        );
     }
     let reads = batch.reads.iter().filter(|read| read.scan.is_none());
     for read in reads.clone() {
@@ -156,11 +169,6 @@ pub(crate) fn declare(
         }
         Transaction::Read(&out.keys[start..]).write(&mut out.transactions);
     }
-    let passes_on = |partition @ Partition { stream, .. }| {
-        partition.is_posted()
-            || !layout.copied_headers(stream).is_empty()
-            || layout.dead_letters(stream).is_some()
-    };
     // If the keys took too much, the later events are `Transaction::Undeclared`.
     out.keys[keys_start - 1] = (out.event_bytes > out.most_bytes).into();
     // Payloads may be kept until the next checkpoint, and are charged only for their length. They are
@@ -179,11 +187,7 @@ pub(crate) fn declare(
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: reads.map(|read| read.ticket).collect(),
-        records: batch
-            .runs
-            .iter()
-            .map(|run| passes_on(run.partition).then(|| run.records.clone()))
-            .collect(),
+        records,
         pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),
     })
 }

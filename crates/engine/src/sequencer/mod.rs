@@ -16,6 +16,6 @@ pub(crate) mod head;
 pub(crate) mod intake;
 pub(crate) mod lane;
 pub(crate) mod leadership;
-mod pass_on;
 pub(crate) mod pages;
+mod pass_on;
 pub(crate) mod receipts;

@@ -6,7 +6,7 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_config::Config;
 use ledgerline_kafka_server::{Broker, Cluster, Ledger, Node, Topic};
 use ledgerline_protocol::topics::PartitionId;
-use ledgerline_protocol::{LaneId, Partition};
+use ledgerline_protocol::{LaneId, Partition, StreamTopic};
 use ledgerline_support::Beat;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -110,25 +110,26 @@ impl View {
                 replicas
             }))
         };
-        let mut topics = Vec::new();
+        let (mut topics, names) = (Vec::new(), layout.topic_names(application));
         for (id, schema) in (0..).map(StreamId).zip(application.streams()) {
             let (source, posted) = (Partition::of_source(id, 0), Partition::posted(id, LaneId(0)));
             let stream = &schema.name;
             let events = Topic {
                 number: PartitionId::of_events(source).topic,
-                name: stream.clone(),
+                name: names[&StreamTopic::Source(id)].clone(),
                 stream: stream.clone(),
                 is_source: true,
                 replicas: replicas(source, schema.partitions),
             };
-            let output = |name, first, count| {
+            let output = |first, count| {
+                let name = names.get(&StreamTopic::for_results_of(first))?.clone();
                 let (number, replicas) =
                     (PartitionId::of_output(first)?.topic, replicas(first, count));
                 Some(Topic { number, name, stream: stream.clone(), is_source: false, replicas })
             };
             topics.push(events);
-            topics.extend(output(format!("{stream}.results"), source, schema.partitions));
-            topics.extend(output(format!("{stream}.posted"), posted, layout.lanes_ever().into()));
+            topics.extend(output(source, schema.partitions));
+            topics.extend(output(posted, layout.lanes_ever().into()));
         }
         for output in &layout.outputs {
             let (first, name) = (output.id.partition(0), output.name.clone());

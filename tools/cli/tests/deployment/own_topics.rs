@@ -183,3 +183,34 @@ fn the_rights_to_read_and_write_suffice_for_topics_that_exist_and_for_transactio
     assert!(site.succeeds("status").contains("Accepted risk: a power cut of Kafka can lose"));
     processes.into_iter().for_each(end);
 }
+
+#[test]
+fn native_topics_have_the_same_names_headers_and_dead_letters() {
+    let (site, port) = (Site::new(), Ports::reserve(1).unwrap());
+    let address = format!("127.0.0.1:{}", port.port(0));
+    site.configure(&format!(
+        "[checkpoints]\nurl = 'store'\n\
+         [tuning]\nmemory_mib = 256\nallow_exceeding_memory = true\ncores = 2\n\
+         {STREAMS}dead_letters = true\ncopy_headers = ['traceparent']"
+    ));
+    let (file, node) = (site.path("ledgerline.toml"), format!("[[nodes]]\nkafka = '{address}'"));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("[[nodes]]", &node)).unwrap();
+    site.succeeds("init");
+    let processes = site.start_ledger();
+    let client = &ClientConfig::new().set("bootstrap.servers", address).clone();
+    let producer: BaseProducer = client.clone().set("compression.type", "lz4").create().unwrap();
+    send(&producer, "prod.transfers.v1", &[b'x'; 1000]);
+    assert_eq!(
+        headers_of(&record_at(client, "prod.decisions.v1", 0))["traceparent"],
+        "00-ab-cd-01"
+    );
+    let letter = record_at(client, "prod.transfers.v1.dead-letters", 0);
+    assert_eq!((letter.key(), letter.payload()), (Some(&b"card-1"[..]), Some(&[b'x'; 1000][..])));
+    assert_eq!(
+        ["tenant", "ledgerline-reason"].map(|it| headers_of(&letter)[it]),
+        ["acme", "malformed"]
+    );
+    let metadata = producer.client().fetch_metadata(None, PATIENCE).unwrap();
+    assert!(metadata.topics().iter().all(|topic| !topic.name().ends_with(".results")));
+    processes.into_iter().for_each(end);
+}

@@ -74,7 +74,7 @@ impl Config {
         });
         let tls = self.security.http.as_ref().map(|files| TlsFiles::trusting(files.ca.clone()));
         let brokers = Vec::from_iter(self.nodes.iter().filter_map(|node| node.kafka.as_deref()));
-        let security = Security { tls, login: login.transpose()? };
+        let security = Security { bearer: None, tls, login: login.transpose()? };
         Ok(Some(TopicsAccess { brokers: brokers.join(","), security, prefix: String::new() }))
     }
 }

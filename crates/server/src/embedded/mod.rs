@@ -217,6 +217,8 @@ async fn create(
         ),
     }
     let identity = Identity::draw(&application, config, None);
+    config.check_stream_names(&application)?;
+    ledgerline_config::check_topics((&application, &identity.layout), None)?;
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
     let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());

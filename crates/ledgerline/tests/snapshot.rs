@@ -33,6 +33,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let config = Config {
         topics: Default::default(),
         checkpoints,
+        streams: Default::default(),
         order_log: Default::default(),
         log_servers: Vec::new(),
         kafka: None,

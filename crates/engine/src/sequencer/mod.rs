@@ -17,4 +17,5 @@ pub(crate) mod intake;
 pub(crate) mod lane;
 pub(crate) mod leadership;
 pub(crate) mod pages;
+mod pass_on;
 pub(crate) mod receipts;

@@ -30,5 +30,6 @@ Which sources the ledger created is now noted in the checkpoint store. `a_topic_
 
 **Tiered storage.** A broker whose remote read times out answers with no records and no error. The probe took that for a gap, and the alert advised skipping records that existed.
 It now asks where the local log begins, and calls such a partition unreadable until the store answers.
+We saw both alerts on Kafka 4.2.2, with a remote store that took 800 ms for each read.
 
-**Not built:** Avro, Protobuf and the schema registry, and checkpoints on `gs://` and `az://`.
+**Not built:** Avro, Protobuf and the schema registry.

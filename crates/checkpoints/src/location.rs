@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
 use object_store::aws::{AmazonS3Builder, S3ConditionalPut};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use xxhash_rust::xxh3::xxh3_64;
@@ -39,7 +41,11 @@ impl Location {
             Some(("s3", location)) => {
                 open_s3(config, location).map(|(store, at)| (store, None, at))
             }
-            Some(_) => Err(anyhow::anyhow!("give `s3://bucket/prefix`, or the path of a folder")),
+            Some((cloud @ ("gs" | "az"), location)) => open_other(config, cloud, location)
+                .map(|store| (store, None, config.endpoint.clone())),
+            Some(_) => Err(anyhow::anyhow!(
+                "give `s3://bucket/prefix`, `gs://...`, `az://...`, or the path of a folder"
+            )),
             None => folder::open(url.as_ref()).map(|store| (store, Some(url.into()), None)),
         };
         let (store, folder, endpoint) = opened.map_err(|error| {
@@ -141,7 +147,6 @@ fn open_s3(
     use object_store::aws::AmazonS3ConfigKey::{Client, DisableBulkDelete, Endpoint, S3Endpoint};
 
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    let retry = RetryConfig { max_retries: 4, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
         .with_skip_signature(config.anonymous)
@@ -150,7 +155,7 @@ fn open_s3(
         .with_config(DisableBulkDelete, "true")
         .with_config(Client(ConnectTimeout), format!("{}s", CONNECT_TIMEOUT.as_secs()))
         .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
-        .with_retry(retry);
+        .with_retry(retry());
     if let Some(endpoint) = &config.endpoint {
         let is_plain = endpoint.starts_with("http://");
         let is_url = is_plain || endpoint.starts_with("https://");
@@ -174,4 +179,55 @@ fn open_s3(
     }
     let endpoint = [S3Endpoint, Endpoint].iter().find_map(|key| builder.get_config_value(key));
     Ok((Arc::new(PrefixStore::new(builder.build()?, prefix)), endpoint))
+}
+
+/// Google Cloud Storage or Azure Blob Storage, with the credentials of its usual variables.
+fn open_other(
+    config: &CheckpointsConfig,
+    cloud: &str,
+    location: &str,
+) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    use object_store::ClientConfigKey::{AllowHttp, ConnectTimeout, Timeout};
+
+    anyhow::ensure!(
+        config.credentials.is_none() && config.region.is_none(),
+        "`credentials` and `region` are only for s3://"
+    );
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let is_plain = config.endpoint.as_ref().is_some_and(|it| it.starts_with("http://"));
+    let options = [
+        (ConnectTimeout, format!("{}s", CONNECT_TIMEOUT.as_secs())),
+        (Timeout, format!("{}s", REQUEST_TIMEOUT.as_secs())),
+        (AllowHttp, is_plain.to_string()),
+    ]
+    .into_iter();
+    let endpoint = config.endpoint.iter();
+    Ok(if cloud == "gs" {
+        let builder = GoogleCloudStorageBuilder::from_env()
+            .with_bucket_name(bucket)
+            .with_skip_signature(config.anonymous)
+            .with_disable_bulk_delete(true)
+            .with_retry(retry());
+        let builder = options
+            .fold(builder, |it, (key, value)| it.with_config(GoogleConfigKey::Client(key), value));
+        Arc::new(PrefixStore::new(
+            endpoint.fold(builder, |it, url| it.with_base_url(url)).build()?,
+            prefix,
+        ))
+    } else {
+        let builder = MicrosoftAzureBuilder::from_env()
+            .with_container_name(bucket)
+            .with_skip_signature(config.anonymous)
+            .with_retry(retry());
+        let builder = options
+            .fold(builder, |it, (key, value)| it.with_config(AzureConfigKey::Client(key), value));
+        Arc::new(PrefixStore::new(
+            endpoint.fold(builder, |it, url| it.with_endpoint(url.clone())).build()?,
+            prefix,
+        ))
+    })
+}
+
+fn retry() -> RetryConfig {
+    RetryConfig { max_retries: 4, retry_timeout: RETRY_TIMEOUT, ..Default::default() }
 }

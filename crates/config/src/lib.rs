@@ -70,9 +70,10 @@ pub struct Config {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CheckpointsConfig {
-    /// `s3://bucket/prefix`, or a folder. Relative folders start at the configuration file.
+    /// `s3://bucket/prefix`, `gs://bucket/prefix`, `az://container/prefix`, or a folder. Relative
+    /// folders start at the configuration file.
     pub url: String,
-    /// The address of an S3 server other than Amazon's.
+    /// The address of a server other than the cloud's own.
     pub endpoint: Option<String>,
     /// The bucket's region.
     pub region: Option<String>,

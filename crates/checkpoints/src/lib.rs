@@ -32,6 +32,7 @@
 //! samples/       one per node: some events of each stream, on which a new version is tried
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
+//! ended-timelines/ one per timeline that a lane of the order log has left
 //! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
@@ -93,6 +94,7 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
+mod timelines;
 pub mod topics;
 mod uploads;
 mod vacancy;

@@ -9,14 +9,17 @@
 //! the same timeline committed others. So a record is named by its offset, its timeline and the
 //! leader that appended it. That names all records before it too, among all the histories that the
 //! lane has ever had.
+//!
+//! A leader's name includes its [`Salt`], so this holds even if whatever vouches for the disks has
+//! been rolled back with them, and no timeline begins.
 
 use serde::{Deserialize, Serialize};
 
-use crate::raft::LogId;
+use crate::raft::{LogId, Salt};
 
-/// How many of a timeline's last leaders are kept. Only its tail can have been uncommitted, and a
-/// leader that commits anything commits all before it.
-const KEPT_LEADERS: usize = 8;
+/// How many of a timeline's last leaders are kept, at about 14 bytes each in every snapshot. A fork
+/// within a timeline shows to a witness that returns before this many further leaders.
+const KEPT_LEADERS: usize = 256;
 
 /// Where each of a lane's records came from, trimmed records included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +46,7 @@ struct Timeline {
 pub struct Origin {
     /// The id of its timeline.
     pub timeline: u64,
-    /// Names the leader that appended it, and that leader's term. It is 0 if that is forgotten.
+    /// Names the leader that appended it, its term and its salt. It is 0 if that is forgotten.
     pub leader: u64,
 }
 
@@ -54,9 +57,9 @@ impl History {
         history
     }
 
-    pub(crate) fn append(&mut self, LogId { leader_id, index }: LogId) {
-        // Raft ids are random, so the sum is as good as the pair.
-        let leader = leader_id.node_id.wrapping_add(leader_id.term);
+    pub(crate) fn append(&mut self, LogId { leader_id, index }: LogId, salt: Salt) {
+        // Raft ids and salts are random, so the sum is as good as its parts.
+        let leader = leader_id.node_id.wrapping_add(leader_id.term).wrapping_add(salt);
         if let Some(Timeline { leaders, .. }) = self.timelines.last_mut()
             && leaders.last().is_none_or(|last| last.1 != leader)
         {

@@ -14,6 +14,9 @@ openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), Node = Node
 
 /// Drawn at random whenever a copy of a lane is opened without a [note](crate::notes) that proves it.
 pub(crate) type RaftId = u64;
+/// A random number that a leader puts on its records. Servers that return to an earlier state repeat
+/// their ids, terms and offsets, but not this.
+pub(crate) type Salt = u64;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type LeaderId = alias::LeaderIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
@@ -33,7 +36,8 @@ pub(crate) const TERMS_PER_HISTORY: u64 = 1_000_000_000;
 /// What the log holds, apart from Raft's own entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    Record(#[serde(with = "record")] Bytes),
+    /// A record as folders before format 5 have it. Its salt is 0.
+    Unsalted(#[serde(with = "record")] Bytes),
     /// From now on these servers should hold the lane.
     Assign(Vec<Member>),
     /// The log has at least this many lanes now.
@@ -43,15 +47,18 @@ pub(crate) enum Command {
         from: Label,
         to: Label,
     },
+    Record(#[serde(with = "record")] Bytes, Salt),
     /// Stands in memory for a record that is only on disk. It cannot be encoded.
     #[serde(skip)]
-    Evicted,
+    Evicted(Salt),
 }
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Command::Record(record) => write!(f, "a record of {} bytes", record.len()),
+            Command::Record(record, _) | Command::Unsalted(record) => {
+                write!(f, "a record of {} bytes", record.len())
+            }
             other => write!(f, "{other:?}"),
         }
     }
@@ -98,7 +105,7 @@ impl Snapshot {
             &EntryPayload::Normal(Command::Relabel { from, to }) => {
                 self.label = if self.label == from { to } else { self.label };
             }
-            EntryPayload::Normal(_) => self.history.append(entry.log_id),
+            EntryPayload::Normal(_) => self.history.append(entry.log_id, salt_of(&entry.payload)),
             EntryPayload::Blank => {}
         }
     }
@@ -116,8 +123,17 @@ pub(crate) fn end_of(last: Option<LogId>) -> u64 {
 
 pub(crate) fn record_of(payload: &Payload) -> Option<&Bytes> {
     match payload {
-        EntryPayload::Normal(Command::Record(record)) => Some(record),
+        EntryPayload::Normal(Command::Record(record, _) | Command::Unsalted(record)) => {
+            Some(record)
+        }
         _ => None,
+    }
+}
+
+pub(crate) fn salt_of(payload: &Payload) -> Salt {
+    match payload {
+        EntryPayload::Normal(Command::Record(_, salt) | Command::Evicted(salt)) => *salt,
+        _ => 0,
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use ledgerline_security::Connector;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -211,6 +211,35 @@ impl Client {
                 return;
             }
             _ = directory.wait_for(|now| now.route(lane) != route).await;
+        }
+    }
+
+    /// Returns once the lane is not in this timeline, which the caller knows to have ended.
+    ///
+    /// A server that has gone on elsewhere leaves notes behind, which still prove its old folder. A
+    /// majority of those brings their timeline back. This voids their proofs, so that the lane resumes
+    /// as after a power cut.
+    pub async fn end_timeline(&self, lane: Lane, ended: u64) {
+        let is_current = async || self.history(lane).await.timeline() == ended;
+        while is_current().await {
+            let holders = self.shared.directory.borrow().holders(lane);
+            let id_on = async |name| match self
+                .shared
+                .ask(name, Request::Report { lane, open: false })
+                .await
+            {
+                Ok(Response::Report(Some(report))) => Some((name, report.id)),
+                _ => None,
+            };
+            let ids = join_all(holders.iter().map(|name| id_on(name.as_str()))).await;
+            // Another client may have been quicker, and those ids may be the next timeline's.
+            if is_current().await {
+                let retire = |(name, id)| {
+                    self.shared.ask(name, Request::Retire { lane, id, set_aside: false })
+                };
+                join_all(ids.into_iter().flatten().map(retire).collect::<Vec<_>>()).await;
+                sleep(RETRY_PAUSE).await;
+            }
         }
     }
 

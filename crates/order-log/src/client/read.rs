@@ -18,7 +18,7 @@ use super::{Client, RETRY_PAUSE, Shared};
 use crate::raft::LogId;
 use crate::wire::handshake::FOR_REQUESTS;
 use crate::wire::{Batch, Request, Response, frame};
-use crate::{Lane, ReadError};
+use crate::{Lane, Origin, ReadError};
 
 /// A little longer than the longest usual gap between a lane's batches.
 const SILENCE: Duration = Duration::from_millis(40);
@@ -39,7 +39,7 @@ pub struct Records {
     /// Committed records with their offsets, in order, and with none left out.
     pub records: Vec<(i64, Bytes)>,
     /// The origin of the last of them.
-    pub origin: crate::Origin,
+    pub origin: Origin,
     /// Whether the server knew of no later committed record when it sent these.
     pub at_end: bool,
 }
@@ -116,7 +116,7 @@ struct Merger {
     lane: Lane,
     /// Where a new subscription starts: just after `seen`, the last record.
     from: u64,
-    seen: Option<LogId>,
+    seen: Option<(LogId, Origin)>,
     /// There is no further record below this offset.
     reached: u64,
     sources: HashMap<String, AbortOnDropHandle<()>>,
@@ -190,7 +190,7 @@ impl Merger {
                 return Ok(None);
             }
         };
-        if let Some(seen) = self.seen.filter(|seen| (start..end).contains(&seen.index))
+        if let Some((seen, _)) = self.seen.filter(|(seen, _)| (start..end).contains(&seen.index))
             && !records.iter().any(|record| record.id == seen)
         {
             let (lane, wanted) = (self.lane, self.from as i64);
@@ -198,7 +198,7 @@ impl Merger {
         }
         records.retain(|record| record.id.index >= self.from);
         if let Some(last) = records.last() {
-            (self.from, self.seen) = (last.id.index.saturating_add(1), Some(last.id));
+            (self.from, self.seen) = (last.id.index.saturating_add(1), Some((last.id, origin)));
             let wins = if self.streak.0 == name { self.streak.1.saturating_add(1) } else { 1 };
             self.streak = (name, wins);
         }

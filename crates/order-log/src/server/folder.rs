@@ -12,9 +12,10 @@ use crate::store::files::{set_aside, sync_dir};
 use crate::{Error, Lane};
 
 /// Covers every file in the folder.
-const FORMAT: u32 = 4;
-/// It lacks only the lanes' labels. Its releases would take one for damage, and so must be kept out.
-const OLDER_FORMAT: u32 = 3;
+const FORMAT: u32 = 5;
+/// Later formats only add to these: 4 the lanes' labels, and 5 the records' salts. Earlier releases
+/// would take those for damage, and so must be kept out.
+const OLDER_FORMATS: [u32; 2] = [3, 4];
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
 /// A file that reserves disk space. It is deleted when something else has filled the disk, because
@@ -54,16 +55,17 @@ impl Folder {
         })?;
         let (room, free_bytes) = (AtomicU8::new(Room::Plenty as u8), AtomicU64::new(0));
         let folder = Folder { path: path.clone(), room, free_bytes, lock };
-        let [owner, older] = [FORMAT, OLDER_FORMAT].map(|format| {
+        let owner_in = |format| {
             format!(
                 "log server {} of ledger {:016x} in format {format}",
                 config.name, config.ledger
             )
-        });
+        };
+        let (owner, older) = (owner_in(FORMAT), OLDER_FORMATS.map(owner_in));
         match folder.owner().map_err(disk)? {
             None => folder.claim(&owner).map_err(disk)?,
             Some(found) if found == owner => {}
-            Some(found) if found == older => folder.upgrade(&owner).map_err(disk)?,
+            Some(found) if older.contains(&found) => folder.upgrade(&owner).map_err(disk)?,
             Some(found) => {
                 return Err(Error::Invalid(format!(
                     "{shown} belongs to {found}, and this is {owner}; check the name, the \

@@ -76,13 +76,18 @@ async fn take_requests(
     answers: &Answers,
 ) -> io::Result<()> {
     let places = Arc::new(Semaphore::new(MAX_REQUESTS));
-    let (mut number, mut request) = first;
+    let ((mut number, mut request), mut has_appended) = (first, false);
     loop {
         let place = places.clone().acquire_owned().await.map_err(io::Error::other)?;
         if !is_routine(&request) {
             shared.heartbeats.lull.disturb();
         }
         timeout(LONGEST_HOLD, hold_back(shared, &request)).await?;
+        if let Request::Append { lane, .. } = request
+            && !std::mem::replace(&mut has_appended, true)
+        {
+            shared.copy(lane).inspect(|copy| copy.renew_salt());
+        }
         let (server, answers) = (shared.clone(), answers.clone());
         let mut answering = Box::pin(async move {
             let response = answer(&server, request).await.unwrap_or_else(Response::Refused);
@@ -198,7 +203,7 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             if terms.timeline.is_some_and(|checked| checked != timeline) {
                 return Err("the lane has resumed, and has yet to be checked".to_owned());
             }
-            commit(&copy, Command::Record(record)).await
+            commit(&copy, Command::Record(record, copy.salt())).await
         }
         Request::Relay { lane, errand } => {
             let leader = held(lane)?.standing.lock().leader.clone();

@@ -9,9 +9,9 @@ use tokio::time::timeout;
 
 use super::Shared;
 use super::copy::LaneCopy;
-use crate::ReadError;
 use crate::raft::{LogId, end_of, record_of};
 use crate::wire::{Batch, Record, Response, frame};
+use crate::{Origin, ReadError};
 
 /// An empty batch this often tells the reader that the connection lives.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ pub(super) async fn push(
     copy: &LaneCopy,
     writer: &mut (impl AsyncWrite + Unpin),
     from: u64,
-    seen: Option<LogId>,
+    seen: Option<(LogId, Origin)>,
 ) -> io::Result<()> {
     let mut commits = copy.machine.committed.subscribe();
     let (mut next, mut was_at_end, mut sent_at) = (from, false, Instant::now());
@@ -69,13 +69,21 @@ fn is_current(shared: &Shared, copy: &LaneCopy) -> bool {
     last.is_some_and(|last| Some(last.leader_id) == leadership)
 }
 
-async fn check(copy: &LaneCopy, next: u64, end: u64, seen: Option<LogId>) -> Option<ReadError> {
+async fn check(
+    copy: &LaneCopy,
+    next: u64,
+    end: u64,
+    seen: Option<(LogId, Origin)>,
+) -> Option<ReadError> {
     let (lane, first) = (copy.lane, copy.store.first());
     if next < first {
         return Some(ReadError::Trimmed { lane, first: first as i64 });
     }
-    let differs = |seen: LogId| copy.store.id_at(seen.index).is_some_and(|held| held != seen);
-    let mut is_lost = seen.is_some_and(|seen| seen.index < end && differs(seen));
+    let holds = |offset, origin| copy.machine.committed.borrow().history.holds(offset, origin);
+    let mut is_lost = seen.is_some_and(|(id, origin)| {
+        let differs = copy.store.id_at(id.index).is_some_and(|held| held != id);
+        id.index < end && (differs || !holds(id.index as i64, origin))
+    });
     if next > end && copy.leads().is_some() {
         // Only a majority can confirm that no later leader has committed more.
         let confirmed = copy.raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await;

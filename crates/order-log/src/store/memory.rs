@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use openraft::EntryPayload;
 
-use crate::raft::{Command, Entry, LogId, Snapshot, end_of, record_of};
+use crate::raft::{Command, Entry, LogId, Snapshot, end_of, record_of, salt_of};
 
 /// Enough for a follower or a reader that is a few hundred milliseconds behind.
 const CACHE_BYTES: u64 = 8 << 20;
@@ -94,7 +94,8 @@ impl Memory {
             && self.total_bytes - slot.bytes_before > CACHE_BYTES
         {
             if record_of(&slot.entry.payload).is_some() {
-                slot.entry.payload = EntryPayload::Normal(Command::Evicted);
+                slot.entry.payload =
+                    EntryPayload::Normal(Command::Evicted(salt_of(&slot.entry.payload)));
             }
             self.evicted += 1;
         }

@@ -396,7 +396,7 @@ impl Store {
 }
 
 fn is_evicted(entry: &Entry) -> bool {
-    matches!(entry.payload, EntryPayload::Normal(Command::Evicted))
+    matches!(entry.payload, EntryPayload::Normal(Command::Evicted(_)))
 }
 
 fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {

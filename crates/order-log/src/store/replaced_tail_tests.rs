@@ -13,7 +13,7 @@ pub(super) fn id(term: u64, index: u64) -> LogId {
 }
 
 pub(super) fn entry(term: u64, index: u64, bytes: usize) -> Entry {
-    let record = Command::Record(vec![7; bytes].into());
+    let record = Command::Record(vec![7; bytes].into(), 1);
     Entry { log_id: id(term, index), payload: EntryPayload::Normal(record) }
 }
 

@@ -23,7 +23,7 @@ fn written(dir: &Path) -> (u64, Vec<PathBuf>) {
     let store = Store::open(dir, SEGMENT_BYTES).unwrap();
     let entry = |index| Entry {
         log_id: LogId::new(LeaderId { term: 1, node_id: 1 }, index),
-        payload: EntryPayload::Normal(Command::Record(record(index))),
+        payload: EntryPayload::Normal(Command::Record(record(index), 1)),
     };
     store.append((0..RECORDS).map(entry).collect(), || {});
     close(&store);

@@ -53,7 +53,7 @@ pub(crate) enum Request {
     Read {
         lane: Lane,
         from: u64,
-        seen: Option<LogId>,
+        seen: Option<(LogId, Origin)>,
     },
     Trim {
         lane: Lane,

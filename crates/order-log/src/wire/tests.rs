@@ -40,7 +40,7 @@ fn samples() -> Vec<Vec<u8>> {
     snapshot.apply(&Entry { log_id: id(1, 0), payload: EntryPayload::Membership(membership) });
     let (vote, record) = (Vote::new_committed(3, 1), Bytes::from("record"));
     let raft = [
-        append(Some(id(1, 0)), &[id(2, 1), id(3, 2)], Command::Record(record.clone())),
+        append(Some(id(1, 0)), &[id(2, 1), id(3, 2)], Command::Record(record.clone(), 9)),
         append(Some(id(1, 0)), &[id(2, 1)], Command::Assign(members.clone())),
         RaftMessage::Vote(VoteRequest::new(Vote::new(4, 2), Some(id(3, 2)))),
         RaftMessage::Snapshot(vote, snapshot),
@@ -49,7 +49,7 @@ fn samples() -> Vec<Vec<u8>> {
     let requests =
         raft.into_iter().map(|message| Request::Raft { lane: 1, to: 2, message }).chain([
             Request::Append { lane: 1, record: record.clone(), terms: Terms::default() },
-            Request::Read { lane: 1, from: 3, seen: Some(id(1, 2)) },
+            Request::Read { lane: 1, from: 3, seen: Some((id(1, 2), Origin::default())) },
             Request::Create { lane: 0, lanes: 1, members: members.clone(), absent: Vec::new() },
         ]);
     let beat = Beat {
@@ -136,7 +136,7 @@ proptest! {
 #[test]
 fn entries_must_follow_one_another_and_be_no_newer_than_their_leader() {
     let is_taken = |previous, ids: &[LogId]| {
-        append(previous, ids, Command::Record(Bytes::new())).is_well_formed()
+        append(previous, ids, Command::Record(Bytes::new(), 9)).is_well_formed()
     };
     assert!(is_taken(Some(id(1, 4)), &[id(1, 5), id(3, 6)]));
     assert!(is_taken(None, &[]));
@@ -148,7 +148,7 @@ fn entries_must_follow_one_another_and_be_no_newer_than_their_leader() {
 
 #[test]
 fn a_record_that_is_evicted_or_too_large_never_crosses_the_wire() {
-    let evicted = append(None, &[id(1, 0)], Command::Evicted);
+    let evicted = append(None, &[id(1, 0)], Command::Evicted(9));
     assert!(frame::encode(&evicted, &mut Frames::default()).is_err());
     let record = vec![0; crate::MAX_RECORD_BYTES + 1].into();
     let bytes = framed(&Request::Append { lane: 0, record, terms: Terms::default() });

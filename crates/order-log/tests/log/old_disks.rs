@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::harness::{Cluster, PATIENCE};
 
 /// Gives the record's offset.
-async fn commit(client: &Client, lane: u16, from: i64, record: String) -> i64 {
+pub async fn commit(client: &Client, lane: u16, from: i64, record: String) -> i64 {
     client.append(lane, record.clone().into());
     let mut reader = client.read(lane, from);
     loop {

@@ -8,6 +8,7 @@ use ledgerline_order_log::ServerReport;
 use tokio::time::sleep;
 
 use crate::harness::{A_WHILE, Cluster, Load, Order, PATIENCE, Settings, brief, disk};
+use crate::old_disks::commit;
 use crate::restarts::leave_one_behind;
 
 async fn with_proofs(servers: usize, lanes: u16) -> Cluster {
@@ -238,4 +239,27 @@ async fn servers_that_a_recovery_left_out_elect_no_leader_of_their_own() {
     assert!(!status.servers[1..].iter().any(counts), "{}", brief(&status));
     cluster.heal();
     cluster.whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_is_restored_together_with_its_note_does_not_pass_for_what_it_lost() {
+    let mut cluster = with_proofs(1, 1).await;
+    let first = timeline(&cluster).await;
+    cluster.stop(0).await;
+    cluster.back_up(0).await;
+    let notes = fs::read(cluster.notes(0)).unwrap();
+    cluster.start(0);
+    let offset = commit(&cluster.new_client(), 0, 0, "lost".into()).await;
+    let origin = cluster.client.history(0).await.origin_of(offset).unwrap();
+    cluster.restore(0);
+    fs::write(cluster.notes(0), notes).unwrap();
+    // The first of these leads the same term again. The witness may come many leaders later.
+    for leader in 0..12 {
+        cluster.start(0);
+        assert!(commit(&cluster.new_client(), 0, 0, format!("by {leader}")).await >= offset);
+        let history = cluster.client.history(0).await;
+        assert_eq!(history.timeline(), first);
+        assert!(!history.holds(offset, origin), "leader {leader} hides the loss");
+        cluster.kill(0);
+    }
 }

@@ -1,6 +1,9 @@
 //! Log servers that prove their disks whole, so that the ledger waits for no witness.
 
-use ledgerline_checkpoints::Deposition;
+use std::fs;
+use std::path::PathBuf;
+
+use ledgerline_checkpoints::{Deposition, block_on};
 
 use crate::cluster::Cluster;
 use crate::{LOGS, NODES, PATIENCE, assert_says, eventually};
@@ -8,6 +11,11 @@ use crate::{LOGS, NODES, PATIENCE, assert_says, eventually};
 impl Cluster {
     fn stop(&self, names: &[&str]) {
         names.iter().filter_map(|name| self.process(name)).for_each(|it| it.stop(PATIENCE));
+    }
+
+    fn notes(&self, server: &str) -> PathBuf {
+        let ledger = block_on(self.store().current_identity()).unwrap().ledger;
+        self.config().order_log.tmpfs().join(format!("ledgerline-{ledger}-{server}.notes"))
     }
 
     /// Kills a replica that a lane without proofs would wait for.
@@ -62,6 +70,26 @@ fn backups_of_a_clean_stop_wait_for_their_only_witness() {
     (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
     cluster.kill(&NODES);
     cluster.cut_power(&LOGS);
+    cluster.restore("old");
+    cluster.wipe(&[wiped]);
+    cluster.launch(&[wiped]);
+    cluster.assert_waits(wiped, &format!("--without {witness}"));
+    assert_says(&cluster.start_and_halt(witness), "which node node-0-1 shows");
+}
+
+#[test]
+fn folders_that_a_move_left_behind_with_their_notes_wait_for_their_only_witness() {
+    let (cluster, [wiped, witness]) = (Cluster::start(0), NODES);
+    cluster.transfer(wiped, "first");
+    cluster.stop(&LOGS);
+    // The old machines keep the folders and the notes. The new ones get only the folders.
+    cluster.back_up("old");
+    let notes = LOGS.map(|name| cluster.notes(name)).map(|path| (fs::read(&path).unwrap(), path));
+    cluster.reboot(&LOGS);
+    (0..20).for_each(|round| cluster.transfer(witness, &format!("lost-{round}")));
+
+    cluster.kill(&[&NODES[..], &LOGS].concat());
+    notes.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     cluster.restore("old");
     cluster.wipe(&[wiped]);
     cluster.launch(&[wiped]);

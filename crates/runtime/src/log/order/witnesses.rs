@@ -7,6 +7,9 @@
 //!
 //! The wait matters, as some witnesses only name an epoch, and a lane that goes on soon has a batch
 //! for that epoch again. It also means that a timeline with a record in it has been checked.
+//!
+//! Proofs that were left on other machines can bring back a timeline that has ended. The checkpoint
+//! store lists those, and a replica that finds a lane in one makes it resume.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -59,7 +62,7 @@ pub(super) struct Witnesses {
     pub wanted: mpsc::UnboundedSender<LogPosition>,
     /// How many losses of the order log operators had accepted at the last check. The notes carry it.
     pub accepted_losses: Arc<AtomicU64>,
-    /// The timelines that the latest check is about. It is empty until that has asked the lanes.
+    /// The lanes' timelines at the latest check. It is empty until that has asked the lanes.
     pub judged: watch::Sender<BTreeSet<u64>>,
     pub awaited: watch::Sender<Awaited>,
 }
@@ -186,7 +189,7 @@ impl Witnesses {
             current.push((lane, known.history.timeline()));
             unused.extend(is_unused(&known.history).then(|| (lane, known.history.clone())));
         }
-        self.judged.send_replace(timelines.clone());
+        self.judged.send_replace(current.iter().map(|&(_, timeline)| timeline).collect());
 
         let judge = Mutex::new(judge);
         let store = async {
@@ -201,6 +204,8 @@ impl Witnesses {
         };
         let go_on = async {
             self.awaited.send_modify(|it| it.kafka_or_store = !unused.is_empty());
+            let ended = patiently(|| checkpoint_store.ended_timelines()).await?;
+            self.leave_ended(&current, &ended).await;
             self.depose(&current).await?;
             if has_resumed {
                 tracing::info!("the order log has resumed; checking it against its witnesses");
@@ -213,13 +218,36 @@ impl Witnesses {
                     () = self.until_used(&unused) => {}
                 }
                 patiently(|| checkpoint_store.check_not_halted()).await?;
-                self.awaited.send_replace(Awaited::default());
             }
+            self.record_ended(&timelines - &ended).await?;
+            self.awaited.send_replace(Awaited::default());
             current.iter().for_each(|&(lane, timeline)| self.client.confine(lane.0, timeline));
             self.checked.send_replace(timelines);
             Ok(())
         };
         tokio::try_join!(hear, go_on).map(drop)
+    }
+
+    /// It never returns if any lane is in a timeline that has ended. The next one gets its own check.
+    async fn leave_ended(&self, current: &[(LaneId, u64)], ended: &BTreeSet<u64>) {
+        let returned = Vec::from_iter(current.iter().filter(|it| ended.contains(&it.1)));
+        if !returned.is_empty() {
+            tracing::warn!("a lane is in a timeline that has ended, so its log servers may be old");
+            join_all(returned.iter().map(|it| self.client.end_timeline(it.0.0, it.1))).await;
+            std::future::pending().await
+        }
+    }
+
+    /// Tells the store of those of these timelines that the lanes have left.
+    async fn record_ended(&self, timelines: BTreeSet<u64>) -> Result<()> {
+        let left = &timelines - &*self.judged.borrow();
+        // A replay adds no events, so it begins no history that could be lost.
+        if !self.setup.only_replays {
+            for timeline in left {
+                patiently(|| self.setup.checkpoint_store.end_timeline(timeline)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns once Kafka and the store are `heard`, and every replica has spoken on every lane.

@@ -191,7 +191,9 @@ impl Lane {
 
     /// When to [`advance`](Lane::advance) again at the latest.
     pub fn deadline(&self, context: &Context) -> Duration {
-        self.sequencer.deadline().min(self.receipts.deadline(context))
+        self.sequencer
+            .deadline()
+            .min(self.receipts.deadline(self.sequencer.is_leading(context), context))
     }
 
     /// Reads on if there is room, and appends if it is time.
@@ -209,7 +211,7 @@ impl Lane {
             let offset = if has_room { self.next_offset } else { self.receipts.next_offset };
             context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });
         }
-        self.receipts.advance(context);
+        self.receipts.advance(self.sequencer.is_leading(context), context);
         let before = context.outputs.len();
         self.sequencer.advance(&self.head, pace, context);
         if planted!("an-append-counts-before-it-is-durable")

@@ -4,9 +4,9 @@
 //! something else of them. A batch's answers therefore wait until its lane holds a [`Receipt`] for
 //! it, and leave only if the first such receipt agrees with them.
 //!
-//! Every replica of the [named build](crate::builds) appends the receipts that it misses, so none
-//! waits for a sibling. A receipt comes after its batch, so whatever keeps a batch in the log keeps
-//! its receipt too.
+//! The lane's leading replica appends a receipt at once. Its siblings of the
+//! [named build](crate::builds) append theirs only if that is late, as log servers pay for each append.
+//! A receipt comes after its batch, so whatever keeps a batch in the log keeps its receipt too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,17 +35,26 @@ pub(crate) struct ReceiptBook {
     missing: BTreeMap<Epoch, Missing>,
     /// The claim that was last appended by itself, and when.
     bid: Option<(Claim, Duration)>,
+    /// How long answers have lately waited for their receipts.
+    usual_wait: Duration,
 }
 
 struct Missing {
     receipt: Receipt,
     since: Duration,
-    append_at: Duration,
+    appended_at: Option<Duration>,
+}
+
+impl Missing {
+    fn due_at(&self, patience: Duration, context: &Context) -> Duration {
+        let again_at = self.appended_at.map(|at| at + context.settings().append_again_after);
+        again_at.unwrap_or(self.since + patience)
+    }
 }
 
 impl ReceiptBook {
     pub fn new(&LaneState { lane, log_offset, claim, .. }: &LaneState) -> ReceiptBook {
-        let (logged, unmatched, newest_own, missing, bid) = Default::default();
+        let (logged, unmatched, newest_own, missing, bid, usual_wait) = Default::default();
         let (next_offset, reached_end) = (log_offset, false);
         ReceiptBook {
             lane,
@@ -57,6 +66,7 @@ impl ReceiptBook {
             newest_own,
             missing,
             bid,
+            usual_wait,
         }
     }
 
@@ -81,7 +91,9 @@ impl ReceiptBook {
             if counts && epoch > context.done && !self.logged.contains_key(&epoch) {
                 self.logged.insert(epoch, (digest, build));
                 self.unmatched.extend((build != issuer.build).then_some(epoch));
-                if self.missing.remove(&epoch).is_some() {
+                if let Some(Missing { since, .. }) = self.missing.remove(&epoch) {
+                    let waited = (context.now - since).min(context.settings().takeover_after);
+                    self.usual_wait = (self.usual_wait * 15 + waited) / 16;
                     context.note_arrival(epoch, Awaited::Receipt(self.lane));
                 }
             }
@@ -94,7 +106,7 @@ impl ReceiptBook {
         let (issuer, now) = (&context.setup.issuer, context.now);
         let Some(&(first, build)) = self.logged.get(&epoch) else {
             let receipt = Receipt { epoch, round: issuer.round(epoch), digest };
-            self.missing.entry(epoch).or_insert(Missing { receipt, since: now, append_at: now });
+            self.missing.entry(epoch).or_insert(Missing { receipt, since: now, appended_at: None });
             return Ok(planted!("answers-leave-before-their-receipt"));
         };
         let changed = |by| format!("epoch {epoch} gives other results or rows than {by} gave");
@@ -138,17 +150,19 @@ impl ReceiptBook {
     }
 
     /// Appends the claim or the receipts that are due, and forgets those of done epochs.
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, leads: bool, context: &mut Context) {
         while let Some(done) = self.logged.first_entry().filter(|it| *it.key() <= context.done) {
             self.unmatched.remove(&done.remove_entry().0);
         }
-        if self.deadline(context) > context.now {
+        if self.deadline(leads, context) > context.now {
             return;
         }
         let mut record = Receipts { claim: context.builds.candidacy.claim, list: Vec::new() };
         if context.builds.is_named() {
-            for missing in self.missing.values_mut().filter(|it| it.append_at <= context.now) {
-                missing.append_at = context.now + context.settings().append_again_after;
+            // Once one is late, those that could still wait go with it.
+            let is_due = |it: &&mut Missing| it.due_at(Duration::ZERO, context) <= context.now;
+            for missing in self.missing.values_mut().filter(is_due) {
+                missing.appended_at = Some(context.now);
                 record.list.push(missing.receipt);
             }
         } else if let Some(bid) = context.builds.bid {
@@ -158,9 +172,11 @@ impl ReceiptBook {
         context.log(LogCommand::Append { lane: self.lane, batch });
     }
 
-    pub fn deadline(&self, context: &Context) -> Duration {
+    pub fn deadline(&self, leads: bool, context: &Context) -> Duration {
+        let longest = if leads { Duration::ZERO } else { context.settings().takeover_after };
+        let patience = longest.min(self.usual_wait * 2 + longest / 8);
         let due_at = match context.builds.is_named() {
-            true => self.missing.values().map(|it| it.append_at).min(),
+            true => self.missing.values().map(|it| it.due_at(patience, context)).min(),
             false => context.builds.bid.filter(|&bid| bid > self.claim).map(|bid| match self.bid {
                 Some((last, at)) if last == bid => at + context.settings().append_again_after,
                 _ => context.now,

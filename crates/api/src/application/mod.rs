@@ -8,11 +8,11 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
-use crate::Table;
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Outcome, StreamId, StreamSchema, TableId,
-    TableSchema,
+    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, StreamId, StreamSchema,
+    TableId, TableSchema,
 };
+use crate::{SourceRecord, Table};
 
 /// Everything that the engine needs to run a ledger.
 pub struct Application {
@@ -44,15 +44,20 @@ impl Application {
         self.earlier.as_deref()
     }
 
-    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes
-    /// and placements.
+    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes,
+    /// placements and orders.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
         }));
         let streams = Vec::from_iter(self.streams.iter().map(|it| (&it.name, it.partitions)));
         let definition = postcard::to_stdvec(&(&self.name, self.version, tables, streams));
-        xxh3_64(&definition.expect("names and numbers can be serialized"))
+        let mut definition = definition.expect("names and numbers can be serialized");
+        for table in &self.tables {
+            definition
+                .extend(table.parent_columns().iter().flat_map(|&it| [table.id().0, it as u8]));
+        }
+        xxh3_64(&definition)
     }
 
     /// A hash of how each column is stored, which the [fingerprint](Self::fingerprint) leaves out.
@@ -106,7 +111,21 @@ impl Application {
     ///
     /// No event makes this fail: a bad one, or a panic, leaves a [`Declaration::rejection`].
     pub fn declare(&self, stream: StreamId, event: EventPayload<'_>, out: &mut Declaration) {
-        self.streams[usize::from(stream.0)].declare(&self.tables, event, out);
+        self.declare_record(stream, (Metadata::NONE, event), out);
+    }
+
+    /// As [`declare`](Self::declare), for a record with metadata. Returns whether the event looked
+    /// at any of that.
+    #[inline]
+    pub fn declare_record(
+        &self,
+        stream: StreamId,
+        (metadata, event): (Metadata<'_>, EventPayload<'_>),
+        out: &mut Declaration,
+    ) -> bool {
+        let record = SourceRecord::new(metadata);
+        self.streams[usize::from(stream.0)].declare(&self.tables, (&record, event), out);
+        record.seen().is_some()
     }
 
     /// Runs a [`Declaration::packed`] event, and replaces `out` with what it did.

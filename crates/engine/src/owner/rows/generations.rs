@@ -34,6 +34,8 @@ pub(super) struct Generations {
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
     seed: u64,
     filter: KeyFilter,
+    /// For every possible table.
+    is_ordered: [bool; 256],
     open: Generation,
     closing: Option<Closing>,
     /// Oldest first, each with its checkpoint.
@@ -64,9 +66,11 @@ impl Generations {
     pub fn new(setup: &Setup, ranges: usize) -> Generations {
         let after_bytes = setup.settings.unsaved_bytes / 2 / ranges as u64;
         let overflow = Overflow { after_bytes, spill: setup.spill.clone() };
+        let tables = setup.application.tables();
         Generations {
             seed: setup.ledger,
             filter: setup.filter.clone(),
+            is_ordered: std::array::from_fn(|id| tables.get(id).is_some_and(|it| it.is_ordered())),
             open: Generation::new(NextIndex::default().take(0), overflow.clone()),
             closing: None,
             frozen: VecDeque::new(),
@@ -127,7 +131,7 @@ impl Generations {
 
     /// Rows are lent from the oldest generation that is not frozen, and come back to it.
     #[inline]
-    fn lending(&self) -> &Generation {
+    pub fn lending(&self) -> &Generation {
         self.closing.as_ref().map_or(&self.open, |closing| &closing.rows)
     }
 
@@ -161,9 +165,18 @@ impl Generations {
 
     #[inline]
     pub fn set(&mut self, Address { key, cell, .. }: Address, row: Option<&[u8]>) {
+        let is_ordered = self.is_ordered(table_of(key));
         let (seed, rows) = (self.seed, self.lending_mut());
         let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, seed), key));
+        if is_ordered {
+            rows.keep_in_order(cell, row.is_some());
+        }
         rows.set(cell, row);
+    }
+
+    #[inline]
+    pub fn is_ordered(&self, table: TableId) -> bool {
+        self.is_ordered[usize::from(table.0)]
     }
 
     /// The writes to a table that the state store may lack, oldest first. No rows may be lent.

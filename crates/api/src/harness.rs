@@ -4,19 +4,24 @@
 //! of just such a serial run. A real ledger runs each event on several replicas and again in
 //! recovery, so the harness too runs it several times, and fails if the runs differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde_json::Value;
 
 use crate::erased::{
-    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, StreamId, TableSchema, table_of,
+    CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, LedgerTime, RowError, StreamId,
+    TableSchema, table_of,
 };
-use crate::{Application, Record, Table, columns, panics};
+use crate::{Application, Record, Table, Timestamp, columns, panics};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
 const RUNS: usize = 16;
+/// 2030-01-01T00:00:00Z.
+const START: CalendarTime = CalendarTime(1_893_456_000_000);
+/// Events that set off so many others, while no time passes, are taken for a loop.
+const MOST_AT_ONE_TIME: usize = 10_000;
 
 /// Runs an application in memory. It is for tests, so a name or table that the application lacks
 /// makes it panic.
@@ -26,6 +31,8 @@ pub struct Harness {
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Vec<u8>, LedgerTime>,
     time: LedgerTime,
+    /// The firing of each timer, earliest first.
+    timers: BTreeSet<(CalendarTime, Vec<u8>)>,
     declaration: Declaration,
     effects: Effects,
 }
@@ -59,15 +66,44 @@ impl Run {
 }
 
 impl Harness {
-    /// A ledger with empty tables.
+    /// A ledger with empty tables, at the start of the year 2030.
     pub fn new(application: Application) -> Self {
-        let (rows, deadlines, declaration, effects) = Default::default();
-        Self { application, rows, deadlines, time: LedgerTime::START, declaration, effects }
+        let (rows, deadlines, timers, declaration, effects) = Default::default();
+        Self { application, rows, deadlines, time: LedgerTime::START, timers, declaration, effects }
     }
 
-    /// Lets time pass, so that rows [expire](Table::expires_after). Nothing else moves it.
-    pub fn pass_time(&mut self, span: Duration) {
-        self.time = self.time.plus(span);
+    /// The time that [`Transaction::now`](crate::Transaction::now) gives.
+    pub fn now(&self) -> Timestamp {
+        calendar_at(self.time).into()
+    }
+
+    /// Lets time pass, so that rows [expire](Table::expires_after) and timers fire, each at its own
+    /// time. Nothing else moves it. Enqueued events run here too, even if `span` is zero.
+    ///
+    /// Returns the results of those events, in order. It panics if they go on enqueuing each other.
+    #[track_caller]
+    pub fn pass_time(&mut self, span: Duration) -> Vec<Value> {
+        let (end, mut results) = (self.time.plus(span), Vec::new());
+        let mut most = self.timers.len() + MOST_AT_ONE_TIME;
+        while let Some((due, firing)) = self.timers.first().cloned()
+            && due <= calendar_at(end)
+        {
+            if due > calendar_at(self.time) {
+                self.move_time(LedgerTime(due.0 - START.0));
+                most = results.len() + self.timers.len() + MOST_AT_ONE_TIME;
+            }
+            assert!(results.len() < most, "events go on enqueuing each other while no time passes");
+            let stream =
+                Firing::read(&firing).and_then(|it| self.application.stream_of_timer(it.key));
+            let stream = &self.application.streams()[usize::from(stream.expect("it is a timer").0)];
+            results.push(self.send_payload(&stream.name.clone(), EventPayload::Firing(&firing)));
+        }
+        self.move_time(end);
+        results
+    }
+
+    fn move_time(&mut self, time: LedgerTime) {
+        self.time = time;
         for (key, _) in self.deadlines.extract_if(.., |_, deadline| *deadline <= self.time) {
             self.rows.remove(&key);
         }
@@ -86,6 +122,8 @@ impl Harness {
     #[track_caller]
     pub fn send_payload(&mut self, stream: &str, event: EventPayload) -> Value {
         let id = self.stream_named(stream);
+        self.declaration.serial.epoch += 1;
+        self.effects.now = calendar_at(self.time);
         let run = panics::reporting(true, || self.run(id, event));
         if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
             panic!(
@@ -196,6 +234,13 @@ impl Harness {
         {
             self.deadlines.insert(key.clone(), self.time.plus(lifetime));
         }
+        if self.application.stream_of_timer(&key).is_some() {
+            let timer = |row: &Vec<u8>| Firing::of(&key, row).map(|it| (it.due, it.to_bytes()));
+            if let Some(replaced) = self.rows.get(&key).and_then(timer) {
+                self.timers.remove(&replaced);
+            }
+            self.timers.extend(row.as_ref().and_then(timer));
+        }
         match row {
             Some(row) => self.rows.insert(key, row),
             None => self.rows.remove(&key),
@@ -218,6 +263,10 @@ fn schema<'a>(application: &'a Application, name: &str) -> &'a TableSchema {
         Some(table) => table,
         None => panic!("the application has no table {name}"),
     }
+}
+
+fn calendar_at(time: LedgerTime) -> CalendarTime {
+    CalendarTime(START.0.saturating_add(time.0))
 }
 
 fn header(table: &TableSchema) -> String {

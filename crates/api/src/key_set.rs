@@ -9,6 +9,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::erased::timers::Trigger;
 use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema};
 use crate::{Record, Rejection, Table, stored};
 
@@ -37,6 +38,8 @@ pub(crate) struct KeySet {
     /// Indexes into `keys`. Empty until there are more than [`SCANNED_KEYS`].
     lookup: HashTable<usize>,
     sought: Vec<u8>,
+    /// That of the event that was unpacked last, if a timer has fired it.
+    pub trigger: Option<Trigger>,
 }
 
 impl KeySet {
@@ -174,7 +177,9 @@ impl KeySet {
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
-        keys.into_event()
+        let event;
+        (self.trigger, event) = keys.into_rest()?;
+        self.trigger.is_none_or(|it| it.index < self.keys.len()).then_some(event)
     }
 
     fn index_new_keys(&mut self) {
@@ -192,9 +197,22 @@ pub struct PackedKeys<'a>(pub &'a [u8]);
 impl<'a> PackedKeys<'a> {
     /// Passes over the keys that are left, and returns what the event's codec packed.
     #[inline]
-    pub fn into_event(mut self) -> Option<&'a [u8]> {
+    pub fn into_event(self) -> Option<&'a [u8]> {
+        self.into_rest().map(|(_, event)| event)
+    }
+
+    /// If a timer has fired the event, that timer's place among all of its keys.
+    pub fn into_timer(self) -> Option<usize> {
+        Some(self.into_rest()?.0?.index)
+    }
+
+    #[inline]
+    fn into_rest(mut self) -> Option<(Option<Trigger>, &'a [u8])> {
         while self.next_with_access().is_some() {}
-        self.0.strip_prefix(&[0])
+        match self.0 {
+            [0, event @ ..] => Some((None, event)),
+            rest => Trigger::read(rest).map(|(trigger, event)| (Some(trigger), event)),
+        }
     }
 
     #[inline]

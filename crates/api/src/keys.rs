@@ -1,6 +1,6 @@
 //! How an event names its keys.
 
-use crate::erased::{MAX_KEYS, TableSchema};
+use crate::erased::{MAX_KEYS, Serial, TableSchema};
 use crate::key_set::{Access, KeySet};
 use crate::{Event, Record, Rejection, Table, panics};
 
@@ -10,6 +10,7 @@ pub struct Keys<'a> {
     tables: &'a [TableSchema],
     declared: &'a mut KeySet,
     fault: Option<Rejection>,
+    pub(crate) serial: Serial,
 }
 
 impl<'a> Keys<'a> {
@@ -18,10 +19,10 @@ impl<'a> Keys<'a> {
     #[inline]
     pub(crate) fn collect(
         tables: &'a [TableSchema],
-        event: &impl Event,
+        (event, serial): (&impl Event, Serial),
         declared: &'a mut KeySet,
     ) -> Result<(), Rejection> {
-        let mut keys = Self { tables, declared, fault: None };
+        let mut keys = Self { tables, declared, fault: None, serial };
         // Which of several panics comes first may depend on the order, so none is quoted.
         panics::contain(|| event.declare(&mut keys))
             .map_err(|it| it.with_detail(panics::UNQUOTED))?;
@@ -58,8 +59,17 @@ impl<'a> Keys<'a> {
         key: &K,
         access: Access,
     ) -> &mut Self {
+        self.attempt(|tables, declared| declared.add(tables, (table, key), access))
+    }
+
+    /// Lets `add` declare a key, unless there are too many already, and notes its fault.
+    #[inline]
+    pub(crate) fn attempt(
+        &mut self,
+        add: impl FnOnce(&[TableSchema], &mut KeySet) -> Result<(), Rejection>,
+    ) -> &mut Self {
         if self.declared.len() <= MAX_KEYS {
-            let add = || self.declared.add(self.tables, (table, key), access);
+            let add = || add(self.tables, self.declared);
             if let Err(fault) = panics::contain(add).flatten() {
                 fault.note_in(&mut self.fault);
             }

@@ -59,6 +59,7 @@ mod panics;
 mod rejection;
 mod stored;
 mod table;
+mod timers;
 mod timestamp;
 mod transaction;
 
@@ -68,5 +69,6 @@ pub use harness::Harness;
 pub use keys::Keys;
 pub use rejection::Rejection;
 pub use table::{Placement, Record, Table};
+pub use timers::Timers;
 pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;

@@ -28,6 +28,8 @@ impl Rejection {
     pub const TOO_MANY_KEYS: &'static str = "too_many_keys";
     /// The application's types or codec failed to write a value, or to read one back.
     pub const ENCODING_FAILED: &'static str = "encoding_failed";
+    /// A timer was moved or cancelled just before its event would have run. The event has not run.
+    pub const TIMER_WITHDRAWN: &'static str = "timer_withdrawn";
 
     /// A rejection whose result has this `reason`.
     pub const fn new(reason: &'static str) -> Self {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
+use crate::erased::{CalendarTime, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
 use crate::key_set::KeySet;
 use crate::{Record, Rejection, Table, columns};
 
@@ -14,11 +14,12 @@ use crate::{Record, Rejection, Table, columns};
 /// Touching an undeclared key, or writing too many bytes, dooms the transaction: it is rejected
 /// for that reason and leaves nothing behind, whatever the application goes on to do or return.
 pub struct Transaction<'a> {
-    tables: &'a [TableSchema],
-    declared: &'a mut KeySet,
+    pub(crate) tables: &'a [TableSchema],
+    pub(crate) declared: &'a mut KeySet,
     row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
-    writes: &'a mut Writes,
-    fault: &'a mut Option<Rejection>,
+    pub(crate) writes: &'a mut Writes,
+    pub(crate) fault: &'a mut Option<Rejection>,
+    pub(crate) now: CalendarTime,
 }
 
 impl<'a> Transaction<'a> {
@@ -32,7 +33,7 @@ impl<'a> Transaction<'a> {
         fault: &'a mut Option<Rejection>,
     ) -> Self {
         writes.changes.resize(declared.len(), Change::Untouched);
-        Self { tables, declared, row, writes, fault }
+        Self { tables, declared, row, writes, fault, now: CalendarTime::UNKNOWN }
     }
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
@@ -103,10 +104,7 @@ impl<'a> Transaction<'a> {
         }
         if range.end > MAX_TRANSACTION_BYTES {
             self.writes.bytes.truncate(start);
-            // How much it has put so far depends on the order of its puts.
-            let detail =
-                format!("all that the event has put is over {MAX_TRANSACTION_BYTES} bytes");
-            return Err(Rejection::new(Rejection::TOO_LARGE).with_detail(detail));
+            return Err(puts_too_much());
         }
         self.writes.changes[index] = Change::Put(range);
         Ok(())
@@ -187,6 +185,13 @@ fn read_other_columns<K: Record, R: Record>(
 }
 
 #[cold]
+fn puts_too_much() -> Rejection {
+    // How much it has put so far depends on the order of its puts.
+    let detail = format!("all that the event has put is over {MAX_TRANSACTION_BYTES} bytes");
+    Rejection::new(Rejection::TOO_LARGE).with_detail(detail)
+}
+
+#[cold]
 fn undeclared(verb: &str, table: &str, key: &impl Record) -> Rejection {
     let key = serde_json::to_string(key).unwrap_or_default();
     Rejection::new(Rejection::UNDECLARED_ACCESS)
@@ -235,6 +240,21 @@ impl Writes {
         append(&mut self.bytes);
         self.changes.resize(keys, Change::Untouched);
         self.changes[index] = Change::Put(start..self.bytes.len());
+    }
+
+    /// Likewise deletes a row.
+    pub fn delete(&mut self, (index, keys): (usize, usize)) {
+        self.changes.resize(keys, Change::Untouched);
+        self.changes[index] = Change::Deleted;
+    }
+
+    pub fn has_changed(&self, index: usize) -> bool {
+        !matches!(self.changes.get(index), None | Some(Change::Untouched))
+    }
+
+    /// Fails if so many more bytes would be over the limit on all that an event puts.
+    pub fn check_room(&self, bytes: usize) -> Result<(), Rejection> {
+        (self.bytes.len() + bytes <= MAX_TRANSACTION_BYTES).then_some(()).ok_or_else(puts_too_much)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::{
     Epoch, Layout, Malformed, Message, NodeId, PostOutcome, PostReply, Reply, Settings, ShardId,
     Ticket,
@@ -17,6 +18,8 @@ use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Trace};
 pub(crate) struct Context {
     pub setup: Arc<Setup>,
     pub now: Duration,
+    /// The shell's last word on the calendar. Results depend only on what batches carry.
+    pub calendar: Option<CalendarTime>,
     /// This replica has done all its duties up to this epoch.
     pub done: Epoch,
     /// The newest epoch known to have begun anywhere. Every lane owes batches up to it.

@@ -186,6 +186,11 @@ impl Groups {
         Ok(())
     }
 
+    /// The last epoch whose rows have all come back.
+    pub fn returned(&self) -> Epoch {
+        self.owner.returned
+    }
+
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         self.owner.step(shard)
@@ -207,8 +212,10 @@ fn plan_name(epoch: Epoch, shard: &Shard) -> Name {
 
 impl Duties {
     fn take_on(&mut self, epoch: Epoch, plan: Plan, shard: &mut Shard) -> Result<(), Stop> {
+        shard.timers.iter_mut().for_each(|timers| timers.handle_plan(plan.calendar));
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
+        trace.calendar = plan.calendar;
         (trace.planned, trace.time) = (Some(now), plan.time);
         (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);

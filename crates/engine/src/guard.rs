@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::{Outcome, PackedKeys, StreamId};
+use ledgerline_api::erased::{CalendarTime, Outcome, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
@@ -56,6 +56,8 @@ pub struct Call<'a> {
     pub partition: Partition,
     /// The event's offset there.
     pub offset: i64,
+    /// The calendar time, if it is being applied.
+    pub calendar: CalendarTime,
     /// The record's value if it is being declared, and the packed event if it is being applied.
     pub event: &'a [u8],
     /// How many keys it has declared so far.

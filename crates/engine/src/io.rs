@@ -1,14 +1,16 @@
 //! Everything that goes into a [`crate::Replica`] and comes out of it.
 
 use bytes::Bytes;
-use ledgerline_api::erased::{StreamId, TableId};
+use ledgerline_api::erased::{CalendarTime, StreamId, TableId};
 use ledgerline_protocol::mark::Published;
 use ledgerline_protocol::{
     Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Pedigree, Position,
     Post, PostReply, Proposal, Read, Reply, Results, Seal,
 };
 
-use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, Trace};
+use crate::{
+    Changes, EvictedTable, Fetch, Fetched, Finished, FoundTimers, Job, Part, TimerSearch, Trace,
+};
 
 /// Something that happened.
 pub enum Input {
@@ -33,6 +35,11 @@ pub enum Input {
     Finished(Finished),
     /// Rows from the state store.
     Fetched(Fetched),
+    /// The answer to an [`Output::FindTimers`].
+    TimersFound(FoundTimers),
+    /// A calendar time that has surely come, and only just; `None` if the shell knows none. Batches
+    /// carry the last that was given. An application with timers orders no events without one.
+    Calendar(Option<CalendarTime>),
     /// The state store has tables that could be resident. [`Output::ReadyForTables`] answers it.
     TablesOffered,
     /// By how many bytes a resident table may grow from now on; `None` if its memory is needed. It
@@ -90,6 +97,9 @@ pub enum Output {
     Job(Job),
     /// Read these rows from the state store on any thread, and answer with [`Input::Fetched`].
     Fetch(Fetch),
+    /// Run this on the state store on any thread, and answer with [`Input::TimersFound`]. A table of
+    /// timers must never be resident.
+    FindTimers(TimerSearch),
     /// Tables may be [adopted](crate::Replica::adopt), before the replica is next polled.
     ReadyForTables,
     /// A table is resident no longer. The state store must have its rows before the replica is

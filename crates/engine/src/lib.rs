@@ -14,7 +14,7 @@
 //!
 //! `groups` follows one epoch through those roles, the `exchange` moves their payloads between
 //! shards, and `saving` hands the changed rows to a checkpoint. `builds` decides which executable
-//! may answer while a deploy is under way. Work that needs no state runs as
+//! may answer while a deploy is under way. `timers` finds the timers that are due. Work that needs no state runs as
 //! `jobs`, on any thread. `io` is the contract with the shell, and `replica` routes each input.
 //! Identifiers and formats are in `ledgerline-protocol`.
 
@@ -41,6 +41,7 @@ mod setup;
 mod shard;
 mod spill;
 mod threads;
+mod timers;
 mod transaction;
 
 pub use executor::schedule::MOST_TRACKS;
@@ -58,3 +59,4 @@ pub use report::{Awaited, Report, Trace, Wait};
 pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use threads::Threads;
+pub use timers::{FoundTimers, TimerSearch};

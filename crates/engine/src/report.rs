@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId, SourceState, Standing, Step};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +120,8 @@ pub struct Trace {
     pub epoch: Epoch,
     /// The ledger's time in it.
     pub time: LedgerTime,
+    /// The calendar time in it.
+    pub calendar: CalendarTime,
     /// Events of this shard's lanes.
     pub events: u32,
     /// How many of them were rejected, by reason.

@@ -123,7 +123,8 @@ impl Saving {
         }
         let handed_over: u64 = self.incomplete.iter().map(|(_, bytes)| bytes).sum();
         let rows = shard.rows.bytes_after(shard.context.complete);
-        rows + shard.exchange.kept_bytes() + self.results_bytes + handed_over
+        let timers = shard.timers.as_ref().map_or(0, |timers| timers.unsearched_bytes());
+        rows + timers + shard.exchange.kept_bytes() + self.results_bytes + handed_over
     }
 
     /// When to give up replaying. Peers and the log drop what a complete checkpoint covers, and

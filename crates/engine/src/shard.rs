@@ -7,11 +7,13 @@ use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
 use crate::owner::rows::Rows;
 use crate::sequencer::batches::Batches;
+use crate::timers::Timers;
 
 pub(crate) struct Shard {
     pub context: Context,
     pub exchange: Exchange,
     pub rows: Rows,
+    pub timers: Option<Timers>,
     pub batches: Batches,
 }
 

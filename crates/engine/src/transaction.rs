@@ -35,7 +35,8 @@ impl<'a> Key<'a> {
 pub(crate) enum Transaction<'a> {
     /// An event of a stream: its [origin](crate::guard::Origin), and then its packed form.
     Event(StreamId, &'a [u8]),
-    /// An event whose keys its sequencer had no room for: its origin, and then its record's value.
+    /// An event whose keys its sequencer had no room for: its origin, epoch and position, whether a
+    /// timer has fired it, and then its record's value.
     Undeclared(StreamId, &'a [u8]),
     /// A count and that many [`Key`]s. Its outcome is their rows.
     Read(&'a [u8]),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{LedgerTime, StreamId};
+use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
@@ -35,6 +35,11 @@ impl Checkpoint {
     /// The ledger's time in its last epoch. Rows that have expired by then are absent for good.
     pub fn time(&self) -> LedgerTime {
         self.lanes.first().map_or(LedgerTime::START, |lane| lane.time)
+    }
+
+    /// The calendar time in its last epoch.
+    pub fn calendar(&self) -> CalendarTime {
+        self.lanes.iter().map(|lane| lane.calendar).max().unwrap_or_default()
     }
 
     /// Says where the partitions of streams that are new at this checkpoint begin.
@@ -84,6 +89,9 @@ pub struct LaneState {
     pub claim: Claim,
     /// That batch's time. Lane 0's is the ledger's.
     pub time: LedgerTime,
+    /// The latest calendar time in the lane up to that batch.
+    #[serde(default, skip_serializing_if = "CalendarTime::is_unknown")]
+    pub calendar: CalendarTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.
     pub sources: Vec<SourceState>,
     /// What operators have decided about those partitions, oldest first and without repeats.

@@ -31,6 +31,7 @@ impl Checkpoint {
         if layout.deals_as(before) {
             return;
         }
+        let calendar = self.calendar();
         let (time, old) = (self.time(), std::mem::take(&mut self.lanes));
         let mut ends = BTreeMap::new();
         for LaneState { lane, log_offset, digest, posted, retired, .. } in old.iter().cloned() {
@@ -53,6 +54,7 @@ impl Checkpoint {
                 digest,
                 claim: old.iter().map(|it| it.claim).max().unwrap_or_default(),
                 time,
+                calendar,
                 sources,
                 decisions: decisions.filter(|it| is_its(it.partition())).cloned().collect(),
                 replacements: replacements_among(&old, is_its),

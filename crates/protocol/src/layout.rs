@@ -182,6 +182,11 @@ impl Layout {
         share_of_slots(lane.0, self.lanes)
     }
 
+    /// The lane that orders a shard's timers when they are due: its own, if it has any.
+    pub fn lane_of_timers(&self, shard: ShardId) -> LaneId {
+        self.lanes_of(shard).next().unwrap_or(LaneId(shard.0 % self.lanes))
+    }
+
     /// The shard that fills a lane and publishes its results.
     pub fn sequencer_of(&self, lane: LaneId) -> ShardId {
         ShardId((u32::from(lane.0) * u32::from(self.shards) / u32::from(self.lanes)) as u16)

@@ -41,7 +41,9 @@ pub use ids::{Epoch, ExecutorId, LaneId, NodeId, OutputKind, Partition, RangeId,
 pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
-pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
+pub use message::{
+    Bundle, DueTimers, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
+};
 pub use metadata::Metadata;
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,

@@ -75,6 +75,8 @@ pub struct Settings {
     /// A checkpoint is begun early once any node must keep this much, or a quarter of
     /// `unsaved_bytes`. So a node's memory, and its replay, don't grow with the rate.
     pub checkpoint_bytes: u64,
+    /// The memory for a shard's earliest timers, or an eighth of `unsaved_bytes` if that is less.
+    pub timer_bytes: u64,
     /// Whether results go to Kafka, and not only to clients. All nodes must agree on this one.
     pub publishes: bool,
 }
@@ -111,6 +113,7 @@ impl Default for Settings {
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
             checkpoint_bytes: 256 << 20,
+            timer_bytes: 128 << 20,
             publishes: true,
         }
     }

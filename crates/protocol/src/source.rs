@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{EventPayload, MAX_EVENT_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Put, Reader, is_stored_key};
 use crate::{Metadata, Partition, Trail};
 
 /// A point between two records of a source partition.
@@ -93,6 +93,7 @@ const VALUE: u8 = 0;
 const NULL: u8 = 1;
 const OVERSIZED: u8 = 2;
 const UNREADABLE: u8 = 3;
+const FIRING: u8 = 4;
 /// Added to any of those kinds, it says that [`Metadata`] comes before the value.
 const HAS_METADATA: u8 = 0x80;
 
@@ -132,6 +133,7 @@ impl ChunkBuilder {
             EventPayload::Null => NULL,
             EventPayload::Oversized { .. } => OVERSIZED,
             EventPayload::Unreadable => UNREADABLE,
+            EventPayload::Firing(_) => FIRING,
         };
         self.count += 1;
         self.records.put_number(offset as u64);
@@ -140,7 +142,9 @@ impl ChunkBuilder {
             metadata.write(&mut self.records);
         }
         match payload {
-            EventPayload::Value(value) => self.records.put_bytes(value),
+            EventPayload::Value(value) | EventPayload::Firing(value) => {
+                self.records.put_bytes(value)
+            }
             EventPayload::Oversized { bytes } => self.records.put_number(bytes),
             EventPayload::Null | EventPayload::Unreadable => {}
         }
@@ -207,6 +211,9 @@ impl<'a> Record<'a> {
         let payload = match kind & !HAS_METADATA {
             VALUE => EventPayload::Value(reader.bytes()?),
             NULL => EventPayload::Null,
+            FIRING => Some(EventPayload::Firing(reader.bytes()?))
+                .filter(|it| it.firing().is_some_and(|firing| is_stored_key(firing.key)))
+                .ok_or(Malformed("a timer's firing is damaged"))?,
             UNREADABLE => EventPayload::Unreadable,
             OVERSIZED => EventPayload::Oversized { bytes: reader.number()? },
             _ => return Err(Malformed("a record is of an unknown kind")),

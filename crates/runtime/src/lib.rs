@@ -6,6 +6,7 @@
 #[macro_use]
 extern crate ledgerline_planted;
 
+mod calendar;
 pub mod checkpoint;
 mod driver;
 pub mod gateway;

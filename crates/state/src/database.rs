@@ -126,7 +126,7 @@ impl Database {
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
         let is_late = |table: TableId| {
             let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
-            filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.applies_to(table)
+            filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.goes_by_time(table)
         };
         let table_options =
             |is_late| table_options(&file_options, if is_late { late } else { EARLY });

@@ -17,12 +17,14 @@ struct Shared {
     time: AtomicU64,
     /// By table.
     applies: Vec<bool>,
+    timer_tables: Vec<TableId>,
 }
 
 impl Expiry {
     pub fn new(application: &Application) -> Expiry {
         let applies = application.tables().iter().map(|it| it.lifetime().is_some()).collect();
-        Expiry(Arc::new(Shared { time: AtomicU64::new(0), applies }))
+        let timer_tables = application.timer_tables().collect();
+        Expiry(Arc::new(Shared { time: AtomicU64::new(0), applies, timer_tables }))
     }
 
     pub fn set_time(&self, time: LedgerTime) {
@@ -31,6 +33,11 @@ impl Expiry {
 
     pub fn applies_to(&self, table: TableId) -> bool {
         self.0.applies[usize::from(table.0)]
+    }
+
+    /// Whether a table's rows go when their time comes, as they expire or are timers.
+    pub fn goes_by_time(&self, table: TableId) -> bool {
+        self.applies_to(table) || self.0.timer_tables.contains(&table)
     }
 
     #[inline]

@@ -32,7 +32,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Fetch, Fetched, KeyFilter};
+use ledgerline_engine::{Fetch, Fetched, FoundTimers, KeyFilter, TimerSearch};
 use ledgerline_protocol::{Epoch, ShardId};
 use ledgerline_security::resources::is_shortage;
 use parking_lot::{Mutex, RwLock};
@@ -240,6 +240,19 @@ impl StateStore {
         }
         cursor.status().map_err(|error| folder.tables_error("scan a table", error))?;
         Ok(true)
+    }
+
+    /// Reads all of the shard's timers, which only RocksDB ever holds. This blocks.
+    pub fn find_timers(&self, search: TimerSearch) -> Result<FoundTimers> {
+        let Tables { database, folder, slots, .. } = &*self.tables;
+        search.run(|table, each| {
+            let mut cursor = database.scan(table, slots);
+            while let Some((key, row)) = cursor.item() {
+                each(key, row);
+                cursor.next();
+            }
+            cursor.status().map_err(|error| folder.tables_error("scan the timers", error))
+        })
     }
 
     /// Blocks until no table moves and no filter is being built. Fetches need not wait for this.

@@ -165,7 +165,7 @@ impl Tables {
         let (Ok(before) | Err(before)) = excess.fetch_update(Relaxed, Relaxed, |it| Some(earn(it)));
         let is_much_read = earn(before) > WEIGHED_PROBES;
         // Only compaction drops expired rows.
-        let may_wait = self.filters.is_mostly_inserted(table) && !self.expiry.applies_to(table);
+        let may_wait = self.filters.is_mostly_inserted(table) && !self.expiry.goes_by_time(table);
         if let Err(error) = self.database.compact_late(table, may_wait && !is_much_read) {
             tracing::debug!(%error, "a table is compacted as often as before");
         }

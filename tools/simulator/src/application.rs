@@ -14,7 +14,7 @@ use crate::resends::Resends;
 use crate::script::{
     Access, Key, Mischief, Put, Script, Step, first_seen, letter, logic_for, stir,
 };
-use crate::wide;
+use crate::{timers, wide};
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -73,20 +73,26 @@ pub fn build_upgrading(
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
-    let streams = tables_and_streams(version, partitions, lifetime, flaw);
+    let streams = tables_and_streams(version, partitions, lifetime, flaw, 0);
     let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
     versions.build().expect("the application is well formed")
 }
 
 /// As [`build`], with streams that run each id once if the version is late enough for `resends`.
+/// The first `timed_streams` have timers.
 pub fn build_for(
     resends: Option<Resends>,
+    timed_streams: usize,
     version: u32,
     partitions: &[u32],
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
-    let mut builder = tables_and_streams(version, partitions, lifetime, flaw);
+    let mut builder = tables_and_streams(version, partitions, lifetime, flaw, timed_streams);
+    builder = timers::OF_STREAMS
+        .into_iter()
+        .take(timed_streams)
+        .fold(builder, ApplicationBuilder::timers);
     if let Some(Resends { window, .. }) = resends.filter(|it| it.from_version <= version) {
         for stream in 0..partitions.len() {
             builder = builder.once_per_id(&format!("stream-{stream}"), window / version);
@@ -100,6 +106,7 @@ fn tables_and_streams(
     partitions: &[u32],
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
+    timed_streams: usize,
 ) -> ApplicationBuilder {
     let (cells, notes) = match lifetime.map(|lifetime| lifetime / version) {
         Some(lifetime) => (CELLS.expires_after(lifetime), NOTES.expires_after(lifetime * 3)),
@@ -107,14 +114,14 @@ fn tables_and_streams(
     };
     let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
     partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
-        let codec = Scripts { packs: stream % 2 == 1, version, flaw };
+        let codec = Scripts { packs: stream % 2 == 1, version, flaw, timed_streams };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
     })
 }
 
 /// This version and those before it, with so many wide tables, and the streams `a` and `b`.
 pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Application {
-    let codec = |packs| Scripts { packs, version, flaw: None };
+    let codec = |packs| Scripts { packs, version, flaw: None, timed_streams: 0 };
     let builder =
         wide::tables(version).add(Application::builder("fuzz", version), tables, lifetime);
     let builder = builder.stream_with("a", 2, codec(false)).stream_with("b", 3, codec(true));
@@ -126,6 +133,7 @@ pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Ap
 struct Scripts {
     /// Whether events travel to their executors in a compact form, or as they came.
     packs: bool,
+    timed_streams: usize,
     version: u32,
     flaw: Option<Flaw>,
 }
@@ -133,7 +141,12 @@ struct Scripts {
 impl Codec<Run> for Scripts {
     fn parse(&self, value: &[u8]) -> Result<Run, Rejection> {
         let script = serde_json::from_slice(value).map_err(|_| Rejection::MALFORMED)?;
-        Ok(Run { script, version: self.version, flaw: self.flaw })
+        Ok(Run {
+            script,
+            version: self.version,
+            flaw: self.flaw,
+            timed_streams: self.timed_streams,
+        })
     }
 
     fn pack(&self, run: &Run, value: &[u8], packed: &mut Vec<u8>) {
@@ -152,12 +165,14 @@ impl Codec<Run> for Scripts {
             script: postcard::from_bytes(packed).ok()?,
             version: self.version,
             flaw: self.flaw,
+            timed_streams: self.timed_streams,
         })
     }
 }
 
 struct Run {
     script: Script,
+    timed_streams: usize,
     version: u32,
     flaw: Option<Flaw>,
 }
@@ -180,6 +195,7 @@ impl Event for Run {
     }
 
     fn declare(&self, keys: &mut Keys) {
+        timers::plans_of(self.script.id, self.timed_streams).iter().for_each(|it| it.declare(keys));
         for (key, access) in self.script.all_declared() {
             match key {
                 Key::Account(id) => declare(keys, ACCOUNTS, &id, access),
@@ -206,6 +222,9 @@ impl Event for Run {
             seen: first_seen(self.script.id, version),
             boast: String::new(),
         };
+        for plan in timers::plans_of(self.script.id, self.timed_streams) {
+            plan.carry_out(&self.script, transaction);
+        }
         for step in self.script.all_steps() {
             self.take(step, transaction, &mut report)?;
         }

@@ -26,6 +26,7 @@ mod resends;
 mod scenario;
 mod script;
 mod sweep;
+mod timers;
 mod times;
 mod verdict;
 mod wide;

@@ -15,6 +15,7 @@ use ledgerline_protocol::Limits;
 use crate::draft::{Draft, Ran};
 use crate::resends::{Answer, Firsts};
 use crate::script::{CLUMPED, Content, Key, NAMED, letter, logic_for, name};
+use crate::timers::Schedule;
 use crate::wide::table_name;
 
 /// Stored keys and their rows.
@@ -51,6 +52,7 @@ pub struct Model {
     due: BTreeSet<(u64, Key)>,
     limits: Limits,
     firsts: Firsts,
+    pub(crate) schedule: Schedule,
 }
 
 impl Model {
@@ -67,6 +69,7 @@ impl Model {
             due,
             limits,
             firsts: Firsts::default(),
+            schedule: Schedule::default(),
         };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
         model
@@ -100,16 +103,25 @@ impl Model {
             self.application.tables()[usize::from(key[0])].name().ends_with("_outcomes")
         };
         let (outcomes, others): (Vec<_>, Vec<_>) = live.partition(|(key, _)| is_outcome(key));
-        outcomes.len() == self.firsts.count(self.time) && others.into_iter().eq(&self.checkpoint())
+        let (timers, others): (Vec<_>, Vec<_>) = others
+            .into_iter()
+            .partition(|(key, _)| self.application.stream_of_timer(key).is_some());
+        let mut timers = Vec::from_iter(timers.into_iter().map(|(_, row)| row.to_vec()));
+        timers.sort();
+        timers == self.schedule.rows()
+            && outcomes.len() == self.firsts.count(self.time)
+            && others.into_iter().eq(&self.checkpoint())
     }
 
     /// Runs an event of a stream, unless it is a repeat.
     pub fn answer(&mut self, stream: StreamId, content: &Content) -> Answer {
         let script = if let Content::Script(script) = content { Some(script) } else { None };
         if let Some(repeat) = script.and_then(|it| self.firsts.repeat(stream, it, self.time)) {
+            self.schedule.finish(None);
             return repeat;
         }
         let outcome = self.run(content).outcome;
+        self.schedule.finish(script.filter(|_| matches!(outcome, Ok(_) | Err("refused"))));
         if let Some(script) = script {
             self.firsts.note((&self.application, stream), (script, outcome), self.time);
         }
@@ -131,7 +143,9 @@ impl Model {
         let draft = match Draft::declare(script, &self.rows) {
             Err(reason) => return Ran::rejected(reason),
             // The application is never called for such an event, so it cannot be found to be poison.
-            Ok(draft) if self.declares_too_much(&draft) => return Ran::rejected("too_large"),
+            Ok(draft) if self.declares_too_much(script, &draft) => {
+                return Ran::rejected("too_large");
+            }
             Ok(_) if is_condemned => return Ran::rejected("poison"),
             Ok(draft) => draft,
         };
@@ -141,10 +155,10 @@ impl Model {
         ran
     }
 
-    fn declares_too_much(&self, draft: &Draft) -> bool {
+    fn declares_too_much(&self, script: &crate::script::Script, draft: &Draft) -> bool {
         let row = |key| self.stored.get(stored_key(&self.application, key).as_slice());
         let bytes: usize = draft.keys().filter_map(row).map(Bytes::len).sum();
-        bytes > self.limits.transaction_bytes
+        bytes + self.schedule.declared_bytes(script) > self.limits.transaction_bytes
     }
 
     fn set(&mut self, key: Key, row: Option<Row>) {

@@ -78,6 +78,8 @@ pub struct Scenario {
     pub lifetime: Option<Duration>,
     /// If events are sent again, how their streams run each id once.
     pub resends: Option<Resends>,
+    /// How many of the first streams have timers.
+    pub timed_streams: usize,
     /// Whether an operator has rejected some events as poison.
     pub has_verdicts: bool,
     /// Whether gateways seal some requests at any age, as one with a wrong clock would.
@@ -189,6 +191,7 @@ impl Scenario {
             builds: vec![None],
             lifetime: None,
             resends: None,
+            timed_streams: 0,
             wrong_clock: None,
             has_verdicts: false,
             has_seals: false,
@@ -329,6 +332,15 @@ impl Scenario {
         let upgrades = self.reconfigurations.iter().any(|it| it.upgrades);
         let from_version = 1 + u32::from(upgrades && dice.one_in(2));
         Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
+    }
+
+    /// The same scenario with scripts that set timers and enqueue events, and no flaw.
+    pub fn with_timers(mut self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(28) ^ 21);
+        for (settings, _) in &mut self.settings {
+            settings.timer_bytes = usual_or(dice, settings.timer_bytes, &[1, 3_000]);
+        }
+        Scenario { timed_streams: self.partitions.len().min(2), flaw: None, ..self }
     }
 
     /// The same storm, which only one replica of each shard survives, and no flaw.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::Epoch;
 
 use crate::verdict::{Verdict, broken, check};
@@ -11,8 +11,17 @@ use crate::verdict::{Verdict, broken, check};
 /// The documents promise that one epoch moves the time no further.
 const LONGEST_STEP: Duration = Duration::from_secs(60);
 
+/// How late a process may learn of the calendar time.
+pub const LONGEST_LAG_MS: u64 = 40;
+
+/// The calendar time so long before `now` on the world's clock.
+pub fn calendar_at(now: Duration, lag_ms: u64) -> CalendarTime {
+    CalendarTime(1_800_000_000_000 + now.as_millis() as u64 - lag_ms)
+}
+
 #[derive(Default)]
 pub struct Times {
+    calendars: BTreeMap<Epoch, CalendarTime>,
     epochs: BTreeMap<Epoch, LedgerTime>,
     /// How often a node's clock has leapt. Each leap may add one step to the time.
     pub leaps: u32,
@@ -29,6 +38,23 @@ impl Times {
         let latest = LedgerTime::START.plus(now + LONGEST_STEP * self.leaps);
         check!(time <= latest, Time, "epoch {epoch} ran at {time:?}, ahead of {latest:?}");
         Ok(())
+    }
+
+    /// As [`Times::note`], for the calendar time.
+    pub fn note_calendar(&mut self, epoch: Epoch, time: CalendarTime, now: Duration) -> Verdict {
+        let first = *self.calendars.entry(epoch).or_insert(time);
+        check!(time == first, Agreement, "epoch {epoch} ran at {first:?} and at {time:?}");
+        let possible = self.calendar_of(epoch.minus(1))..=calendar_at(now, 0);
+        check!(
+            possible.contains(&time),
+            Time,
+            "epoch {epoch} ran at {time:?}, not in {possible:?}"
+        );
+        Ok(())
+    }
+
+    pub fn calendar_of(&self, epoch: Epoch) -> CalendarTime {
+        self.calendars.get(&epoch).copied().unwrap_or_default()
     }
 
     pub fn of(&self, epoch: Epoch) -> Verdict<LedgerTime> {

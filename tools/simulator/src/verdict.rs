@@ -27,6 +27,8 @@ pub enum Promise {
     Halts,
     /// The ledger's time passes, in bounded steps, and no faster than real time.
     Time,
+    /// A timer that is left set fires once, and never early. Enqueued events of a key keep their order.
+    Timers,
     /// No message is larger than its limits and one transaction allow.
     Bounded,
     /// The engine keeps to the rules of its interface, and rests when it has no work.

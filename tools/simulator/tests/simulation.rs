@@ -110,6 +110,26 @@ fn an_id_keeps_its_outcome_though_the_engine_rejects_it_as_poison_or_too_large()
 }
 
 #[test]
+fn timers_fire_once_and_never_early_under_faults_and_every_kind_of_change() {
+    let coverage = run_all((0..240).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_timers();
+        scenario.has_verdicts = seed % 5 == 0;
+        match seed % 6 {
+            0 => scenario.with_reconfigurations(),
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_resends(),
+            3 => scenario.with_builds(),
+            4 => scenario.with_lone_survivors(),
+            _ => scenario,
+        }
+    }));
+    for what in ["timers fired", "timers withdrawn", "enqueued events", "searches for timers"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn each_id_runs_once_while_builds_are_deployed() {
     let scenarios = (0..200).map(|seed| Scenario::from_seed(seed).with_builds().with_resends());
     let coverage = run_all(scenarios);

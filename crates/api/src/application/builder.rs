@@ -7,9 +7,10 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 
 use super::Application;
+use crate::erased::timers::TimerTable;
 use crate::erased::{Outcomes, StreamSchema, TableId, TableSchema};
 use crate::event::Json;
-use crate::{Codec, Event, Record, Table, panics};
+use crate::{Codec, Event, Record, Table, Timers, panics};
 
 /// The longest name of an application, table, column or stream.
 const MAX_NAME_BYTES: usize = 100;
@@ -35,7 +36,14 @@ impl Application {
     pub fn builder(name: &str, version: u32) -> ApplicationBuilder {
         panics::thin_reports();
         let (tables, streams) = Default::default();
-        let application = Self { name: name.to_owned(), version, tables, streams, earlier: None };
+        let application = Self {
+            name: name.to_owned(),
+            version,
+            tables,
+            streams,
+            has_timers: false,
+            earlier: None,
+        };
         ApplicationBuilder { application, problem: None }
     }
 
@@ -130,6 +138,24 @@ impl ApplicationBuilder {
         Ok(())
     }
 
+    /// Lets transactions [set timers](crate::Transaction::set_timer) and
+    /// [enqueue events](crate::Transaction::enqueue) for a stream, which has been added.
+    ///
+    /// This adds the table `<stream>_timers`, with a row for each event that has yet to run. Like any
+    /// table it keeps its place, so a later version adds its tables after this call.
+    pub fn timers<E>(mut self, timers: Timers<E>) -> Self {
+        let added = self.add_timers(timers.stream);
+        self.noting(added.map_err(|problem| format!("timers of {}: {problem}", timers.stream)))
+    }
+
+    fn add_timers(&mut self, stream_name: &'static str) -> Result<TableId, String> {
+        let stream = self.application.stream_named(stream_name);
+        let stream = stream.ok_or(format!("no stream {stream_name} is added before them"))?;
+        let parser = self.application.streams[usize::from(stream.0)].parser.clone();
+        self.application.has_timers = true;
+        self.add_table(|id| TimerTable { stream, stream_name, parser }.into_schema(id))
+    }
+
     /// Keeps the version before this one in the binary. A ledger of that version then goes on
     /// running it, until `version activate` switches to this one. New ledgers start with this one.
     ///
@@ -180,6 +206,9 @@ fn check_follows(later: &Application, earlier: &Application) -> Result<(), Strin
         let name = table.name();
         let kept = later.tables.get(index).filter(|kept| kept.name() == name);
         let advice = match table.is_system {
+            true if table.timers.is_some() => {
+                "keep the call of timers that adds it, and add tables only after that"
+            }
             true => "keep the call of once_per_id that adds it, and add tables only after that",
             false => "add tables, and calls of once_per_id, only at the end",
         };

@@ -20,6 +20,7 @@ pub struct Application {
     version: u32,
     tables: Vec<TableSchema>,
     streams: Vec<StreamSchema>,
+    has_timers: bool,
     earlier: Option<Arc<Application>>,
 }
 
@@ -64,6 +65,22 @@ impl Application {
     /// The tables whose rows [expire](Table::expires_after).
     pub fn expiring_tables(&self) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter(|table| table.lifetime().is_some()).map(TableSchema::id)
+    }
+
+    /// Whether any stream has [timers](ApplicationBuilder::timers).
+    #[inline]
+    pub fn has_timers(&self) -> bool {
+        self.has_timers
+    }
+
+    /// The tables that hold them.
+    pub fn timer_tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.iter().filter(|table| table.timers.is_some()).map(TableSchema::id)
+    }
+
+    /// The stream that a timer's event belongs to, if this is a timer's stored key.
+    pub fn stream_of_timer(&self, key: &[u8]) -> Option<StreamId> {
+        Some(self.tables.get(usize::from(*key.first()?))?.timers.as_ref()?.stream)
     }
 
     /// The tables, indexed by [`TableId`].
@@ -139,6 +156,8 @@ impl Application {
 
     /// Whether a stored key is that of an id's outcome.
     pub fn is_outcome(&self, key: &[u8]) -> bool {
-        key.first().and_then(|&id| self.tables.get(usize::from(id))).is_some_and(|it| it.is_system)
+        key.first()
+            .and_then(|&id| self.tables.get(usize::from(id)))
+            .is_some_and(|it| it.is_system && it.timers.is_none())
     }
 }

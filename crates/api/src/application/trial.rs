@@ -1,7 +1,11 @@
 //! Running an event on rows that were kept with it, to see whether the engine would reject it.
 
+use std::time::UNIX_EPOCH;
+
 use super::Application;
-use crate::erased::{Declaration, Effects, EventPayload, OutcomeFrame, Outcomes, Status, StreamId};
+use crate::erased::{
+    CalendarTime, Declaration, Effects, EventPayload, OutcomeFrame, Outcomes, Status, StreamId,
+};
 use crate::{Rejection, panics};
 
 const FAULTS: [&str; 5] = [
@@ -16,7 +20,7 @@ impl Application {
     /// Why the engine itself would reject an event, and not the application's rules, if it would.
     ///
     /// `row` gives a stored key's row, or `None` if it is not known whether there is one. Such a row
-    /// counts as absent, so a panic then proves nothing.
+    /// counts as absent, so a panic then proves nothing. The time is that of this machine's clock.
     pub fn fault_in<'r>(
         &self,
         stream: StreamId,
@@ -27,6 +31,7 @@ impl Application {
         if let Some(fault) = self.declare_quietly(stream, value, &mut declaration) {
             return Some(fault);
         }
+        effects.now = CalendarTime(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         // An event that was a repeat is run all the same, unless it is known to hang or crash.
         let first = declaration.keys().find(|(key, _)| self.is_outcome(key));
         if first.and_then(|(key, _)| row(key)?).is_some_and(Outcomes::is_poison) {

@@ -8,6 +8,7 @@ mod generated;
 mod once;
 mod stream;
 mod table;
+pub(crate) mod timers;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
+pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, RowError};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
@@ -61,6 +63,25 @@ pub enum EventPayload<'a> {
     },
     /// The record lies at or after a fault in its Kafka batch, so no consumer can read it.
     Unreadable,
+    /// The bytes of a [`Firing`]. Only the engine makes such records.
+    Firing(&'a [u8]),
+}
+
+impl<'a> EventPayload<'a> {
+    /// The bytes that its stream's codec is given, if any.
+    #[inline]
+    pub fn value(self) -> Option<&'a [u8]> {
+        match self {
+            EventPayload::Value(value) => Some(value),
+            _ => self.firing().map(|firing| firing.event),
+        }
+    }
+
+    /// The timer that has fired it, if one has.
+    #[inline]
+    pub fn firing(self) -> Option<Firing<'a>> {
+        if let EventPayload::Firing(bytes) = self { Firing::read(bytes) } else { None }
+    }
 }
 
 /// The table of a stored key, which has at least [`KEY_PREFIX_BYTES`].

@@ -5,7 +5,9 @@
 
 use std::fmt::Write;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
+use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
     EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, TableSchema, once,
 };
@@ -19,10 +21,14 @@ const RUNNABLE: Access = Access { reads: true, writes: true };
 /// Likewise, if declaring it has failed. Its rejection is then packed in its place, and counts only
 /// if its id is new.
 const REJECTED: Access = Access { reads: false, writes: true };
+/// How an event declares the timer that has fired it.
+const FIRED: Access = Access { reads: false, writes: true };
 
 /// What a sequencer learns from an event.
 #[derive(Default)]
 pub struct Declaration {
+    /// The place of the event that is declared next. The caller sets it.
+    pub serial: Serial,
     keys: KeySet,
     packed: Vec<u8>,
     id: String,
@@ -58,10 +64,51 @@ impl Declaration {
         self.is_deferred.then(|| PackedKeys(&self.packed).into_event().map(OutcomeFrame))?
     }
 
-    /// Leaves only the key of the id's outcome, if there is an id and the stream keeps those.
+    /// Becomes that of a timer's event which the engine rejects without calling the application. It
+    /// must still be applied, to delete the timer.
+    pub fn reject_firing(&mut self, firing: Firing, rejection: Outcome) {
+        (self.has_id, self.rejection) = (false, rejection.to_frame());
+        self.defer_rejection(None, Some(firing));
+    }
+
+    /// Packs the rejection in the event's place, if there is an id to remember or a timer to delete.
+    fn defer_rejection(&mut self, outcomes: Option<Outcomes>, firing: Option<Firing>) {
+        self.packed.clear();
+        // An id that makes no key is not remembered.
+        _ = self.begin_keys((outcomes, firing), REJECTED);
+        if self.keys.len() > 0 {
+            self.keys.sort();
+            self.pack_keys(firing, true);
+            self.packed.append(&mut self.rejection);
+            self.is_deferred = true;
+        }
+    }
+
     #[inline]
-    fn begin_keys(&mut self, outcomes: Option<Outcomes>, access: Access) -> Result<(), Rejection> {
+    fn pack_keys(&mut self, firing: Option<Firing>, is_rejected: bool) {
+        self.keys.pack(&mut self.packed);
+        let Some(firing) = firing else { return };
+        let index = self.keys.iter().position(|(key, _)| key == firing.key);
+        let index = index.expect("a firing's keys begin with its timer");
+        self.packed.pop();
+        Trigger { index, digest: firing.digest(), is_rejected }.write(&mut self.packed);
+    }
+
+    /// Leaves only the key of the timer that has fired, if any, and that of the id's outcome, if
+    /// there is an id and the stream keeps those.
+    #[inline]
+    fn begin_keys(
+        &mut self,
+        (outcomes, firing): (Option<Outcomes>, Option<Firing>),
+        access: Access,
+    ) -> Result<(), Rejection> {
         self.keys.clear();
+        if let Some(Firing { key, .. }) = firing {
+            self.keys.push(super::table_of(key), FIRED, |bytes| {
+                bytes.extend_from_slice(key);
+                Ok(())
+            })?;
+        }
         let Some(outcomes) = outcomes.filter(|_| self.has_id) else { return Ok(()) };
         self.keys.push(outcomes.0, access, |key| outcomes.append_key(&self.id, key))
     }
@@ -70,6 +117,8 @@ impl Declaration {
 /// What applying an event did.
 #[derive(Default)]
 pub struct Effects {
+    /// The calendar time of the event that is applied next. The caller sets it.
+    pub now: CalendarTime,
     keys: KeySet,
     writes: Writes,
     outcome: Vec<u8>,
@@ -103,18 +152,21 @@ pub struct StreamSchema {
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
     pub(crate) outcomes: Option<Outcomes>,
+    pub(crate) parser: Parser,
     logic: Box<dyn Logic>,
 }
 
 impl StreamSchema {
     pub(crate) fn new<E: Event>(name: &str, partitions: u32, codec: impl Codec<E>) -> Self {
-        let logic = Box::new(TypedLogic { codec, event: PhantomData });
+        let codec = Arc::new(codec);
+        let logic = Box::new(TypedLogic { codec: codec.clone(), event: PhantomData });
         Self {
             name: name.to_owned(),
             partitions,
             catches_overflow: overflow::is_caught::<E>(),
             can_have_ids: event::can_have_id(E::id),
             outcomes: None,
+            parser: Arc::new(move |value| codec.parse(value).map(drop)),
             logic,
         }
     }
@@ -134,27 +186,23 @@ impl StreamSchema {
         (out.has_id, out.is_deferred) = (false, false);
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
-        let declared = match event {
-            EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => {
-                panics::contain(|| self.logic.declare((tables, self.outcomes), value, out))
-                    .flatten()
-            }
+        let firing = event.firing();
+        let declared = match firing.map_or(event, |it| EventPayload::Value(it.event)) {
+            EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => panics::contain(|| {
+                self.logic.declare((tables, self.outcomes), (value, firing), out)
+            })
+            .flatten(),
             EventPayload::Value(value) => Err(too_large(value.len() as u64)),
             EventPayload::Oversized { bytes } => Err(too_large(bytes)),
             EventPayload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
                 .with_detail("the record cannot be decoded from its Kafka batch")),
-            EventPayload::Null => {
+            EventPayload::Null | EventPayload::Firing(_) => {
                 Err(Rejection::new(Rejection::MALFORMED).with_detail("the record has no value"))
             }
         };
         if let Err(rejection) = declared {
-            out.packed.clear();
             outcome::write_rejected(&rejection, &mut out.rejection);
-            if out.begin_keys(self.outcomes, REJECTED).is_ok() && out.keys.len() > 0 {
-                out.keys.pack(&mut out.packed);
-                out.packed.append(&mut out.rejection);
-                out.is_deferred = true;
-            }
+            out.defer_rejection(self.outcomes, firing);
         }
     }
 
@@ -193,9 +241,35 @@ impl StreamSchema {
         }
     }
 
-    /// Gives an event the outcome that its id has, or else that of `decide`, which its id then keeps.
+    /// Gives an event its outcome. If a timer has fired it, that must still be set, and is then deleted
+    /// whatever the outcome is, unless the event has set it again.
     #[inline]
     fn settle<'r>(
+        &self,
+        event: &[u8],
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+        decide: impl FnOnce(&mut Effects),
+    ) {
+        let Some(trigger @ Trigger { index, .. }) = out.keys.trigger else {
+            return self.settle_once(event, row, out, decide);
+        };
+        if !trigger.holds(out.keys.stored(index), row(index), out.now) {
+            return outcome::write_rejected(&Rejection::TIMER_WITHDRAWN.into(), &mut out.outcome);
+        }
+        self.settle_once(event, row, out, |out| match trigger.is_rejected {
+            true => event.clone_into(&mut out.outcome),
+            false => decide(out),
+        });
+        let is_kept = planted!("an-abort-keeps-its-timer") && out.writes.iter().next().is_none();
+        if !out.writes.has_changed(index) && !is_kept {
+            out.writes.delete((index, out.keys.len()));
+        }
+    }
+
+    /// Gives an event the outcome that its id has, or else that of `decide`, which its id then keeps.
+    #[inline]
+    fn settle_once<'r>(
         &self,
         event: &[u8],
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
@@ -245,8 +319,12 @@ type Schema<'a> = (&'a [TableSchema], Option<Outcomes>);
 
 /// Hides a stream's event type.
 trait Logic: Send + Sync {
-    fn declare(&self, schema: Schema, value: &[u8], out: &mut Declaration)
-    -> Result<(), Rejection>;
+    fn declare(
+        &self,
+        schema: Schema,
+        value: (&[u8], Option<Firing>),
+        out: &mut Declaration,
+    ) -> Result<(), Rejection>;
 
     fn apply<'r>(
         &self,
@@ -259,7 +337,7 @@ trait Logic: Send + Sync {
 }
 
 struct TypedLogic<E, C> {
-    codec: C,
+    codec: Arc<C>,
     event: PhantomData<fn() -> E>,
 }
 
@@ -267,7 +345,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn declare(
         &self,
         (tables, outcomes): Schema,
-        value: &[u8],
+        (value, firing): (&[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection> {
         let event = self.codec.parse(value)?;
@@ -280,9 +358,9 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
-        out.begin_keys(outcomes, RUNNABLE)?;
-        Keys::collect(tables, &event, &mut out.keys)?;
-        out.keys.pack(&mut out.packed);
+        out.begin_keys((outcomes, firing), RUNNABLE)?;
+        Keys::collect(tables, (&event, out.serial), &mut out.keys)?;
+        out.pack_keys(firing, false);
         let start = out.packed.len();
         self.codec.pack(&event, value, &mut out.packed);
         let bytes = out.packed.len() - start;
@@ -304,6 +382,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| row(index);
         let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);
+        transaction.now = out.now;
         outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
     }
 }

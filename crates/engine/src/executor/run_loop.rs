@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{Effects, Outcome, StreamId};
+use ledgerline_api::erased::{CalendarTime, Effects, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
 use ledgerline_protocol::spilled::Opened;
@@ -90,6 +90,7 @@ pub(crate) struct Caller<'a> {
     pub setup: &'a Setup,
     pub guard: &'a dyn Guard,
     pub epoch: Epoch,
+    pub calendar: CalendarTime,
 }
 
 pub(crate) struct Executor<'a> {
@@ -250,7 +251,7 @@ impl Runner {
     #[inline]
     fn apply(
         &mut self,
-        Caller { setup, guard, epoch }: Caller,
+        Caller { setup, guard, epoch, calendar }: Caller,
         (lane, stream): (LaneId, StreamId),
         parcel: &[u8],
         outcomes: &mut Vec<u8>,
@@ -270,7 +271,8 @@ impl Runner {
         let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
         let id = origin.call_id((epoch, lane), CallKind::Apply);
         let (event, keys) = (parcel.0, declared.len());
-        let call = Call { id, partition, offset, event, keys, row: &row };
+        let call = Call { id, partition, offset, calendar, event, keys, row: &row };
+        effects.now = calendar;
         match (!is_oversized).then(|| guard.enter(&call)) {
             Some(Ruling::Run) => {
                 application.apply(stream, event, keys, &row, effects);

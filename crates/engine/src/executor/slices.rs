@@ -12,6 +12,7 @@
 //! the only one. Each step follows from the payloads before it, so all replicas cut the same
 //! slices.
 
+use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Spillable, Step};
@@ -27,6 +28,7 @@ use crate::planner::remainder::{Remainder, Slice};
 /// An executor's work in one epoch, between two slices.
 pub(crate) struct Slices {
     epoch: Epoch,
+    pub(crate) calendar: CalendarTime,
     pub(crate) executor: ExecutorId,
     pub(crate) lenders: Vec<RangeId>,
     /// The number of the slice that runs next.
@@ -100,6 +102,7 @@ impl Slices {
         let planned = work.uses.map(|uses| Slice { stretches: stretches.clone(), uses });
         Ok(Slices {
             epoch,
+            calendar: work.calendar,
             executor: work.executor,
             remainder: Remainder { lanes: stretches.into() },
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
@@ -126,7 +129,7 @@ impl Slices {
         if self.stage == Stage::Sizes {
             self.is_oversized = sum_of_sizes(borrowing)? > setup.layout.limits.transaction_bytes;
         } else {
-            let caller = Caller { setup, guard, epoch: self.epoch };
+            let caller = Caller { setup, guard, epoch: self.epoch, calendar: self.calendar };
             let mut executor = Executor::new(caller, &slice.uses, borrowing)?;
             executor.runner.read_bytes = self.read_bytes;
             executor.runner.is_oversized = self.stage == Stage::Oversized;

@@ -68,6 +68,7 @@ impl Deal {
 /// What the jobs of one executor's first slice share.
 pub(crate) struct Tracks {
     epoch: Epoch,
+    calendar: ledgerline_api::erased::CalendarTime,
     deal: Arc<Deal>,
     borrowing: Borrowing,
     stretches: Vec<Stretch>,
@@ -134,8 +135,9 @@ impl From<Malformed> for Failure {
 impl Tracks {
     pub fn new(epoch: Epoch, deal: Arc<Deal>, slices: Box<Slices>, borrowing: Borrowing) -> Tracks {
         let stretches = slices.next_stretches().to_vec();
+        let calendar = slices.calendar;
         let (slices, run) = (Mutex::new(Some(slices)), OnceLock::new());
-        Tracks { epoch, deal, borrowing, stretches, slices, run }
+        Tracks { epoch, calendar, deal, borrowing, stretches, slices, run }
     }
 
     /// One job's work, which begins at the track `home`. Exactly one of the jobs has a product.
@@ -144,7 +146,7 @@ impl Tracks {
         home: usize,
         (setup, guard): (&Setup, &dyn Guard),
     ) -> Result<Option<Executed>, Unfinished> {
-        let caller = Caller { setup, guard, epoch: self.epoch };
+        let caller = Caller { setup, guard, epoch: self.epoch, calendar: self.calendar };
         let joined = self.deal.schedule(setup).ok_or(Failure::GivenUp).and_then(|schedule| {
             let run = self.run.get_or_init(|| self.start(schedule, setup));
             let run = run.as_ref().ok_or(Failure::GivenUp)?;

@@ -240,6 +240,9 @@ impl Lending {
             returns.push((loan.range, &*loan.rows, reader.0));
         }
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
+        if let Some(timers) = &mut shard.timers {
+            rows::each_returned(&returns, |key, row| timers.handle_write(self.epoch, key, row))?;
+        }
         for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
             if let Some(request) = request {
                 loan.renew(request, self.is_planned, shard)?;

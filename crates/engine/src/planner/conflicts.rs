@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashbrown::HashTable;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Reader};
@@ -22,6 +22,7 @@ const SAMPLED_KEYS: usize = 16;
 pub(crate) struct Conflicts<'a> {
     pub boundary: Boundary,
     pub time: LedgerTime,
+    pub calendar: CalendarTime,
     /// Whether some lane had no room for all of its keys.
     pub is_incomplete: bool,
     pub rows: Vec<Row<'a>>,
@@ -41,7 +42,7 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a boundary, a time, whether keys are left out, and the keys.
+    /// Reads each lane's declaration: a boundary, two times, whether keys are left out, and the keys.
     pub fn read(declarations: &[&'a [u8]], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(|it| it.len()).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -55,6 +56,7 @@ impl<'a> Conflicts<'a> {
             let mut reader = Reader(declaration);
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             this.time = this.time.max(LedgerTime(reader.number()?));
+            this.calendar = this.calendar.max(CalendarTime(reader.number()?));
             this.is_incomplete |= reader.flag()?;
             let first = this.transactions();
             while !reader.is_empty() {

@@ -39,6 +39,7 @@ pub(crate) fn plan(
         forwards_rows,
         boundary: conflicts.boundary,
         time: conflicts.time,
+        calendar: conflicts.calendar,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
         ..Plan::default()
@@ -126,8 +127,13 @@ impl Planner<'_> {
             self.plans[usize::from(self.layout.owner_of_range(range).0)].loans.push(loan);
         }
         let has_work = !lanes.is_empty();
-        let work =
-            Work { executor, lanes, lenders, uses: is_planned.then(|| assignment.uses.into()) };
+        let work = Work {
+            executor,
+            calendar: self.conflicts.calendar,
+            lanes,
+            lenders,
+            uses: is_planned.then(|| assignment.uses.into()),
+        };
         let plan = &mut self.plans[usize::from(self.layout.shard_of(executor).0)];
         plan.works.extend(has_work.then_some(work));
     }

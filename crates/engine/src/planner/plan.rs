@@ -1,7 +1,7 @@
 //! One shard's part of an epoch's plan, as the planner writes it and the shard reads it.
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
@@ -13,6 +13,7 @@ use crate::Setup;
 pub(crate) struct Plan {
     pub boundary: Boundary,
     pub time: LedgerTime,
+    pub calendar: CalendarTime,
     /// False, on every shard, if the epoch declares too much to be planned, or too many placed keys.
     /// One executor then runs all of it, and every shard lends to it.
     pub is_planned: bool,
@@ -60,6 +61,8 @@ pub(crate) struct Route {
 
 pub(crate) struct Work {
     pub executor: ExecutorId,
+    /// That of its plan.
+    pub calendar: CalendarTime,
     /// The lanes that send transactions, in order, and how many each sends.
     pub lanes: Vec<(LaneId, u32)>,
     /// The ranges that lend rows, and whether any of each one's may be written.
@@ -104,6 +107,7 @@ impl Plan {
         let use_bytes: usize = self.works.iter().flat_map(|work| &work.uses).map(Bytes::len).sum();
         let all_bytes = key_bytes + route_bytes + use_bytes;
         let mut out = Vec::with_capacity(all_bytes + 256);
+        out.put_number(self.calendar.0);
         out.push(self.boundary as u8);
         out.put_number(self.time.0);
         out.push(self.is_planned.into());
@@ -144,7 +148,9 @@ impl Plan {
         let executor = |reader: &mut Reader| reader.below(layout.executors()).map(ExecutorId);
         let lane = |reader: &mut Reader| reader.below(layout.lanes).map(LaneId);
         let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
+        let calendar = CalendarTime(reader.number()?);
         Ok(Plan {
+            calendar,
             boundary: Boundary::read(reader)?,
             time: LedgerTime(reader.number()?),
             is_planned: reader.flag()?,
@@ -167,6 +173,7 @@ impl Plan {
             works: reader.list(|work| {
                 Ok(Work {
                     executor: executor(work)?,
+                    calendar,
                     lanes: work.list(|item| Ok((lane(item)?, item.number()?)))?,
                     lenders: work.list(|item| Ok((range(item)?, item.flag()?)))?,
                     uses: work.optional()?.map(|uses| body.slice_ref(uses)),

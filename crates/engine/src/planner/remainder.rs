@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, StreamId};
+use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, Serial, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::{LaneId, RangeId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -75,8 +75,8 @@ impl Remainder {
     }
 
     /// Plans the next transactions, at least one and at most `most`, and leaves them in place.
-    /// With `defers_reads`, only reads of a single row get it. An event that `is_oversized` gets no row
-    /// but its id's outcome, which then stands for each of its keys.
+    /// With `defers_reads`, only reads of a single row get it. An event that `is_oversized` gets only
+    /// the rows that rejecting it takes.
     pub fn cut(
         &self,
         setup: &Setup,
@@ -102,8 +102,7 @@ impl Remainder {
                     (transaction, keys) = (Transaction::DeferredRead, Vec::new());
                 }
                 if is_oversized {
-                    let outcome = keys.iter().find(|key| setup.application.is_outcome(key));
-                    keys = outcome.map_or(Vec::new(), |&key| vec![key; keys.len()]);
+                    keys = keys_to_reject(setup, transaction, &keys);
                 }
                 transaction.write(&mut transactions);
                 cutting.uses.put_count(keys.len());
@@ -134,6 +133,19 @@ fn keys_of(transaction: Transaction<'_>) -> Result<Vec<&[u8]>, Malformed> {
     }
 }
 
+/// The timer that has fired an event, and its id's outcome. One of them stands for each other key.
+fn keys_to_reject<'a>(setup: &Setup, transaction: Transaction, keys: &[&'a [u8]]) -> Vec<&'a [u8]> {
+    let Transaction::Event(stream, parcel) = transaction else { return Vec::new() };
+    let mut parcel = Reader(parcel);
+    let timer = Origin::read(stream, &mut parcel).ok();
+    let timer = timer.and_then(|_| keys.get(PackedKeys(parcel.0).into_timer()?));
+    let stand_in = keys.iter().find(|key| setup.application.is_outcome(key)).or(timer);
+    keys.iter()
+        .filter_map(|key| timer.filter(|timer| *timer == key).or(stand_in))
+        .copied()
+        .collect()
+}
+
 /// Declares an event as its sequencer did, which had no room to keep the keys. Fills in its
 /// `parcel`. The call needs no guard, as it has returned once, with less stack.
 fn declare(
@@ -148,7 +160,10 @@ fn declare(
     if usize::from(stream.0) >= setup.application.streams().len() {
         return Err(Malformed("an event is of an unknown stream"));
     }
-    setup.application.declare(stream, EventPayload::Value(record.0), declaration);
+    declaration.serial =
+        Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
+    let payload = if record.flag()? { EventPayload::Firing } else { EventPayload::Value };
+    setup.application.declare(stream, payload(record.0), declaration);
     if declaration.rejection().is_some() {
         return Err(Malformed("an event that was declared once cannot be declared again"));
     }

@@ -68,14 +68,18 @@ impl<'a> Lines<'a> {
 fn write_record(json: &mut Vec<u8>, event: EventPayload, result: &[u8]) {
     json.clear();
     json.extend_from_slice(EVENT);
-    match event {
-        EventPayload::Value(bytes) => write_event(json, bytes),
+    match event.value() {
+        Some(bytes) => write_event(json, bytes),
         // The order log holds only the length of an event that is over the limit.
-        _ => json.extend_from_slice(br#""""#),
+        None => json.extend_from_slice(br#""""#),
     }
     if let EventPayload::Oversized { bytes } = event {
         json.extend_from_slice(br#","event_bytes":"#);
         json.extend_from_slice(itoa::Buffer::new().format(bytes).as_bytes());
+    }
+    if let Some(firing) = event.firing() {
+        json.extend_from_slice(br#","timer":"#);
+        serde_json::to_writer(&mut *json, firing.name()).expect("memory takes it");
     }
     json.extend_from_slice(RESULT);
     json.extend_from_slice(result);

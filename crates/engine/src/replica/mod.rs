@@ -7,6 +7,7 @@ mod describe;
 mod naming;
 mod posting;
 mod route;
+mod timing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
+use crate::timers::Timers;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
 
 /// A replica that has done no further epoch for this long tells its progress out of turn. A lane
@@ -80,6 +82,7 @@ impl Replica {
             builds: Builds::new(&setup, done, claim, now),
             setup: Arc::new(setup),
             now,
+            calendar: None,
             done,
             begun: done,
             begun_at: now,
@@ -113,6 +116,7 @@ impl Replica {
             shard: Shard {
                 exchange: Exchange::new(&context),
                 rows: Rows::new(&context.setup),
+                timers: Timers::new(checkpoint.calendar(), &context),
                 batches: Batches::new(&context),
                 context,
             },
@@ -181,6 +185,7 @@ impl Replica {
             [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes
             .chain(others)
+            .chain(self.shard.timers.as_ref().map(Timers::deadline))
             .chain([self.gateway.deadline(), self.stands_still_at, self.beat_at()])
             .fold(self.tell_progress_at, Duration::min)
     }
@@ -206,7 +211,7 @@ impl Replica {
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
         }
-        if self.groups.step(&mut self.shard)? {
+        if self.groups.step(&mut self.shard)? || self.offer_timers() {
             return Ok(true);
         }
         let bid = self.shard.context.builds.bid;

@@ -49,6 +49,10 @@ impl Replica {
                 context.note_arrival(fetched.epoch, Awaited::Rows);
                 self.shard.rows.fill(fetched);
             }
+            Input::TimersFound(found) => {
+                self.shard.timers.as_mut().expect("it has searched").handle_found(found, context);
+            }
+            Input::Calendar(time) => context.calendar = time,
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
             Input::Read(read) => {
@@ -150,6 +154,8 @@ impl Replica {
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
             Message::Seal(seal) => self.queue_seal(seal),
             Message::Propose(proposal) => self.queue_proposal(proposal),
+            Message::DueTimers(due) => self.queue_firings(from, &due),
+            Message::Alarm(time) => self.set_alarm(from, time),
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }

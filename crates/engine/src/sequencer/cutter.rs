@@ -202,10 +202,25 @@ impl Sequencer {
     /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
     /// up the room that it made.
     fn turn<'a>(&self, head: &'a Head, pace: &Pace, context: &Context) -> Turn<'a> {
-        let takes_events =
-            !pace.log_is_full && (!pace.is_full || self.last_turn != context.complete);
+        // A timer that is set at a stale time would fire early.
+        let knows_time = context.calendar.is_some()
+            || !context.setup.application.has_timers()
+            || planted!("events-run-at-a-stale-time");
+        let takes_events = knows_time
+            && !pace.log_is_full
+            && (!pace.is_full || self.last_turn != context.complete);
         let takes_sources = takes_events && !pace.has_backlog;
-        Turn { head, takes_reads: !pace.backpressure_on_reads, takes_events, takes_sources }
+        // Firings leave most of the room for unpublished results to clients.
+        let takes_firings = takes_sources
+            && context.setup.application.has_timers()
+            && self.intakes.posts.unpublished(context) <= context.settings().most_unpublished / 8;
+        Turn {
+            head,
+            takes_reads: !pace.backpressure_on_reads,
+            takes_events,
+            takes_sources,
+            takes_firings,
+        }
     }
 
     fn watch_leading_replica(&mut self, head: &Head, pace: &Pace, context: &Context) {

@@ -4,7 +4,7 @@ use std::mem::MaybeUninit;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
+use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime, Serial};
 use ledgerline_protocol::batch::{Batch, Header};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
@@ -115,7 +115,7 @@ impl<'a> Envelope<'a> {
 }
 
 pub(crate) fn declare(
-    Setup { application, layout, .. }: &Setup,
+    Setup { application, layout, ledger, .. }: &Setup,
     batch: &Batch,
     guard: &dyn Guard,
 ) -> Result<Declared, Unfinished> {
@@ -127,11 +127,13 @@ pub(crate) fn declare(
         transactions: Vec::with_capacity(record_bytes),
         envelopes: Vec::with_capacity(record_bytes / 3),
         most_bytes: layout.declared_bytes(),
+        ledger: *ledger,
         ..Buffers::default()
     };
     let Header { epoch, lane, boundary, time, .. } = batch.header;
     out.keys.push(boundary as u8);
     out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
+    out.keys.put_number(batch.calendar.0);
     out.keys.push(false.into());
     let keys_start = out.keys.len();
     for run in &batch.runs {
@@ -183,6 +185,7 @@ struct Buffers {
     event_keys: usize,
     event_bytes: usize,
     most_bytes: usize,
+    ledger: u64,
     keys: Vec<u8>,
     transactions: Vec<u8>,
     envelopes: Vec<u8>,
@@ -206,17 +209,25 @@ impl Buffers {
         self.events += 1;
         let kind = CallKind::Declare { batch: batch.digest };
         let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
-        let event = if let EventPayload::Value(value) = record.payload { value } else { &[] };
-        let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
+        let (event, calendar) = (record.payload.value().unwrap_or_default(), Default::default());
+        let call =
+            Call { id, partition, offset: record.offset, calendar, event, keys: 0, row: &|_| None };
         let declaration = &mut self.declaration;
+        declaration.serial =
+            Serial { epoch: id.epoch.0, position: id.position as u32, ledger: self.ledger };
+        let ruling = guard.enter(&call);
         let poison;
-        let (id, rejection) = match guard.enter(&call) {
+        let (id, rejection) = match ruling {
             Ruling::Run => {
                 application.declare(partition.stream, record.payload, declaration);
                 if !guard.leave() {
                     return Err(Unfinished::Held);
                 }
                 (declaration.id().map(str::as_bytes), declaration.rejection().map(|it| it.0))
+            }
+            Ruling::Reject if let Some(firing) = record.payload.firing() => {
+                declaration.reject_firing(firing, POISON);
+                (None, None)
             }
             Ruling::Reject => {
                 poison = POISON.to_frame();
@@ -241,13 +252,18 @@ impl Buffers {
                     .max(key_bytes);
             self.parcel.clear();
             origin.write(&mut self.parcel);
-            if self.event_bytes <= self.most_bytes {
+            if self.event_bytes <= self.most_bytes || ruling == Ruling::Reject {
                 self.parcel.extend_from_slice(declaration.packed());
                 Transaction::Event(partition.stream, &self.parcel).write(&mut self.transactions);
             } else {
                 self.keys.truncate(start);
                 self.keys.put_count(0);
-                self.parcel.extend_from_slice(event);
+                self.parcel.put_number(declaration.serial.epoch);
+                self.parcel.put_number(declaration.serial.position.into());
+                let firing =
+                    if let EventPayload::Firing(it) = record.payload { Some(it) } else { None };
+                self.parcel.push(firing.is_some().into());
+                self.parcel.extend_from_slice(firing.unwrap_or(event));
                 Transaction::Undeclared(partition.stream, &self.parcel)
                     .write(&mut self.transactions);
             }

@@ -168,6 +168,10 @@ impl Lane {
             batch.header.boundary = batch.header.boundary.max(Boundary::Checkpoint);
         }
         state.time = batch.header.time;
+        if !planted!("the-calendar-runs-backwards") {
+            batch.calendar = batch.calendar.max(state.calendar);
+        }
+        state.calendar = batch.calendar;
         state.digest = batch.digest;
         if !planted!("a-checkpoint-forgets-the-claim") {
             state.claim = self.claim;

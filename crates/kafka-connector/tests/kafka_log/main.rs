@@ -209,6 +209,7 @@ impl Node {
             *at = chunk.span().end;
             events.extend(chunk.records().map(|(offset, payload)| match payload {
                 EventPayload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok()),
+                EventPayload::Firing(_) => panic!("no source holds a firing"),
                 EventPayload::Unreadable => (offset, Some(UNREADABLE.into())),
                 EventPayload::Null | EventPayload::Oversized { .. } => (offset, None),
             }));

@@ -98,6 +98,18 @@ impl Directory {
         holding.map(|(name, _)| name.clone()).collect()
     }
 
+    /// The servers that answered when they were last asked.
+    pub fn answering(&self) -> impl Iterator<Item = &String> {
+        self.views().map(|(name, _)| name)
+    }
+
+    /// Whether the lane's leader is in no group with any other server.
+    pub fn has_one_server(&self, lane: Lane) -> bool {
+        let leads = |view: &View| matches!(view.lanes.get(&lane), Some(Some(_)));
+        self.views()
+            .any(|(name, view)| leads(view) && view.servers.iter().all(|it| it.name == *name))
+    }
+
     pub fn servers_in_groups(&self) -> Vec<Member> {
         let in_groups = self.views().filter(|(_, view)| !view.lanes.is_empty());
         in_groups.flat_map(|(_, view)| view.servers.clone()).collect()

@@ -2,6 +2,7 @@
 
 mod admin;
 mod append;
+mod clocks;
 mod directory;
 mod placement;
 mod read;
@@ -23,6 +24,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::admin::{Plan, Recovered};
 use self::append::Queue;
+pub use self::clocks::ClockReadings;
 use self::directory::Directory;
 pub use self::placement::Zones;
 pub use self::read::{Reader, Records};

@@ -10,7 +10,7 @@
 mod sections;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::sections::Sections;
@@ -65,6 +65,8 @@ pub struct Batch {
     pub proposals: Vec<Proposal>,
     /// Which requests its posted events belong to.
     pub posted: Pieces,
+    /// The calendar time when it was cut. An epoch has the latest of its batches'.
+    pub calendar: CalendarTime,
 }
 
 /// A batch's records from one partition; possibly none, if only the position moved.

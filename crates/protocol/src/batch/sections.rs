@@ -9,6 +9,7 @@
 //! passed over one would compute other tables than those that ran it.
 
 use bytes::Bytes;
+use ledgerline_api::erased::CalendarTime;
 
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
@@ -20,6 +21,7 @@ mod tag {
     pub const READS: u8 = 2;
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
+    pub const CALENDAR: u8 = 20;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -37,6 +39,8 @@ pub struct Sections<'a> {
     pub proposals: &'a [Proposal],
     /// Which requests its posted events belong to.
     pub posted: Option<&'a Pieces>,
+    /// The calendar time.
+    pub calendar: CalendarTime,
 }
 
 impl Sections<'_> {
@@ -53,6 +57,9 @@ impl Sections<'_> {
         put_list(out, tag::PROPOSALS, self.proposals, |out, proposal| proposal.write(out));
         if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
             put_section(out, tag::POSTED, |out| posted.write(out));
+        }
+        if !self.calendar.is_unknown() {
+            put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
         }
     }
 }
@@ -97,6 +104,7 @@ impl Batch {
             tag::READS => self.reads = reader.list(Read::decode)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
+            tag::CALENDAR => self.calendar = CalendarTime(reader.number()?),
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }
         Ok(())

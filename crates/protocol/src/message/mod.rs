@@ -8,6 +8,7 @@ mod wire;
 use std::fmt;
 
 use bytes::Bytes;
+use ledgerline_api::erased::CalendarTime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -217,6 +218,16 @@ impl ReadAnswer {
     }
 }
 
+/// The first of a shard's timers that are due. It replaces the shard's earlier lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DueTimers {
+    /// They are set as of the end of this epoch. Later batches may hold their firings already.
+    pub after: Epoch,
+    /// Each [`Firing`](ledgerline_api::erased::Firing) as a byte string, earliest first.
+    #[serde(with = "copied")]
+    pub firings: Bytes,
+}
+
 /// Everything that crosses the mesh. Its encoding is derived, so any change needs a new version of
 /// the mesh protocol.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,6 +264,10 @@ pub enum Message {
     Seal(Seal),
     /// To a sequencer: order this decision.
     Propose(Proposal),
+    /// To a sequencer: order these firings.
+    DueTimers(DueTimers),
+    /// To lane 0's sequencer: the sender needs an epoch at or after this time.
+    Alarm(CalendarTime),
     /// To lane 0's sequencer: a checkpoint at or after this epoch is wanted.
     WantCheckpoint(Epoch),
     /// To lane 0's sequencer: the next configuration is approved.

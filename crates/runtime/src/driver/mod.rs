@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvError, TryRecvError, select_biased};
 use ledgerline_checkpoints::CheckpointStoreError;
-use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop};
+use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop, TimerSearch};
 use ledgerline_mesh::Mesh;
 use ledgerline_protocol::Epoch;
 use ledgerline_state::StateStore;
@@ -28,6 +28,7 @@ use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
+use crate::calendar::Timekeeper;
 use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
@@ -61,14 +62,21 @@ pub(crate) struct Shell {
     pub state_store: Arc<StateStore>,
     pub slow_epochs: SlowEpochs,
     pub imager: Imager,
+    pub timekeeper: Timekeeper,
 }
 
 /// The threads for a replica's jobs and fetches.
 pub(crate) struct Workers {
     urgent_jobs: Pool<Job>,
     other_jobs: Pool<Job>,
-    fetches: Pool<Fetch>,
+    reads: Pool<StoreRead>,
     sentry: Arc<Sentry>,
+}
+
+/// What a replica asks of the state store.
+enum StoreRead {
+    Fetch(Fetch),
+    Timers(TimerSearch),
 }
 
 impl Workers {
@@ -82,7 +90,13 @@ impl Workers {
     ) -> Result<Workers> {
         let guard = sentry.clone();
         let run = move |job: Job| Ok(guard.run(job).map(Input::Finished));
-        let fetch = move |fetch: Fetch| {
+        let fetch = move |read| {
+            let fetch = match read {
+                StoreRead::Fetch(fetch) => fetch,
+                StoreRead::Timers(search) => {
+                    return Ok(Some(Input::TimersFound(state_store.find_timers(search)?)));
+                }
+            };
             let fetched = state_store.fetch(&fetch)?;
             if fetched.bytes() >= LARGE_FETCH_BYTES {
                 memory.note_large_rows();
@@ -93,7 +107,7 @@ impl Workers {
             urgent_jobs: Pool::start("urgent-job", cores.min(executors), inputs, run.clone())?,
             other_jobs: Pool::start("job", cores.min(8), inputs, run)?,
             // A fetch may wait for the disk, so there are more of these than cores.
-            fetches: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
+            reads: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
             sentry,
         })
     }
@@ -214,6 +228,10 @@ impl Driver {
             if let ControlFlow::Break(ending) = self.wait_for_room() {
                 return Ok(ending);
             }
+            let now = self.started.elapsed();
+            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order, now) {
+                self.replica.handle(time, now);
+            }
             for input in
                 first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
             {
@@ -258,7 +276,11 @@ impl Driver {
             }
             let now = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(woke_at, now, true);
-            let longest_sleep = self.shell.slow_epochs.longest_sleep(now);
+            let longest_sleep = self
+                .shell
+                .slow_epochs
+                .longest_sleep(now)
+                .min(self.shell.timekeeper.longest_sleep());
             wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.
             select_biased! {
@@ -311,7 +333,8 @@ impl Shell {
             }
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
-            Output::Fetch(fetch) => self.workers.fetches.run(fetch),
+            Output::Fetch(fetch) => self.workers.reads.run(StoreRead::Fetch(fetch)),
+            Output::FindTimers(search) => self.workers.reads.run(StoreRead::Timers(search)),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),

@@ -111,6 +111,7 @@ pub struct Gateway {
     pub(crate) disk: Arc<DiskTroubles>,
     stored: StoredAnswers,
     clocks: Clocks,
+    pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
     /// The newest epoch that every lane is known to have logged.
     logged: AtomicU64,
     /// Whether the running replica has caught up since its start.
@@ -150,6 +151,7 @@ impl Gateway {
             disk: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
+            calendar: Arc::default(),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
             metrics: Metrics::new(),
@@ -386,6 +388,7 @@ impl Gateway {
                 *error = error.take().or_else(|| checkpoint_store.upload_failure());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
+                self.calendar.lock().report(&self.name, &mut status);
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

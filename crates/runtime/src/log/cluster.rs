@@ -222,6 +222,10 @@ impl Order for ClusterOrder {
         self.order.retire(oldest_kept);
     }
 
+    fn clock_readings(&self) -> Option<ledgerline_order_log::ClockReadings> {
+        self.order.clock_readings.as_ref().map(|readings| readings.borrow().clone())
+    }
+
     fn clocks(&self) -> Option<Vec<(String, u64)>> {
         Some(self.order.clocks())
     }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_engine::LogCommand;
+use ledgerline_order_log::ClockReadings;
 use ledgerline_protocol::{
     Checkpoint, Decision, Epoch, LaneId, Partition, Position, Published, Receipts, Results,
     SourceState,
@@ -45,6 +46,11 @@ pub trait Order: Send + Sync {
 
     /// If there are log servers, those that answer, with their clocks in milliseconds since 1970.
     fn clocks(&self) -> Option<Vec<(String, u64)>> {
+        None
+    }
+
+    /// What the log servers' clocks have shown just now, if there are any and timers depend on them.
+    fn clock_readings(&self) -> Option<ClockReadings> {
         None
     }
 

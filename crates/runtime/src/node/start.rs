@@ -19,6 +19,7 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
+use crate::calendar::{Duty, Timekeeper};
 use crate::checkpoint;
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
@@ -93,7 +94,11 @@ impl Node {
             self.memory(),
             inputs.clone(),
         ));
+        // A replay is told no time, so that it fires no timer.
+        let first_lane = identity.layout.lanes_of(node.shard).find(|_| !self.only_replays);
+        let duty = Duty::of(first_lane, application.has_timers());
         let shell = Shell {
+            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty),
             gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),

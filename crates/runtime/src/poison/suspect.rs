@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId};
+use ledgerline_api::erased::{CalendarTime, Declaration, Effects, EventPayload, StreamId};
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind};
 use ledgerline_protocol::{Epoch, OutputKind, Partition};
@@ -164,6 +164,8 @@ pub struct Exhibit {
     pub version: u32,
     kind: CallKind,
     stream: StreamId,
+    #[serde(default)]
+    calendar: CalendarTime,
     event: Vec<u8>,
     rows: Vec<Option<Vec<u8>>>,
 }
@@ -172,7 +174,7 @@ impl Exhibit {
     pub(super) fn of(call: &Call, version: u32) -> Exhibit {
         let rows = (0..call.keys).map(|key| (call.row)(key).map(Vec::from)).collect();
         let (kind, stream) = (call.id.kind, call.partition.stream);
-        Exhibit { version, kind, stream, event: call.event.into(), rows }
+        Exhibit { version, kind, stream, calendar: call.calendar, event: call.event.into(), rows }
     }
 
     /// Makes the call. It may never return, or end the process.
@@ -188,7 +190,9 @@ impl Exhibit {
             }
             CallKind::Apply => {
                 let row = |key: usize| rows[key].as_deref();
-                application.apply(*stream, event, rows.len(), &row, &mut Effects::default());
+                let mut effects = Effects::default();
+                effects.now = self.calendar;
+                application.apply(*stream, event, rows.len(), &row, &mut effects);
             }
         }
     }

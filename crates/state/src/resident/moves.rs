@@ -87,8 +87,8 @@ impl Tables {
         let Status { is_in_engine, is_leaving, rest_left, needed_bytes, .. } = *table.status.lock();
         let least_bytes = || self.database.size(id).packed_bytes() / MOST_OVERCOUNT;
         let must_wait = is_in_engine || is_leaving || table.is_held_whole() || rest_left > 0;
-        // Only RocksDB drops expired rows.
-        let is_unfit = self.expiry.applies_to(id) || self.is_only_filtered(id);
+        // Only RocksDB drops expired rows, and only it is searched for timers.
+        let is_unfit = self.expiry.goes_by_time(id) || self.is_only_filtered(id);
         !must_wait && !is_unfit && needed_bytes.max(least_bytes()) <= self.room_for(table)
     }
 

@@ -36,6 +36,9 @@ struct Arguments {
     /// As --expiry, and sends events again to streams that run each id once.
     #[arg(long, conflicts_with = "failover")]
     resends: bool,
+    /// Has scripts set, move and cancel timers, and enqueue events.
+    #[arg(long, conflicts_with = "failover")]
+    timers: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -110,6 +113,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.resends {
         scenario = scenario.with_resends();
+    }
+    if arguments.timers {
+        scenario = scenario.with_timers();
     }
     if arguments.liveness {
         scenario = scenario.with_lone_survivors();

@@ -32,6 +32,8 @@ pub struct Event {
     pub content: Content,
     /// Kafka lost it, or it was posted. It needs no result, but has one if it was ordered.
     lost: bool,
+    /// Whether it is a timer's, or was enqueued.
+    is_fired: bool,
     /// How far answers had come when it was sent.
     sent_at: Point,
     sent_time: Duration,
@@ -140,6 +142,7 @@ impl History {
             rival: None,
             content,
             lost: false,
+            is_fired: false,
             sent_at,
             sent_time,
             result: None,
@@ -231,7 +234,9 @@ impl History {
         let found =
             fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied());
         let found = found.filter(|&index| self.events[index].content.id() == named);
-        let id = found.or(named.map(|id| id as usize));
+        let fired = named.filter(|&id| partition.is_posted() && crate::timers::is_scheduled(id));
+        let id =
+            fired.map(|id| self.fired(partition, id)).or(found).or(named.map(|id| id as usize));
         let is_here = |id: &usize| {
             self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
                 let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();
@@ -247,6 +252,14 @@ impl History {
         check!(is_in_turn, InputOrder, "event {id} is published after a later one");
         known.push(id);
         Ok(id)
+    }
+
+    /// Adds an event that no client has sent. Only the serial run knows its steps.
+    fn fired(&mut self, partition: Partition, id: u64) -> usize {
+        let script = crate::script::Script { id, declared: Vec::new(), steps: Vec::new() };
+        let event = self.add(partition, None, Content::Script(script), Duration::ZERO);
+        (event.lost, event.is_fired, event.sent_at) = (true, true, Point::default());
+        self.events.len() - 1
     }
 
     /// How many results of a partition have been given for publishing.

@@ -10,6 +10,9 @@ use ledgerline_protocol::{Epoch, LaneId, ReadAnswer};
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
 use crate::resends::Answer;
+use crate::script::Content;
+use crate::timers::is_enqueued;
+use crate::times::{LONGEST_LAG_MS, calendar_at};
 use crate::verdict::{Coverage, Verdict, check};
 
 enum Moment<'a> {
@@ -32,6 +35,7 @@ impl History {
             let epoch = point.0;
             let expired = model.enter_epoch(self.times.of(epoch)?, version_of(epoch));
             (0..expired).for_each(|_| coverage.note("rows expired"));
+            model.schedule.now = self.times.calendar_of(epoch);
             match moment {
                 Moment::Checkpoint(tables) => {
                     let agrees = model.equals(tables);
@@ -63,6 +67,8 @@ impl History {
                 }
             }
         }
+        let left = model.schedule.rows().len();
+        check!(left == 0, Timers, "{left} timers have never fired");
         Ok(())
     }
 
@@ -100,8 +106,19 @@ fn check_result(
     model: &mut Model,
     coverage: &mut Coverage,
 ) -> Verdict {
+    let (stream, mut fired) = (event.partition.stream, None);
+    if let Some(id) = event.content.id().filter(|_| event.is_fired) {
+        if fields.reason.as_deref() == Some("timer_withdrawn") {
+            coverage.note(if is_enqueued(id) { "second firings" } else { "timers withdrawn" });
+            return Ok(());
+        }
+        coverage.note(if is_enqueued(id) { "enqueued events" } else { "timers fired" });
+        fired = Some(Content::Script(model.schedule.fire(stream, id)?));
+    }
+    let is_fresh = model.schedule.now >= calendar_at(event.sent_time, LONGEST_LAG_MS);
+    check!(is_fresh || model.schedule.streams == 0, Time, "{} ran at a stale time", text(json));
     let answer @ Answer { outcome, is_repeat, body_differs } =
-        model.answer(event.partition.stream, &event.content);
+        model.answer(stream, fired.as_ref().unwrap_or(&event.content));
     if is_repeat {
         coverage.note(if body_differs { "repeats with another body" } else { "repeats" });
         coverage.note(if outcome.is_ok() {

@@ -43,7 +43,14 @@ impl World<'_> {
         };
         let (version, flaw) = (it.application.version(), Some(Flaw::Hotfix(one_in)));
         let (resends, lifetime) = (self.scenario.resends, self.scenario.lifetime);
-        Arc::new(application::build_for(resends, version, &it.partitions, lifetime, flaw))
+        Arc::new(application::build_for(
+            resends,
+            self.scenario.timed_streams,
+            version,
+            &it.partitions,
+            lifetime,
+            flaw,
+        ))
     }
 
     /// Whatever supervises a node starts it again, after a while.

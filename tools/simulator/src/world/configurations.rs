@@ -37,6 +37,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
         partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
         let application = Arc::new(application::build_for(
             scenario.resends,
+            scenario.timed_streams,
             version,
             &partitions,
             scenario.lifetime,

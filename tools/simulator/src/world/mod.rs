@@ -27,6 +27,7 @@ mod results_log;
 mod results_topic;
 mod sources;
 mod story;
+mod timers;
 mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,6 +151,7 @@ impl<'a> World<'a> {
     fn starting_model(&self) -> Model {
         let mut model =
             Model::new(self.application.clone(), &self.starting_rows, self.scenario.limits);
+        model.schedule.streams = self.scenario.timed_streams;
         model.has_verdicts = self.scenario.has_verdicts;
         model
     }

@@ -42,6 +42,7 @@ pub struct Process {
     pub clock_lead: Duration,
     /// How much further its replica's clock has leapt.
     pub clock_leap: Duration,
+    pub started_at: Duration,
     wakes_at: Duration,
     spins: u32,
     /// What came due while it was paused.
@@ -171,6 +172,7 @@ impl World<'_> {
             holds: BTreeMap::new(),
             clock_lead,
             clock_leap: Duration::ZERO,
+            started_at: self.now,
             wakes_at: Duration::MAX,
             spins: 0,
             overdue: Vec::new(),
@@ -248,6 +250,7 @@ impl World<'_> {
     }
 
     pub(super) fn poll(&mut self, id: ProcessId) -> Verdict {
+        self.tell_calendar(id);
         let (machine, lead) = (self.process(id).machine, self.process(id).clock_lead);
         let (clock, leap) = (self.now + lead, self.process(id).clock_leap);
         while let Some(output) = self.process(id).replica.poll(clock + leap) {
@@ -308,6 +311,10 @@ impl World<'_> {
                 let delay = self.delay(self.scenario.latencies.fetch);
                 self.later(id, delay, move |world| world.fetch(id, &fetch));
             }
+            Output::FindTimers(search) => {
+                let delay = self.delay(self.scenario.latencies.fetch);
+                self.later(id, delay, move |world| world.find_timers(id, search));
+            }
             Output::Done(trace) => {
                 (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
                 if trace.used_tracks {
@@ -326,6 +333,7 @@ impl World<'_> {
                     self.coverage.note("epochs without a plan");
                 }
                 self.history.times.note(trace.epoch, trace.time, self.now)?;
+                self.history.times.note_calendar(trace.epoch, trace.calendar, self.now)?;
                 self.posting.done_at.entry(trace.epoch).or_insert(self.now);
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
                 let configuration = self.configuration_after(last);

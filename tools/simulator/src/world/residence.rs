@@ -67,6 +67,9 @@ impl World<'_> {
         let disk = self.machines[machine].disk.expect("a process starts on a full disk");
         let owned = self.layout_of(id).slots_of(node.shard);
         for table in (0..self.application.tables().len() as u8).map(TableId) {
+            if self.application.timer_tables().any(|it| it == table) {
+                continue;
+            }
             let process = self.processes[id].as_mut().expect("it is live");
             let (residence, flushed) = (&mut process.residence, &process.checkpointer.flushed);
             if residence.resident.contains(&table.0) || residence.dice.one_in(4) {

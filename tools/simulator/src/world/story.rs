@@ -134,6 +134,7 @@ impl World<'_> {
         self.reach("catching up", World::catching_up_left)?;
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));
         self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
+        self.let_timers_fire()?;
         self.want_snapshot();
         self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;
         // Operators repeat a release for as long as any replica holds its partition.
@@ -153,6 +154,13 @@ impl World<'_> {
         };
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
+        // A shard's timers may move to another lane while their firings are in the first.
+        let fires_twice = outcomes.0.contains_key("second firings");
+        check!(
+            !fires_twice || self.configurations.len() > 1,
+            Conduct,
+            "a firing was ordered twice"
+        );
         self.coverage.add(&outcomes);
         Ok(())
     }

@@ -107,6 +107,8 @@ fn describe_input(input: &Input) -> String {
         Input::EndConfiguration => "EndConfiguration".into(),
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
         Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),
+        Input::TimersFound(_) => "TimersFound".into(),
+        Input::Calendar(time) => format!("{time:?}"),
         Input::Flushed => "Flushed".into(),
         Input::Published(counts) => format!("Published {counts:?}"),
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
@@ -130,6 +132,7 @@ fn describe_output(output: &Output) -> String {
         Output::Mesh(command) => format!("{command:?}"),
         Output::Job(_) => "Job".into(),
         Output::Fetch(fetch) => format!("Fetch {} rows", fetch.keys().len()),
+        Output::FindTimers(_) => "FindTimers".into(),
         Output::ReadyForTables => "ReadyForTables".into(),
         Output::Evicted(evicted) => {
             format!("Evicted table {}, as of {}", evicted.table.0, evicted.epoch)

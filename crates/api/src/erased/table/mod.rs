@@ -15,6 +15,7 @@ use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::narrower::KnownTypes;
+use super::timers::TimerTable;
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
@@ -39,6 +40,7 @@ pub struct TableSchema {
     typed: Box<dyn TypedTable>,
     /// Whether Ledgerline keeps it for itself, so that no handler may use it.
     pub(crate) is_system: bool,
+    pub(crate) timers: Option<TimerTable>,
     pub(crate) generator: Option<Generator>,
     /// Whether it has a placement of its own, and its [sample keys](Self::sample_keys). A function
     /// can't be compared, and a row that a changed one looks for in another slot seems absent.
@@ -69,6 +71,7 @@ impl TableSchema {
             lifetime: table.lifetime,
             typed: Box::new(table),
             is_system: false,
+            timers: None,
             generator: None,
             placement: Default::default(),
         };

@@ -175,6 +175,13 @@ impl Generations {
         generations.flat_map(Generation::changes).filter(move |(key, _)| table_of(key) == table)
     }
 
+    /// The writes of every generation, oldest first.
+    pub fn all_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let frozen = self.frozen.iter().map(|(_, rows)| &**rows);
+        let closing = self.closing.iter().map(|closing| &closing.rows);
+        frozen.chain(closing).chain([&self.open]).flat_map(Generation::changes)
+    }
+
     /// Gives a cell to each of a table's rows that has been written in place since the stored
     /// checkpoint. The writes stay in their logs, for their checkpoints.
     #[cold]

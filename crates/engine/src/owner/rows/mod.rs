@@ -72,6 +72,18 @@ pub(crate) struct Rows {
     demanded: BTreeMap<Epoch, Fetched>,
 }
 
+/// Gives `each` the keys and rows that [`Rows::set_all`] would write.
+pub(crate) fn each_returned(
+    returns: &[(RangeId, &Addresses, &[u8])],
+    mut each: impl FnMut(&[u8], Option<&[u8]>),
+) -> Result<(), Malformed> {
+    for &(_, addresses, body) in returns {
+        let rows = read_returned(addresses, body)?;
+        rows.into_iter().for_each(|(place, row)| each(addresses.get(place).key, row));
+    }
+    Ok(())
+}
+
 impl Rows {
     pub fn new(setup: &Setup) -> Rows {
         let ranges: Vec<_> = setup.layout.ranges_of(setup.node.shard).collect();
@@ -257,6 +269,11 @@ impl Rows {
         let frozen = |range: &Generations| Some(range.frozen().find(|it| it.0 == epoch)?.1.clone());
         let generations = self.generations().map(frozen).collect::<Option<_>>()?;
         Some(Changes { generations, spill: context.setup.spill.clone() })
+    }
+
+    /// The writes that the state store may lack, of which a key's last counts. `None` during a flush.
+    pub fn unstored(&self) -> Option<impl Iterator<Item = (&[u8], Option<&[u8]>)>> {
+        (!self.is_flushing).then(|| self.generations().flat_map(Generations::all_writes))
     }
 
     /// Drops the generations that the state store has taken in.

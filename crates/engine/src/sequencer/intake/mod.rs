@@ -3,7 +3,9 @@
 //! A new kind of input is an intake, a field of [`Intakes`] and of the [`Draft`], and a tag among the
 //! [sections](ledgerline_protocol::batch::Sections) of a batch. The cutter knows none of the kinds.
 
+mod calendar;
 mod decisions;
+mod firings;
 mod queue;
 mod reads;
 mod sources;
@@ -11,11 +13,14 @@ mod sources;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
+use self::calendar::Calendar;
 use self::decisions::Decisions;
+use self::firings::Firings;
 pub(crate) use self::reads::MOST_READS;
 use self::reads::Reads;
 use self::sources::Sources;
@@ -72,6 +77,7 @@ pub(crate) struct Turn<'a> {
     pub takes_events: bool,
     /// Events of sources wait for the publisher too.
     pub takes_sources: bool,
+    pub takes_firings: bool,
 }
 
 /// A batch that counts.
@@ -100,19 +106,22 @@ pub(crate) struct Draft {
     pub reads: Arc<[Read]>,
     pub proposals: Vec<Proposal>,
     pub posted: Pieces,
+    pub calendar: CalendarTime,
 }
 
 impl Draft {
     pub fn sections(&self) -> Sections<'_> {
         let Draft { runs, reads, proposals, posted, .. } = self;
-        Sections { runs, reads, proposals, posted: Some(posted) }
+        Sections { runs, reads, proposals, posted: Some(posted), calendar: self.calendar }
     }
 }
 
 pub(crate) struct Intakes {
     pub reads: Reads,
     pub decisions: Decisions,
+    pub calendar: Calendar,
     pub posts: Posts,
+    pub firings: Firings,
     pub sources: Sources,
 }
 
@@ -121,18 +130,27 @@ impl Intakes {
         Intakes {
             reads: Reads::new(context.settings().read_buffer_bytes),
             decisions: Decisions::default(),
+            calendar: Calendar::default(),
             posts: Posts::new(keys, state),
+            firings: Firings::new(context),
             sources: Sources::new(state),
         }
     }
 
     /// In the order in which they get room.
-    pub fn all(&self) -> [&dyn Intake; 4] {
-        [&self.reads, &self.decisions, &self.posts, &self.sources]
+    pub fn all(&self) -> [&dyn Intake; 6] {
+        [&self.reads, &self.decisions, &self.calendar, &self.posts, &self.firings, &self.sources]
     }
 
-    pub fn all_mut(&mut self) -> [&mut dyn Intake; 4] {
-        [&mut self.reads, &mut self.decisions, &mut self.posts, &mut self.sources]
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 6] {
+        [
+            &mut self.reads,
+            &mut self.decisions,
+            &mut self.calendar,
+            &mut self.posts,
+            &mut self.firings,
+            &mut self.sources,
+        ]
     }
 
     pub fn queued_events(&self) -> usize {

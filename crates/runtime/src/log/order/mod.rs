@@ -4,6 +4,7 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
+mod clocks;
 mod halted;
 mod judge;
 mod last_read;
@@ -31,7 +32,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServers};
 use ledgerline_engine::Input;
 use ledgerline_kafka_connector::Provenance;
-use ledgerline_order_log::{Client, Plan};
+use ledgerline_order_log::{Client, ClockReadings, Plan};
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
@@ -72,6 +73,7 @@ pub struct OrderLog {
     /// What the store lacks, if it is a copy that was left behind.
     missing_marks: watch::Receiver<Vec<String>>,
     store_url: String,
+    pub(super) clock_readings: Option<watch::Receiver<ClockReadings>>,
 }
 
 struct Lane {
@@ -167,6 +169,7 @@ impl OrderLog {
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {
+            clock_readings: clocks::follow(&client, setup, tasks),
             client,
             witnesses,
             lanes,

@@ -1,0 +1,110 @@
+//! The earliest of a shard's timers, in the order in which they fire, within a bound on memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use ledgerline_api::erased::{CalendarTime, Firing};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// About what a timer takes here, beside its own bytes.
+const OVERHEAD_BYTES: usize = 128;
+
+/// When a timer is due, and the bytes of its [`Firing`].
+pub(super) type Timer = (CalendarTime, Arc<[u8]>);
+
+/// It holds every timer that sorts before its horizon, and no other.
+pub(super) struct Earliest {
+    in_order: BTreeSet<Timer>,
+    /// The same timers, each with the hash of its key.
+    by_key: HashTable<(u64, Timer)>,
+    /// Clients choose names; a seed that they don't know keeps them from choosing collisions.
+    seed: u64,
+    bytes: usize,
+    most_bytes: usize,
+    /// `None` if no timer has been left out.
+    horizon: Option<Timer>,
+    /// How many it held when it last left one out.
+    count_when_full: usize,
+}
+
+impl Earliest {
+    /// Those of a shard that has none.
+    pub fn new(seed: u64, most_bytes: usize) -> Earliest {
+        let (in_order, by_key, bytes, horizon, count_when_full) = Default::default();
+        Earliest { in_order, by_key, seed, bytes, most_bytes, horizon, count_when_full }
+    }
+
+    /// Those of a shard that has yet to look.
+    pub fn unknown() -> Earliest {
+        Earliest { horizon: Some(Timer::default()), ..Earliest::new(0, 0) }
+    }
+
+    pub fn hash(&self, key: &[u8]) -> u64 {
+        xxh3_64_with_seed(key, self.seed)
+    }
+
+    /// Takes in a write to a table of timers.
+    pub fn set(&mut self, key: &[u8], row: Option<&[u8]>) {
+        self.remove(key);
+        row.into_iter().for_each(|row| self.add(key, row));
+    }
+
+    /// Takes in a timer whose key it does not hold.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], row: &[u8]) {
+        let Some(firing) = Firing::of(key, row) else { return };
+        if self.horizon.as_ref().is_some_and(|(due, _)| firing.due > *due) {
+            return;
+        }
+        let timer: Timer = (firing.due, firing.to_bytes().into());
+        if self.horizon.as_ref().is_some_and(|horizon| timer >= *horizon) {
+            return;
+        }
+        let hash = self.hash(key);
+        self.bytes += timer.1.len() + OVERHEAD_BYTES;
+        self.by_key.insert_unique(hash, (hash, timer.clone()), |(hash, _)| *hash);
+        self.in_order.insert(timer);
+        while self.bytes > self.most_bytes && self.in_order.len() > 1 {
+            let last = self.in_order.last().expect("it holds several").clone();
+            self.remove(key_of(&last));
+            self.count_when_full = self.in_order.len();
+            self.horizon = Some(last).filter(|_| !planted!("late-timers-are-forgotten"));
+        }
+    }
+
+    fn remove(&mut self, key: &[u8]) {
+        let hash = self.hash(key);
+        if let Ok(found) = self.by_key.find_entry(hash, |it| it.0 == hash && key_of(&it.1) == key) {
+            let ((_, timer), _) = found.remove();
+            self.bytes -= timer.1.len() + OVERHEAD_BYTES;
+            self.in_order.remove(&timer);
+        }
+    }
+
+    /// The firings of those that are due by `now`.
+    pub fn due(&self, now: CalendarTime) -> impl Iterator<Item = &[u8]> {
+        self.in_order.iter().take_while(move |(due, _)| *due <= now).map(|(_, bytes)| &**bytes)
+    }
+
+    /// When the first is due that is not by `now`.
+    pub fn next_after(&self, now: CalendarTime) -> Option<CalendarTime> {
+        let from: Timer = (CalendarTime(now.0.checked_add(1)?), Arc::default());
+        self.in_order.range(from..).next().map(|(due, _)| *due)
+    }
+
+    /// If it has room for many of those that it left out, when the first of them may be due.
+    pub fn runs_out_at(&self) -> Option<CalendarTime> {
+        let has_room = self.in_order.len() * 2 <= self.count_when_full;
+        self.horizon.as_ref().filter(|_| has_room).map(|(due, _)| *due)
+    }
+
+    /// All that it holds, so that it can be freed a little at a time.
+    pub fn into_timers(self) -> impl Iterator<Item = Timer> + Send {
+        self.in_order.into_iter().chain(self.by_key.into_iter().map(|(_, timer)| timer))
+    }
+}
+
+fn key_of((_, bytes): &Timer) -> &[u8] {
+    Firing::read(bytes).expect("it was made from a firing").key
+}

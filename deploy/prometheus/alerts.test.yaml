@@ -141,6 +141,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="split_store",subject="b",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="time_held_back",subject="a",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="client_clock",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -150,6 +152,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlineSplitStore"}', value: 1 }
           - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
+          - { labels: '{alertname="LedgerlineTimeHeldBack"}', value: 1 }
           - { labels: '{alertname="LedgerlineClientClock"}', value: 1 }
 
   - interval: 1m

@@ -186,6 +186,13 @@ groups:
           summary: "The clock of {{ $labels.subject }} is more than 5 s off."
           runbook: docs/operations.md#ledgerlinewrongclock
 
+      - alert: LedgerlineTimeHeldBack
+        expr: max by (job, subject) (ledgerline_alert{kind="time_held_back"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
+          runbook: docs/operations.md#ledgerlinetimeheldback
+
       - alert: LedgerlineClientClock
         expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1
         labels: { severity: warning }

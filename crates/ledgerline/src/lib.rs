@@ -42,3 +42,7 @@ pub fn main(application: Application) -> ExitCode {
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/applications.md")]
 struct Tutorial;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/timers.md")]
+struct TimersPage;

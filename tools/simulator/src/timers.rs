@@ -61,9 +61,18 @@ pub fn plans_of(id: u64, streams: usize) -> Vec<Plan> {
 }
 
 fn child_of(script: &Script, id: u64) -> Script {
-    let mut child = Script { id, ..script.clone() };
-    child.steps.extend(id.is_multiple_of(13).then_some(Step::InDeclare(Mischief::Panic)));
-    child
+    match id % 13 {
+        0 => Script { id, declared: Vec::new(), steps: vec![Step::InDeclare(Mischief::Panic)] },
+        _ => Script { id, ..script.clone() },
+    }
+}
+
+/// The scripts that this one may schedule.
+pub fn children_of(script: &Script, streams: usize) -> impl Iterator<Item = Script> {
+    plans_of(script.id, streams).into_iter().filter_map(|plan| match plan.action {
+        Action::Set { id, .. } | Action::Enqueue { id } => Some(child_of(script, id)),
+        Action::Cancel => None,
+    })
 }
 
 impl Plan {

@@ -213,7 +213,11 @@ impl History {
                 None => self.append(partition, json)?,
             };
             self.resulted(id, json)?;
-            let is_its = |event: String| value_of(&self.events[id].content) == Some(event.into());
+            let Event { content, is_fired, .. } = &self.events[id];
+            let is_its = |event: String| match content.id().filter(|_| *is_fired) {
+                Some(id) => event.starts_with(&format!("{{\"id\":{id},")),
+                None => value_of(content) == Some(event.into()),
+            };
             check!(event.is_none_or(is_its), Serial, "{} is not event {id}", text(record));
             let (_, fields) = self.events[id].result.as_ref().expect("it has just had a result");
             let labelled = !publishes || key == fields.id.as_deref().map(str::as_bytes);

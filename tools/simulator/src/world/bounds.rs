@@ -14,6 +14,8 @@ use crate::verdict::{Verdict, check};
 const ITEM_BYTES: usize = 16;
 /// More than any result of a script.
 const RESULT_BYTES: usize = 300;
+/// An event declares up to two timers, and the one that has fired it.
+const TIMERS_OF_EVENT: usize = 3;
 
 /// What clients have sent, from which it follows how large one transaction can be.
 #[derive(Default)]
@@ -27,12 +29,25 @@ pub struct Sizes {
     event_keys: usize,
     /// No more than [`Sizes::transaction_bytes`], and much quicker.
     known_bytes: usize,
+    timed_streams: usize,
+    /// The most that a timer's row may take.
+    timer_bytes: usize,
 }
 
 impl Sizes {
+    pub fn new(timed_streams: usize) -> Sizes {
+        Sizes { timed_streams, ..Sizes::default() }
+    }
+
     pub fn note_event(&mut self, content: &Content) {
         let Content::Script(script) = content else { return };
         self.event_keys += script.declared.len() + 1;
+        self.event_keys += TIMERS_OF_EVENT * usize::from(self.timed_streams > 0);
+        for child in crate::timers::children_of(script, self.timed_streams).map(Content::Script) {
+            let bytes = super::value_of(&child).map_or(0, |json| json.len() + ITEM_BYTES);
+            self.timer_bytes = self.timer_bytes.max(bytes);
+            self.note_event(&child);
+        }
         self.transactions.push(script.declared.iter().map(|(key, _)| *key).collect());
         for step in &script.steps {
             if let script::Step::Grow((account, number), letters) = *step {
@@ -52,7 +67,8 @@ impl Sizes {
     /// The most that any one transaction's rows can take.
     fn transaction_bytes(&self) -> usize {
         let row_bytes = |key| ITEM_BYTES + self.letters.get(key).copied().unwrap_or(0);
-        self.transactions.iter().map(|keys| keys.iter().map(row_bytes).sum()).max().unwrap_or(0)
+        let all = self.transactions.iter().map(|keys| keys.iter().map(row_bytes).sum::<usize>());
+        all.max().unwrap_or(0) + TIMERS_OF_EVENT * self.timer_bytes
     }
 
     /// Whether `bytes` is within `limit_bytes` and so many transactions.

@@ -107,7 +107,7 @@ impl World<'_> {
         let back = self.dice.pick(&[2, 10, 200]);
         let earlier = self.history.next_id().checked_sub(self.dice.index(back) + 1)?;
         let content = self.history.event(earlier).content.clone();
-        match (content.id()?, self.dice.index(6)) {
+        match (content.id().filter(|&id| !crate::timers::is_scheduled(id))?, self.dice.index(6)) {
             (id, 0) => Some(self.scenario.workload.content(&mut self.dice, id, true)),
             (_, 1 | 2) => Some(content),
             _ => None,

@@ -136,7 +136,7 @@ impl<'a> World<'a> {
             clients: Clients::default(),
             posting: Posting::default(),
             history,
-            sizes: Sizes::default(),
+            sizes: Sizes::new(scenario.timed_streams),
             coverage: Coverage::default(),
             tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),

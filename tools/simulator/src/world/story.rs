@@ -67,6 +67,7 @@ impl World<'_> {
     }
 
     fn create_ledger(&mut self) {
+        self.create_topics_for_firings();
         for (stream, &count) in (0..).map(StreamId).zip(&self.scenario.partitions) {
             for index in 0..count {
                 let trimmed = Position::new(3, 1 << 40);

@@ -2,7 +2,9 @@
 
 use std::convert::Infallible;
 
+use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Input, TimerSearch};
+use ledgerline_protocol::{LaneId, Partition};
 
 use super::World;
 use super::process::ProcessId;
@@ -12,6 +14,15 @@ use crate::times::{LONGEST_LAG_MS, calendar_at};
 use crate::verdict::Verdict;
 
 impl World<'_> {
+    /// Any other run creates a posted partition when a client first needs it.
+    pub(super) fn create_topics_for_firings(&mut self) {
+        for stream in (0..).map(StreamId).take(self.scenario.timed_streams) {
+            for lane in (0..).map(LaneId).take(self.lanes.len()) {
+                self.results.create(Partition::posted(stream, lane), &mut self.dice);
+            }
+        }
+    }
+
     /// A process learns the time a while after its start, and always a little late.
     pub(super) fn tell_calendar(&mut self, id: ProcessId) {
         if self.scenario.timed_streams == 0 {

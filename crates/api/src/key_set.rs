@@ -10,7 +10,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::erased::timers::Trigger;
-use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema};
+use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema};
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
@@ -145,7 +145,8 @@ impl KeySet {
     }
 
     /// Appends the keys as [`PackedKeys`] reads them.
-    pub fn pack(&self, out: &mut Vec<u8>) {
+    /// An event may take along the timer that has fired it, and some of its record's metadata.
+    pub fn pack(&self, trigger: Option<Trigger>, metadata: Option<Metadata>, out: &mut Vec<u8>) {
         for (key, Access { reads, writes }) in self.iter() {
             let head = u8::from(reads) << 1 | u8::from(writes);
             match u8::try_from(key.len()).ok().filter(|&bytes| bytes < LONG_KEY) {
@@ -157,12 +158,15 @@ impl KeySet {
             }
             out.extend_from_slice(key);
         }
-        out.push(0);
+        trigger.into_iter().for_each(|trigger| trigger.write(out));
+        let Some(metadata) = metadata else { return out.push(END) };
+        out.push(END_WITH_METADATA);
+        metadata.pack(out);
     }
 
     /// Replaces the keys with those at the front of a packed event, and returns the rest of it.
     #[inline]
-    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<(Metadata<'a>, &'a [u8])> {
         self.clear();
         let mut keys = PackedKeys(packed);
         while let Some((key, access)) = keys.next_with_access() {
@@ -177,9 +181,8 @@ impl KeySet {
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
-        let event;
-        (self.trigger, event) = keys.into_rest()?;
-        self.trigger.is_none_or(|it| it.index < self.keys.len()).then_some(event)
+        self.trigger = keys.take_trigger();
+        keys.into_rest().filter(|_| self.trigger.is_none_or(|it| it.index < self.keys.len()))
     }
 
     fn index_new_keys(&mut self) {
@@ -190,28 +193,41 @@ impl KeySet {
     }
 }
 
+/// Either byte would stand for a key of length 0.
+const END: u8 = 0;
+const END_WITH_METADATA: u8 = 1;
+
 /// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
-/// whether it may be written. A byte with its length and rights precedes each, and a zero ends them.
+/// whether it may be written. A byte with its length and rights precedes each.
 pub struct PackedKeys<'a>(pub &'a [u8]);
 
 impl<'a> PackedKeys<'a> {
     /// Passes over the keys that are left, and returns what the event's codec packed.
     #[inline]
     pub fn into_event(self) -> Option<&'a [u8]> {
-        self.into_rest().map(|(_, event)| event)
+        Some(self.into_rest()?.1)
     }
 
     /// If a timer has fired the event, that timer's place among all of its keys.
-    pub fn into_timer(self) -> Option<usize> {
-        Some(self.into_rest()?.0?.index)
+    pub fn into_timer(mut self) -> Option<usize> {
+        Some(self.take_trigger()?.index)
     }
 
     #[inline]
-    fn into_rest(mut self) -> Option<(Option<Trigger>, &'a [u8])> {
+    fn take_trigger(&mut self) -> Option<Trigger> {
         while self.next_with_access().is_some() {}
+        let trigger;
+        (trigger, self.0) = Trigger::read(self.0)?;
+        Some(trigger)
+    }
+
+    #[inline]
+    fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
+        self.take_trigger();
         match self.0 {
-            [0, event @ ..] => Some((None, event)),
-            rest => Trigger::read(rest).map(|(trigger, event)| (Some(trigger), event)),
+            [END, event @ ..] => Some((Metadata::NONE, event)),
+            [END_WITH_METADATA, rest @ ..] => Metadata::unpack(rest),
+            _ => None,
         }
     }
 

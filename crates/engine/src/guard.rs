@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::{CalendarTime, Outcome, PackedKeys, StreamId};
+use ledgerline_api::erased::{CalendarTime, Metadata, Outcome, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
@@ -60,6 +60,8 @@ pub struct Call<'a> {
     pub calendar: CalendarTime,
     /// The record's value if it is being declared, and the packed event if it is being applied.
     pub event: &'a [u8],
+    /// The rest of the record, if it is being declared.
+    pub metadata: &'a Metadata<'a>,
     /// How many keys it has declared so far.
     pub keys: usize,
     /// The row of each of them.

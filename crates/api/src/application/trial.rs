@@ -4,7 +4,8 @@ use std::time::UNIX_EPOCH;
 
 use super::Application;
 use crate::erased::{
-    CalendarTime, Declaration, Effects, EventPayload, OutcomeFrame, Outcomes, Status, StreamId,
+    CalendarTime, Declaration, Effects, EventPayload, Metadata, OutcomeFrame, Outcomes, Status,
+    StreamId,
 };
 use crate::{Rejection, panics};
 
@@ -16,6 +17,9 @@ const FAULTS: [&str; 5] = [
     Rejection::ENCODING_FAILED,
 ];
 
+/// A record's metadata, if that was kept, and its value.
+type Kept<'a> = (Option<Metadata<'a>>, &'a [u8]);
+
 impl Application {
     /// Why the engine itself would reject an event, and not the application's rules, if it would.
     ///
@@ -24,11 +28,11 @@ impl Application {
     pub fn fault_in<'r>(
         &self,
         stream: StreamId,
-        value: &[u8],
+        event: Kept,
         row: impl Fn(&[u8]) -> Option<Option<&'r [u8]>>,
     ) -> Option<String> {
         let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
-        if let Some(fault) = self.declare_quietly(stream, value, &mut declaration) {
+        if let Some(fault) = self.declare_quietly(stream, event, &mut declaration)? {
             return Some(fault);
         }
         effects.now = CalendarTime(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
@@ -48,18 +52,21 @@ impl Application {
     }
 
     /// As [`fault_in`](Self::fault_in), for an event that is only parsed and declared.
-    pub fn fault_in_declaring(&self, stream: StreamId, value: &[u8]) -> Option<String> {
-        self.declare_quietly(stream, value, &mut Declaration::default())
+    pub fn fault_in_declaring(&self, stream: StreamId, event: Kept) -> Option<String> {
+        self.declare_quietly(stream, event, &mut Declaration::default())?
     }
 
+    /// `None` if the event needs metadata that was not kept, and so proves nothing.
     fn declare_quietly(
         &self,
         stream: StreamId,
-        value: &[u8],
+        (metadata, value): Kept,
         out: &mut Declaration,
-    ) -> Option<String> {
-        panics::reporting(false, || self.declare(stream, EventPayload::Value(value), out));
-        rejection_in(out.rejection().or(out.deferred_rejection())?).map(|(_, described)| described)
+    ) -> Option<Option<String>> {
+        let record = (metadata.unwrap_or_default(), EventPayload::Value(value));
+        let has_looked = panics::reporting(false, || self.declare_record(stream, record, out));
+        let rejection = out.rejection().or(out.deferred_rejection()).and_then(rejection_in);
+        (metadata.is_some() || !has_looked).then(|| rejection.map(|(_, described)| described))
     }
 }
 

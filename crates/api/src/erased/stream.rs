@@ -9,12 +9,15 @@ use std::sync::Arc;
 
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
+    TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::transaction::Writes;
-use crate::{Codec, Event, Keys, Rejection, Transaction, event, outcome, overflow, panics};
+use crate::{
+    Codec, Event, Keys, Rejection, SourceRecord, Transaction, event, outcome, overflow, panics,
+};
 
 /// How an event declares its id's outcome.
 const RUNNABLE: Access = Access { reads: true, writes: true };
@@ -78,20 +81,20 @@ impl Declaration {
         _ = self.begin_keys((outcomes, firing), REJECTED);
         if self.keys.len() > 0 {
             self.keys.sort();
-            self.pack_keys(firing, true);
+            self.pack_keys(firing, true, None);
             self.packed.append(&mut self.rejection);
             self.is_deferred = true;
         }
     }
 
     #[inline]
-    fn pack_keys(&mut self, firing: Option<Firing>, is_rejected: bool) {
-        self.keys.pack(&mut self.packed);
-        let Some(firing) = firing else { return };
-        let index = self.keys.iter().position(|(key, _)| key == firing.key);
-        let index = index.expect("a firing's keys begin with its timer");
-        self.packed.pop();
-        Trigger { index, digest: firing.digest(), is_rejected }.write(&mut self.packed);
+    fn pack_keys(&mut self, firing: Option<Firing>, is_rejected: bool, seen: Option<Metadata>) {
+        let trigger = firing.map(|firing| {
+            let index = self.keys.iter().position(|(key, _)| key == firing.key);
+            let index = index.expect("a firing's keys begin with its timer");
+            Trigger { index, digest: firing.digest(), is_rejected }
+        });
+        self.keys.pack(trigger, seen, &mut self.packed);
     }
 
     /// Leaves only the key of the timer that has fired, if any, and that of the id's outcome, if
@@ -179,7 +182,7 @@ impl StreamSchema {
     pub(crate) fn declare(
         &self,
         tables: &[TableSchema],
-        event: EventPayload,
+        (record, event): (&SourceRecord, EventPayload),
         out: &mut Declaration,
     ) {
         out.packed.clear();
@@ -189,7 +192,7 @@ impl StreamSchema {
         let firing = event.firing();
         let declared = match firing.map_or(event, |it| EventPayload::Value(it.event)) {
             EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => panics::contain(|| {
-                self.logic.declare((tables, self.outcomes), (value, firing), out)
+                self.logic.declare((tables, self.outcomes), (record, value, firing), out)
             })
             .flatten(),
             EventPayload::Value(value) => Err(too_large(value.len() as u64)),
@@ -223,7 +226,7 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
-        self.settle(event, row, out, |out| self.run(tables, event, row, out));
+        self.settle(event.1, row, out, |out| self.run(tables, event, row, out));
     }
 
     pub(crate) fn reject<'r>(
@@ -236,7 +239,7 @@ impl StreamSchema {
         out.writes.clear();
         let reject = |out: &mut Effects| out.outcome = rejection.to_frame();
         match out.keys.unpack(packed) {
-            Some(event) => self.settle(event, row, out, reject),
+            Some((_, event)) => self.settle(event, row, out, reject),
             None => reject(out),
         }
     }
@@ -294,7 +297,7 @@ impl StreamSchema {
     fn run<'r>(
         &self,
         tables: &[TableSchema],
-        event: &[u8],
+        event: (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
@@ -322,14 +325,14 @@ trait Logic: Send + Sync {
     fn declare(
         &self,
         schema: Schema,
-        value: (&[u8], Option<Firing>),
+        event: (&SourceRecord, &[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection>;
 
     fn apply<'r>(
         &self,
         schema: Schema,
-        event: &[u8],
+        event: (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
@@ -345,10 +348,11 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn declare(
         &self,
         (tables, outcomes): Schema,
-        (value, firing): (&[u8], Option<Firing>),
+        (record, value, firing): (&SourceRecord, &[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection> {
-        let event = self.codec.parse(value)?;
+        let mut event = self.codec.parse(value)?;
+        record.show_to(&mut event)?;
         if let Some(id) = event.id() {
             out.id.clear();
             write!(out.id, "{id}")
@@ -360,7 +364,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         }
         out.begin_keys((outcomes, firing), RUNNABLE)?;
         Keys::collect(tables, (&event, out.serial), &mut out.keys)?;
-        out.pack_keys(firing, false);
+        out.pack_keys(firing, false, record.seen());
         let start = out.packed.len();
         self.codec.pack(&event, value, &mut out.packed);
         let bytes = out.packed.len() - start;
@@ -373,12 +377,13 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn apply<'r>(
         &self,
         (tables, outcomes): Schema,
-        event: &[u8],
+        (metadata, event): (Metadata, &[u8]),
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let Some(event) = &self.codec.unpack(event) else { return Err(not_unpacked()) };
+        let Some(event) = &mut self.codec.unpack(event) else { return Err(not_unpacked()) };
+        SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| row(index);
         let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);

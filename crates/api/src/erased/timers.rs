@@ -215,7 +215,8 @@ impl<'a> Firing<'a> {
     }
 }
 
-/// What a packed event says if a timer has fired it. It takes the place of the zero after its keys.
+/// What a packed event says if a timer has fired it. It follows the last key, and begins with a
+/// byte that neither begins a key nor ends the keys.
 #[derive(Clone, Copy)]
 pub(crate) struct Trigger {
     /// The timer's place among the event's keys.
@@ -228,7 +229,7 @@ pub(crate) struct Trigger {
 
 impl Trigger {
     pub fn write(self, out: &mut Vec<u8>) {
-        out.push(1 + u8::from(self.is_rejected));
+        out.push(2 + u8::from(self.is_rejected));
         out.extend((self.index as u16).to_le_bytes());
         out.extend(self.digest.to_le_bytes());
     }
@@ -236,10 +237,10 @@ impl Trigger {
     /// Reads one from the front of `bytes`, and returns the rest too.
     #[inline]
     pub fn read(bytes: &[u8]) -> Option<(Trigger, &[u8])> {
-        let [kind @ (1 | 2), low, high, ref rest @ ..] = *bytes else { return None };
+        let [kind @ (2 | 3), low, high, ref rest @ ..] = *bytes else { return None };
         let (digest, rest) = rest.split_first_chunk()?;
         let (index, digest) = (u16::from_le_bytes([low, high]).into(), u64::from_le_bytes(*digest));
-        Some((Trigger { index, digest, is_rejected: kind == 2 }, rest))
+        Some((Trigger { index, digest, is_rejected: kind == 3 }, rest))
     }
 
     /// Whether the timer, which has this key and row now, is due and is the one that was fired.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, EventPayload, PackedKeys, Serial, StreamId};
+use ledgerline_api::erased::{Declaration, EventPayload, Metadata, PackedKeys, Serial, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 use ledgerline_protocol::{LaneId, RangeId, Spillable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -163,7 +163,8 @@ fn declare(
     declaration.serial =
         Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
     let payload = if record.flag()? { EventPayload::Firing } else { EventPayload::Value };
-    setup.application.declare(stream, payload(record.0), declaration);
+    let (metadata, value) = Metadata::unpack(record.0).ok_or(Malformed("an event is cut short"))?;
+    setup.application.declare_record(stream, (metadata, payload(value)), declaration);
     if declaration.rejection().is_some() {
         return Err(Malformed("an event that was declared once cannot be declared again"));
     }

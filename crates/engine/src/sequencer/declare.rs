@@ -210,8 +210,9 @@ impl Buffers {
         let kind = CallKind::Declare { batch: batch.digest };
         let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
         let (event, calendar) = (record.payload.value().unwrap_or_default(), Default::default());
+        let (offset, metadata) = (record.offset, &record.metadata);
         let call =
-            Call { id, partition, offset: record.offset, calendar, event, keys: 0, row: &|_| None };
+            Call { id, partition, offset, calendar, event, metadata, keys: 0, row: &|_| None };
         let declaration = &mut self.declaration;
         declaration.serial =
             Serial { epoch: id.epoch.0, position: id.position as u32, ledger: self.ledger };
@@ -219,7 +220,11 @@ impl Buffers {
         let poison;
         let (id, rejection) = match ruling {
             Ruling::Run => {
-                application.declare(partition.stream, record.payload, declaration);
+                application.declare_record(
+                    partition.stream,
+                    (*metadata, record.payload),
+                    declaration,
+                );
                 if !guard.leave() {
                     return Err(Unfinished::Held);
                 }
@@ -263,6 +268,7 @@ impl Buffers {
                 let firing =
                     if let EventPayload::Firing(it) = record.payload { Some(it) } else { None };
                 self.parcel.push(firing.is_some().into());
+                metadata.pack(&mut self.parcel);
                 self.parcel.extend_from_slice(firing.unwrap_or(event));
                 Transaction::Undeclared(partition.stream, &self.parcel)
                     .write(&mut self.transactions);

@@ -63,7 +63,7 @@ impl Keys<'_> {
         self.attempt(|tables, declared| {
             let ((schema, own), turn) = (timers.table(tables)?, serial.to_string());
             let mut names = (0..MOST_ENQUEUED).map(|number| enqueued_name(&turn, number, &key));
-            let name = names.find(|name| declared.find(schema.id(), name).is_none());
+            let name = names.find(|name| declared.find(schema, name).is_none());
             let name = name.ok_or_else(|| {
                 Rejection::new(Rejection::TOO_MANY_KEYS).with_detail(format!(
                     "an event may enqueue at most {MOST_ENQUEUED} events under one key"
@@ -115,7 +115,7 @@ impl Transaction<'_> {
 
     fn find_timer<E>(&mut self, timers: Timers<E>, name: &dyn Display) -> Result<usize, Rejection> {
         let (schema, _) = timers.table(self.tables)?;
-        let index = self.declared.find(schema.id(), &timer_name(name));
+        let index = self.declared.find(schema, &timer_name(name));
         index
             .filter(|&index| self.declared.access(index) == DECLARED)
             .ok_or_else(|| undeclared(format_args!("timer \"{name}\""), timers.stream))
@@ -128,7 +128,7 @@ impl Transaction<'_> {
         });
         let turn = turn.unwrap_or_default().to_owned();
         (0..MOST_ENQUEUED)
-            .map_while(|number| self.declared.find(schema.id(), &enqueued_name(&turn, number, key)))
+            .map_while(|number| self.declared.find(schema, &enqueued_name(&turn, number, key)))
             .find(|&index| !self.writes.has_changed(index))
             .ok_or_else(|| {
                 undeclared(

@@ -20,7 +20,7 @@ pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
-pub use crate::columns::{Cell, Column, ColumnKind, RowError};
+pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 

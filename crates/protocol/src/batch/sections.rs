@@ -14,13 +14,15 @@ use ledgerline_api::erased::CalendarTime;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
-use crate::{Chunk, Position, Proposal, Read, Trail};
+use crate::{Chunk, Position, Proposal, Read, Scan, Trail};
 
 mod tag {
     pub const RUNS: u8 = 1;
     pub const READS: u8 = 2;
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
+    /// The scans of some of the reads, each after its read's index.
+    pub const SCANS: u8 = 8;
     pub const CALENDAR: u8 = 20;
 }
 
@@ -58,6 +60,12 @@ impl Sections<'_> {
         if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
             put_section(out, tag::POSTED, |out| posted.write(out));
         }
+        let scans = self.reads.iter().enumerate();
+        let scans = Vec::from_iter(scans.filter_map(|(at, it)| Some((at, it.scan.as_ref()?))));
+        put_list(out, tag::SCANS, &scans, |out, (index, scan)| {
+            out.put_count(*index);
+            scan.write(out);
+        });
         if !self.calendar.is_unknown() {
             put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
         }
@@ -65,6 +73,11 @@ impl Sections<'_> {
 }
 
 impl Batch {
+    /// Those of its reads that are scans.
+    pub fn scans(&self) -> impl Iterator<Item = (crate::Ticket, &Scan)> {
+        self.reads.iter().filter_map(|read| Some((read.ticket, read.scan.as_deref()?)))
+    }
+
     /// Reads all that is left of `record`.
     pub(super) fn read_sections(
         &mut self,
@@ -104,6 +117,13 @@ impl Batch {
             tag::READS => self.reads = reader.list(Read::decode)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
+            tag::SCANS => {
+                for _ in 0..reader.count()? {
+                    let read = self.reads.get_mut(reader.number::<usize>()?);
+                    let read = read.ok_or(Malformed("a scan belongs to no read"))?;
+                    read.scan = Some(Scan::read(reader)?.into());
+                }
+            }
             tag::CALENDAR => self.calendar = CalendarTime(reader.number()?),
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }

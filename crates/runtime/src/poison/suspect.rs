@@ -166,7 +166,6 @@ pub struct Exhibit {
     pub version: u32,
     kind: CallKind,
     stream: StreamId,
-    #[serde(default)]
     calendar: CalendarTime,
     event: Vec<u8>,
     metadata: Vec<u8>,
@@ -177,6 +176,8 @@ impl Exhibit {
     pub(super) fn of(call: &Call, version: u32) -> Exhibit {
         let rows = (0..call.keys).map(|key| (call.row)(key).map(Vec::from)).collect();
         let (kind, stream) = (call.id.kind, call.partition.stream);
+        let mut metadata = Vec::new();
+        call.metadata.pack(&mut metadata);
         Exhibit {
             version,
             kind,

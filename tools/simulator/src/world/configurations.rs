@@ -40,7 +40,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             scenario.timed_streams,
             version,
             &partitions,
-            scenario.lifetime,
+            (scenario.lifetime, scenario.workload.has_pages),
             None,
         ));
         let mut layout = Layout {

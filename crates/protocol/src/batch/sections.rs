@@ -9,6 +9,7 @@
 //! passed over one would compute other tables than those that ran it.
 
 use bytes::Bytes;
+use ledgerline_api::erased::CalendarTime;
 
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
@@ -22,6 +23,7 @@ mod tag {
     pub const POSTED: u8 = 4;
     /// The scans of some of the reads, each after its read's index.
     pub const SCANS: u8 = 8;
+    pub const CALENDAR: u8 = 20;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -39,6 +41,8 @@ pub struct Sections<'a> {
     pub proposals: &'a [Proposal],
     /// Which requests its posted events belong to.
     pub posted: Option<&'a Pieces>,
+    /// The calendar time.
+    pub calendar: CalendarTime,
 }
 
 impl Sections<'_> {
@@ -62,6 +66,9 @@ impl Sections<'_> {
             out.put_count(*index);
             scan.write(out);
         });
+        if !self.calendar.is_unknown() {
+            put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
+        }
     }
 }
 
@@ -117,6 +124,7 @@ impl Batch {
                     read.scan = Some(Scan::read(reader)?.into());
                 }
             }
+            tag::CALENDAR => self.calendar = CalendarTime(reader.number()?),
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }
         Ok(())

@@ -28,6 +28,7 @@ mod results_topic;
 mod scans;
 mod sources;
 mod story;
+mod timers;
 mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -136,7 +137,7 @@ impl<'a> World<'a> {
             clients: Clients::default(),
             posting: Posting::default(),
             history,
-            sizes: Sizes::default(),
+            sizes: Sizes::new(scenario.timed_streams),
             coverage: Coverage::default(),
             tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),
@@ -151,6 +152,7 @@ impl<'a> World<'a> {
     fn starting_model(&self) -> Model {
         let mut model =
             Model::new(self.application.clone(), &self.starting_rows, self.scenario.limits);
+        model.schedule.streams = self.scenario.timed_streams;
         model.has_verdicts = self.scenario.has_verdicts;
         model
     }

@@ -194,6 +194,11 @@ impl Groups {
         Ok(())
     }
 
+    /// The last epoch whose rows have all come back.
+    pub fn returned(&self) -> Epoch {
+        self.owner.returned
+    }
+
     /// The state store has read rows, or a page.
     pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
         let Some(index) = fetched.scan else {
@@ -225,8 +230,10 @@ fn plan_name(epoch: Epoch, shard: &Shard) -> Name {
 
 impl Duties {
     fn take_on(&mut self, epoch: Epoch, plan: Plan, shard: &mut Shard) -> Result<(), Stop> {
+        shard.timers.iter_mut().for_each(|timers| timers.handle_plan(plan.calendar));
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
+        trace.calendar = plan.calendar;
         (trace.planned, trace.time) = (Some(now), plan.time);
         (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);

@@ -172,7 +172,7 @@ impl Tables {
         let is_much_read = earn(before) > WEIGHED_PROBES;
         // Only compaction drops expired rows. A scan must seek in every sorted run, whatever the filter says.
         let may_wait = self.filters.is_mostly_inserted(table)
-            && !self.expiry.applies_to(table)
+            && !self.expiry.goes_by_time(table)
             && !self.database.is_ordered(table);
         if let Err(error) = self.database.compact_late(table, may_wait && !is_much_read) {
             tracing::debug!(%error, "a table is compacted as often as before");

@@ -64,7 +64,7 @@ impl Context {
         let (Some(history), Some(&Results { epoch, .. })) = (history, results.first()) else {
             return;
         };
-        let newest_timestamp_ms = self.trace(epoch).calendar.cast_signed();
+        let newest_timestamp_ms = self.trace(epoch).calendar.0.cast_signed();
         let batch = |it @ &Results { first, count, .. }: &Results| {
             let bytes = Bytes::clone(&it.records.open());
             let batch = TopicBatch { first, count, epoch, history, newest_timestamp_ms, bytes };

@@ -11,7 +11,7 @@ mod run;
 mod sections;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::run::{Run, Scratch};
@@ -72,6 +72,8 @@ pub struct Batch {
     pub posted: Pieces,
     /// What was produced to the ledger itself. The lane adds a run for each partition that takes any.
     pub topics: Option<TopicsSection>,
+    /// The calendar time when it was cut. An epoch has the latest of its batches'.
+    pub calendar: CalendarTime,
 }
 
 impl Batch {

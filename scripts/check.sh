@@ -19,7 +19,7 @@ if [[ -z ${LEDGERLINE_CHECK_PREPARED:-} ]]; then
 fi
 
 # The test binaries that start no Java and end within seconds. One that is not listed counts as slow.
-quick=(messages renewal sequences topic_store requests checkpointing state_store tables mesh forgery publisher batches transactions versions
+quick=(messages renewal sequences topic_store requests checkpointing state_store tables mesh forgery publisher batches transactions versions decoded
   config backpressure hand_over admission embedded_order_log hosts contract parser tutorial reference model load verify)
 # These take longest, and so start first.
 longest=(cluster lost_disks real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded

@@ -35,7 +35,7 @@ class Crowd(Poster):
         # A narrow burst has long chains of dependent events, and a wide one touches every slot.
         width = min(self.record.crowd, self.random.choice((25_000, 60_000, self.record.crowd)))
         if self.is_tangled:
-            # Most of an epoch is then one group, whose chains are short enough for tracks.
+            # Most of an epoch is then one group.
             width = min(self.record.crowd, self.random.choice((100, 500, 2000)))
         wallet = lambda: CROWD_START + self.random.randrange(width)
         values, self.touched, number = [], [], len(self.requests)
@@ -73,7 +73,7 @@ class Coverage:
     def __init__(self, clients):
         self.cluster, self.stop = clients.cluster, clients.stop
         self.moves, self.states, self.large_epochs, self.helpers_ns = Counter(), {}, {}, {}
-        self.on_tracks = {}
+        self.ahead = {}
 
     def run(self):
         while not self.stop.wait(0.5):
@@ -94,8 +94,8 @@ class Coverage:
             if buckets := re.findall(rf'ledgerline_{name}_bucket{{.*le="(.*?)".*}} (\d+)', metrics):
                 small = max(int(count) for bound, count in buckets if float(bound) <= LARGE_EVENTS)
                 self.large_epochs[name, node["pid"]] = int(buckets[-1][1]) - small
-        if found := re.search(r"^ledgerline_epochs_on_tracks_total\S* (\d+)", metrics, re.MULTILINE):
-            self.on_tracks[node["name"], node["pid"]] = int(found[1])
+        if found := re.search(r"^ledgerline_epochs_forwarded_ahead_total\S* (\d+)", metrics, re.MULTILINE):
+            self.ahead[node["name"], node["pid"]] = int(found[1])
         for task in Path(f"/proc/{node['pid']}/task").iterdir():
             if (task / "comm").read_text() == "owner\n":
                 self.helpers_ns[task] = int((task / "schedstat").read_text().split()[0])
@@ -106,13 +106,13 @@ class Coverage:
         for name in ("epoch_events", "largest_group_events"):
             count = sum(count for (metric, _), count in self.large_epochs.items() if metric == name)
             print(f"{name} was over {LARGE_EVENTS} {count} times, over all nodes")
-        on_tracks = sum((Counter({name: count}) for (name, _), count in self.on_tracks.items()), Counter())
-        print("epochs on tracks:", dict(sorted(on_tracks.items())))
+        ahead = sum((Counter({name: count}) for (name, _), count in self.ahead.items()), Counter())
+        print("epochs forwarded ahead:", dict(sorted(ahead.items())))
         print(f"the owners' helper threads ran for {sum(self.helpers_ns.values()) / 1e6:.0f} ms", flush=True)
 
 
 def deal_cores(cluster):
-    """From their next start, the replicas of each shard have the given cores in turn, and so differ in their tracks."""
+    """From their next start, the replicas of each shard have the given cores in turn, and so differ in their threads."""
     taken = Counter()
     for node in cluster.every("node") if len(cluster.cores) > 1 else ():
         cores, path = cluster.cores[(node["shard"] + taken[node["shard"]]) % len(cluster.cores)], Path(f"{node['dir']}.toml")

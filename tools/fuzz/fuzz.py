@@ -163,7 +163,7 @@ def read_logs(folder):
             epoch, time_ms = found.groups()
             if times.setdefault(epoch, time_ms) != time_ms:
                 raise Failure(f"epoch {epoch} has two times")
-            paths = [path for path in ("forwards_rows", "used_tracks", "unplanned") if f"{path}: true" in line]
+            paths = [path for path in ("forwards_rows", "forwarded_ahead", "unplanned") if f"{path}: true" in line]
             for path in paths + ["sliced"] * ("later_slices: 0" not in line):
                 epochs[path].add(epoch)
     (folder / "times").write_text("".join(f"{epoch} {time_ms}\n" for epoch, time_ms in times.items()))

@@ -48,6 +48,7 @@ extern crate ledgerline_planted;
 
 mod application;
 mod columns;
+mod decoded;
 pub mod erased;
 mod event;
 mod harness;

@@ -49,7 +49,7 @@ pub(crate) fn hash(key: &(impl Serialize + ?Sized)) -> Option<u64> {
 }
 
 /// The bytes that are still expected.
-struct Compare<'a>(&'a [u8]);
+pub(crate) struct Compare<'a>(pub &'a [u8]);
 
 impl Flavor for Compare<'_> {
     type Output = bool;

@@ -5,9 +5,13 @@
 
 use std::ops::Range;
 
-use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
+use crate::erased::{DecodedRows, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema};
 use crate::key_set::KeySet;
-use crate::{Record, Rejection, Table, columns};
+use crate::{Record, Rejection, Table, columns, decoded};
+
+/// What one transaction's decoded rows may take. Any further ones are encoded at once. No row that
+/// fits is over [`MAX_ROW_BYTES`].
+const DECODED_BYTES: usize = MAX_ROW_BYTES / 2;
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
 ///
@@ -17,6 +21,8 @@ pub struct Transaction<'a> {
     tables: &'a [TableSchema],
     declared: &'a mut KeySet,
     row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
+    /// `None` if rows are to be encoded as they are put.
+    decoded: Option<DecodedRows<'a>>,
     writes: &'a mut Writes,
     fault: &'a mut Option<Rejection>,
 }
@@ -27,17 +33,29 @@ impl<'a> Transaction<'a> {
     pub(crate) fn new(
         tables: &'a [TableSchema],
         declared: &'a mut KeySet,
-        row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
+        (row, decoded): Rows<'a>,
         writes: &'a mut Writes,
         fault: &'a mut Option<Rejection>,
     ) -> Self {
         writes.changes.resize(declared.len(), Change::Untouched);
-        Self { tables, declared, row, writes, fault }
+        if decoded.is_some() && writes.decoded.is_empty() {
+            writes.decoded = vec![0; DECODED_BYTES];
+        }
+        Self { tables, declared, row, decoded, writes, fault }
     }
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
     pub fn get<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> Option<R> {
-        let index = self.find_readable(table, key).map_err(|it| it.note_in(self.fault)).ok()?;
+        let found = self.find_readable(table, key);
+        let (schema, index) = found.map_err(|it| it.note_in(self.fault)).ok()?;
+        if let Some(row) = self.decoded_row(index) {
+            if schema.has_types::<K, R>()
+                && let Ok(row) = decoded::read(row)
+            {
+                return Some(row);
+            }
+            self.writes.encode(index);
+        }
         let bytes = self.writes.current(index, self.row)?;
         // A row is built field by field, and each move of it soon after stalls the processor. So it
         // passes through no helper on its way out, which is worth a tenth of an event's time.
@@ -67,8 +85,20 @@ impl<'a> Transaction<'a> {
     /// Removes the row, if there is one.
     pub fn delete<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) {
         match self.find_writable(table, key) {
-            Ok(index) => self.writes.changes[index] = Change::Deleted,
+            Ok((_, index)) => self.writes.changes[index] = Change::Deleted,
             Err(fault) => fault.note_in(self.fault),
+        }
+    }
+
+    /// A declared key's row as the transaction sees it, if that is decoded.
+    #[inline]
+    fn decoded_row(&self, index: usize) -> Option<&[u8]> {
+        match &self.writes.changes[index] {
+            Change::Untouched => self.decoded?(index),
+            Change::Decoded { place, .. } => {
+                Some(&self.writes.decoded[place.start as usize..place.end as usize])
+            }
+            Change::Deleted | Change::Put(_) => None,
         }
     }
 
@@ -79,14 +109,29 @@ impl<'a> Transaction<'a> {
         key: &K,
         row: &R,
     ) -> Result<(), Rejection> {
-        let index = self.find_writable(table, key)?;
+        let (schema, index) = self.find_writable(table, key)?;
+        let stays_decoded = self.decoded.is_some() && schema.has_types::<K, R>();
+        if stays_decoded && self.writes.put_decoded(index, row) {
+            return Ok(());
+        }
+        self.put_encoded((schema, index), table, row)
+    }
+
+    #[inline(never)]
+    fn put_encoded<K: Record, R: Record>(
+        &mut self,
+        (schema, index): (&TableSchema, usize),
+        table: Table<K, R>,
+        row: &R,
+    ) -> Result<(), Rejection> {
+        // An older type of row keeps the other columns of the current one.
+        self.writes.encode(index);
         let start = self.writes.bytes.len();
         let name = table.name;
         columns::append_row(row, &mut self.writes.bytes).map_err(|error| {
             self.writes.bytes.truncate(start);
             Rejection::encoding_failed(format!("a row of {name} can't be stored: {error}"))
         })?;
-        let schema = TableSchema::of(self.tables, table)?;
         if !schema.has_types::<K, R>() {
             self.widen(
                 schema,
@@ -101,7 +146,7 @@ impl<'a> Transaction<'a> {
             let what = format!("a row of {name}");
             return Err(Rejection::too_large(&what, range.len() as u64, MAX_ROW_BYTES));
         }
-        if range.end > MAX_TRANSACTION_BYTES {
+        if self.writes.stored_bytes() > MAX_TRANSACTION_BYTES {
             self.writes.bytes.truncate(start);
             // How much it has put so far depends on the order of its puts.
             let detail =
@@ -141,12 +186,11 @@ impl<'a> Transaction<'a> {
         &mut self,
         table: Table<K, R>,
         key: &K,
-    ) -> Result<usize, Rejection> {
-        let index = self.find(table, key)?;
+    ) -> Result<(&'a TableSchema, usize), Rejection> {
+        let (schema, index) = self.find(table, key)?;
         let is_written = |index: usize| !matches!(self.writes.changes[index], Change::Untouched);
-        index
-            .filter(|&index| self.declared.access(index).reads || is_written(index))
-            .ok_or_else(|| undeclared("read", table.name, key))
+        let index = index.filter(|&index| self.declared.access(index).reads || is_written(index));
+        Ok((schema, index.ok_or_else(|| undeclared("read", table.name, key))?))
     }
 
     #[inline]
@@ -154,10 +198,10 @@ impl<'a> Transaction<'a> {
         &mut self,
         table: Table<K, R>,
         key: &K,
-    ) -> Result<usize, Rejection> {
-        self.find(table, key)?
-            .filter(|&index| self.declared.access(index).writes)
-            .ok_or_else(|| undeclared("write", table.name, key))
+    ) -> Result<(&'a TableSchema, usize), Rejection> {
+        let (schema, index) = self.find(table, key)?;
+        let index = index.filter(|&index| self.declared.access(index).writes);
+        Ok((schema, index.ok_or_else(|| undeclared("write", table.name, key))?))
     }
 
     #[inline]
@@ -165,8 +209,9 @@ impl<'a> Transaction<'a> {
         &mut self,
         table: Table<K, R>,
         key: &K,
-    ) -> Result<Option<usize>, Rejection> {
-        Ok(self.declared.find(TableSchema::of(self.tables, table)?.id(), key))
+    ) -> Result<(&'a TableSchema, Option<usize>), Rejection> {
+        let schema = TableSchema::of(self.tables, table)?;
+        Ok((schema, self.declared.find(schema.id(), key)))
     }
 }
 
@@ -196,15 +241,21 @@ fn undeclared(verb: &str, table: &str, key: &impl Record) -> Rejection {
 /// A transaction's buffered writes, by declared key.
 #[derive(Default)]
 pub(crate) struct Writes {
-    changes: Vec<Change>,
-    bytes: Vec<u8>,
+    pub changes: Vec<Change>,
+    pub bytes: Vec<u8>,
+    /// Room for decoded rows, and how much of it they take.
+    pub decoded: Vec<u8>,
+    pub decoded_bytes: usize,
+    /// What they would add to `bytes`.
+    unencoded_bytes: usize,
 }
 
 #[derive(Clone)]
-enum Change {
+pub(crate) enum Change {
     Untouched,
     Deleted,
     Put(Range<usize>),
+    Decoded { place: Range<u32>, stored_bytes: u32 },
 }
 
 impl Writes {
@@ -212,6 +263,37 @@ impl Writes {
     pub fn clear(&mut self) {
         self.changes.clear();
         self.bytes.clear();
+        (self.decoded_bytes, self.unencoded_bytes) = (0, 0);
+    }
+
+    /// The size of the stored form of all that was put, with what was replaced since.
+    #[inline]
+    pub fn stored_bytes(&self) -> usize {
+        self.bytes.len() + self.unencoded_bytes
+    }
+
+    /// Puts a row without encoding it, and says whether it could. It can't if encoding might fail.
+    #[inline]
+    fn put_decoded(&mut self, index: usize, row: &impl Record) -> bool {
+        let start = self.decoded_bytes;
+        let Some(size) = decoded::write(row, &mut self.decoded[start..]) else { return false };
+        if self.stored_bytes() + size.stored_bytes > MAX_TRANSACTION_BYTES {
+            return false;
+        }
+        self.decoded_bytes += size.decoded_bytes;
+        self.unencoded_bytes += size.stored_bytes;
+        let place = start as u32..self.decoded_bytes as u32;
+        self.changes[index] = Change::Decoded { place, stored_bytes: size.stored_bytes as u32 };
+        true
+    }
+
+    /// Gives a declared key's row its stored form, if it was put decoded.
+    pub fn encode(&mut self, index: usize) {
+        let Change::Decoded { place, stored_bytes } = self.changes[index].clone() else { return };
+        let start = self.bytes.len();
+        decoded::encode(&self.decoded[place.start as usize..place.end as usize], &mut self.bytes);
+        self.unencoded_bytes -= stored_bytes as usize;
+        self.changes[index] = Change::Put(start..self.bytes.len());
     }
 
     /// A declared key's row as the transaction sees it, given the rows that it began with.
@@ -225,6 +307,7 @@ impl Writes {
             Change::Put(range) => Some(&self.bytes[range.clone()]),
             Change::Deleted => None,
             Change::Untouched => row(index),
+            Change::Decoded { .. } => unreachable!("it has been encoded"),
         }
     }
 
@@ -237,9 +320,16 @@ impl Writes {
         self.changes[index] = Change::Put(start..self.bytes.len());
     }
 
+    /// Deletes the row of one of so many declared keys, outside a transaction.
+    pub fn delete(&mut self, (index, keys): (usize, usize)) {
+        self.changes.resize(keys, Change::Untouched);
+        self.changes[index] = Change::Deleted;
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.changes.iter().enumerate().filter_map(|(index, change)| match change {
             Change::Untouched => None,
+            Change::Decoded { .. } => unreachable!("it has been encoded"),
             Change::Deleted => Some((index, None)),
             Change::Put(range) => Some((index, Some(&self.bytes[range.clone()]))),
         })

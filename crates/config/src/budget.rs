@@ -100,8 +100,7 @@ impl Budget {
         }
     }
 
-    /// How many executors, or tracks of one, may run at a time. Each may come to the largest legal
-    /// event.
+    /// How many executors may run at a time. Each may come to the largest legal event.
     pub fn executors_at_once(self) -> usize {
         (self.memory_bytes / (LEAST_MEMORY_MIB << 20) as usize)
             .clamp(1, 2 * usize::from(LEAST_EXECUTORS))

@@ -173,8 +173,7 @@ impl Context {
         self.open_epoch(epoch).running_jobs += 1;
         let setup = self.setup.clone();
         let urgent = urgency == Urgency::NextEpochWaits;
-        let work = Box::new(move |guard: &dyn Guard| work(&setup, guard));
-        self.output(Output::Job(Job { epoch, urgent, work }));
+        self.output(Output::Job(Job { epoch, urgent, setup, work: Box::new(work) }));
     }
 }
 

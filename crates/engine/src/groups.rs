@@ -14,16 +14,17 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::boundary::Boundary;
-use ledgerline_protocol::{Epoch, LaneId, Name, Spillable, Step};
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, Spillable, Step};
 
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::executor::borrower::Borrower;
 use crate::executor::holder::Holder;
+use crate::executor::run::Run;
 use crate::executor::slices::Executed;
 use crate::jobs::Product;
 use crate::owner::Owner;
-use crate::planner::plan::Plan;
+use crate::planner::plan::{Plan, Work};
 use crate::sequencer::declare::{Declared, Split};
 use crate::shard::Shard;
 use crate::{Stop, planner};
@@ -126,7 +127,7 @@ impl Groups {
             self.owner.handle_plan(epoch, &mut plan);
             let works = plan.works.iter().filter(|_| plan.forwards_rows);
             let mut holders: Vec<_> = works.filter_map(Holder::after).collect();
-            duties.take_on(epoch, plan, shard)?;
+            duties.take_on(epoch, plan, &holders, shard)?;
             if shard.context.open.contains_key(&epoch.next()) {
                 holders.iter_mut().for_each(|holder| holder.await_requests(epoch.next(), shard));
             }
@@ -149,11 +150,38 @@ impl Groups {
         self.forward(epoch, shard)
     }
 
+    /// A job has loaded an executor's loans, while that waits for forwarded rows.
+    pub fn handle_loaded(
+        &mut self,
+        epoch: Epoch,
+        run: Box<Run>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
+        let borrower = duties.borrowers.iter_mut().find(|it| it.executor == run.executor());
+        borrower.expect("it waits for that job").handle_loaded(run);
+        self.handle_payloads(epoch, shard)
+    }
+
+    /// An executor has applied its events, and has these rows for the next epoch.
+    pub fn handle_forwarded(
+        &mut self,
+        epoch: Epoch,
+        holder: ExecutorId,
+        forwards: Vec<Payload>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        shard.context.trace(epoch).forwarded_ahead = true;
+        forwards.into_iter().try_for_each(|payload| shard.send(payload))?;
+        self.holders.entry(epoch.next()).or_default().retain(|it| it.executor != holder);
+        self.forward(epoch.next(), shard)
+    }
+
     /// One of this shard's executors has run a slice of its groups of an epoch.
     pub fn handle_executed(
         &mut self,
         epoch: Epoch,
-        Executed { executor, payloads, worked, rest, is_from_tracks }: Executed,
+        Executed { executor, payloads, worked, rest }: Executed,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         // The next epoch waits for what is forwarded, so that leaves first.
@@ -165,7 +193,6 @@ impl Groups {
             holder.worked = Some(worked);
         }
         self.forward(epoch.next(), shard)?;
-        shard.context.trace(epoch).used_tracks |= is_from_tracks;
         shard.exchange.spread(epoch, payloads, &mut shard.context)?;
         let Some(rest) = rest else { return Ok(()) };
         let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
@@ -206,7 +233,13 @@ fn plan_name(epoch: Epoch, shard: &Shard) -> Name {
 }
 
 impl Duties {
-    fn take_on(&mut self, epoch: Epoch, plan: Plan, shard: &mut Shard) -> Result<(), Stop> {
+    fn take_on(
+        &mut self,
+        epoch: Epoch,
+        plan: Plan,
+        holders: &[Holder],
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
         (trace.planned, trace.time) = (Some(now), plan.time);
@@ -214,7 +247,11 @@ impl Duties {
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         plan.routes.into_iter().try_for_each(|route| shard.batches.handle_route(epoch, route))?;
         shard.context.trace(epoch).executors = plan.works.len() as u8;
-        let borrower = |work| Borrower::new(epoch, work, plan.largest_group, shard);
+        let borrower = |work: Work| {
+            let holder = holders.iter().find(|it| it.executor == work.executor);
+            let requests = holder.map(|it| it.requests.clone()).unwrap_or_default();
+            Borrower::new(epoch, work, requests, shard)
+        };
         self.borrowers = plan.works.into_iter().map(borrower).collect();
         if planted!("a-shard-runs-only-one-executor") {
             self.borrowers.truncate(1);

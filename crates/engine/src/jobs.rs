@@ -3,8 +3,12 @@
 //! In the order of an epoch: `declare` has the application name each event's keys, `planner` forms
 //! the conflict groups, `executor` runs them, and `answer` turns their outcomes into results.
 
-use ledgerline_protocol::{Epoch, LaneId, Malformed};
+use std::sync::Arc;
 
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Malformed, Payload};
+
+use crate::Setup;
+use crate::executor::run::Run;
 use crate::executor::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::planner::Planned;
@@ -15,35 +19,45 @@ use crate::sequencer::declare::{Declared, Split};
 pub struct Job {
     pub(crate) epoch: Epoch,
     pub(crate) urgent: bool,
+    pub(crate) setup: Arc<Setup>,
     pub(crate) work: Work,
 }
 
-type Work = Box<dyn FnOnce(&dyn Guard) -> Result<Product, Unfinished> + Send>;
+type Work = Box<dyn FnOnce(&Setup, &dyn Guard) -> Result<Product, Unfinished> + Send>;
 
 /// What a [`Job`] computed.
 pub struct Finished {
     pub(crate) epoch: Epoch,
     pub(crate) product: Result<Product, Malformed>,
+    sequel: Option<Job>,
 }
 
 pub(crate) enum Product {
     Declared(LaneId, Declared),
     Planned(Planned),
     Split(LaneId, Split),
-    Scheduled,
-    /// Of the jobs that run an executor's tracks, only one has what they came to.
-    Executed(Option<Executed>),
+    Loaded(Box<Run>),
+    /// An executor has applied its events. Its run goes on as the job's [sequel](Finished::take_sequel).
+    Forwarded(ExecutorId, Vec<Payload>, Option<Box<Run>>),
+    Executed(Executed),
     Answers(LaneId, Answers),
 }
 
 impl Finished {
+    /// The job's second half, if it has one. A shell may take that, and run it on the same core once it
+    /// has queued this for the replica. If not, the replica hands it out like any other job.
+    pub fn take_sequel(&mut self) -> Option<Job> {
+        self.sequel.take()
+    }
+
     /// The name of the stage that the job belongs to, for profiles.
     pub fn stage(&self) -> &'static str {
         match self.product {
             Ok(Product::Declared(..)) => "declare",
             Ok(Product::Planned(_)) => "plan",
             Ok(Product::Split(..)) => "split",
-            Ok(Product::Scheduled) => "schedule",
+            Ok(Product::Loaded(_)) => "load",
+            Ok(Product::Forwarded(..)) => "apply",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",
@@ -64,11 +78,18 @@ impl Job {
 
     /// Does the work under a guard. `None` if that holds it, and then its epoch never ends here.
     pub fn run_guarded(self, guard: &dyn Guard) -> Option<Finished> {
-        let product = match (self.work)(guard) {
+        let mut product = match (self.work)(&self.setup, guard) {
             Ok(product) => Ok(product),
             Err(Unfinished::Malformed(error)) => Err(error),
             Err(Unfinished::Held) => return None,
         };
-        Some(Finished { epoch: self.epoch, product })
+        let (epoch, setup) = (self.epoch, self.setup);
+        let run =
+            if let Ok(Product::Forwarded(.., run)) = &mut product { run.take() } else { None };
+        let sequel = run.map(|run| {
+            let work = Box::new(|setup: &Setup, guard: &dyn Guard| run.finish((setup, guard)));
+            Job { epoch, urgent: true, setup, work }
+        });
+        Some(Finished { epoch, product, sequel })
     }
 }

@@ -43,7 +43,6 @@ mod spill;
 mod threads;
 mod transaction;
 
-pub use executor::schedule::MOST_TRACKS;
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};

@@ -140,8 +140,8 @@ pub struct Trace {
     pub later_slices: u32,
     /// How many of this shard's executors had work.
     pub executors: u8,
-    /// Whether any of them ran on several cores.
-    pub used_tracks: bool,
+    /// Whether any of them forwarded rows before it had encoded the others.
+    pub forwarded_ahead: bool,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// The longest time in which nothing came for it, and what came then.

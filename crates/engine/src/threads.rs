@@ -6,8 +6,6 @@
 
 use std::sync::{Arc, Mutex};
 
-use crate::MOST_TRACKS;
-
 type Share = dyn Fn(usize, &(dyn Fn(usize) + Sync)) + Send + Sync;
 
 /// Lets the shell run tasks side by side. By default there is only the engine's own thread.
@@ -16,8 +14,6 @@ pub struct Threads {
     count: usize,
     least_rows: usize,
     share: Arc<Share>,
-    pub(crate) tracks: usize,
-    pub(crate) hand_over_delay: u32,
 }
 
 impl Default for Threads {
@@ -35,14 +31,7 @@ impl Threads {
         share: impl Fn(usize, &(dyn Fn(usize) + Sync)) + Send + Sync + 'static,
     ) -> Threads {
         assert!(count > 0 && least_rows > 0);
-        Threads { count, least_rows, share: Arc::new(share), tracks: 1, hand_over_delay: 0 }
-    }
-
-    /// Lets a large conflict group run as up to so many urgent jobs at once. Handing a row from one
-    /// to another is taken to last as long as `hand_over_delay` transactions.
-    #[must_use]
-    pub fn with_tracks(self, tracks: usize, hand_over_delay: u32) -> Threads {
-        Threads { tracks: tracks.clamp(1, MOST_TRACKS), hand_over_delay, ..self }
+        Threads { count, least_rows, share: Arc::new(share) }
     }
 
     /// How many threads are worth waking for so many rows.

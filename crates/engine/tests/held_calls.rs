@@ -11,7 +11,7 @@ use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
-    Setup, Threads,
+    Setup,
 };
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
@@ -235,14 +235,11 @@ fn a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_rea
 }
 
 #[test]
-fn a_held_event_keeps_no_other_track_from_coming_to_its_own() {
-    // All events read the first one's row, and take turns at the tracks.
-    let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
+fn a_held_event_keeps_no_other_executor_from_coming_to_its_own() {
+    // No two events share a row, and each of four executors gets a quarter of them.
+    let event = |key: u32| json!({"writes": key});
     let held = [(1, 50), (1, 101), (1, 195)];
-    let mut bench = Bench::new(1, &held, |setup| {
-        setup.layout.events_per_executor = 20;
-        setup.threads = Threads::default().with_tracks(4, 2);
-    });
+    let mut bench = Bench::new(1, &held, |setup| setup.layout.events_per_executor = 20);
     bench.order(0, Boundary::None, &Vec::from_iter((0..200).map(event)));
     let reached = bench.guard.reached.take();
     assert!(held.iter().all(|event| reached.contains(event)), "{reached:?}");
@@ -266,20 +263,18 @@ fn an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last(
 }
 
 #[test]
-fn tracks_get_as_far_before_a_held_event_as_a_serial_run() {
+fn applying_ahead_gets_as_far_before_a_held_event_as_the_run_loop() {
     let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
-    // A serial run ends its first slice between lane 0's events and the held one. Of two tracks,
-    // one fills up beside that event if lane 1 has many more, and otherwise neither does.
-    for (tracks, end) in [(1, 600), (2, 600), (1, 210), (2, 210)] {
+    // The first slice ends between lane 0's events and the held one.
+    for end in [600, 210] {
         for held in [(1, 1_000_100), (1, 1_000_101)] {
             let mut bench = Bench::new(2, &[held], |setup| {
                 (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (20, 2_700);
-                setup.threads = Threads::default().with_tracks(tracks, 2);
             });
             bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
             bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));
             let released = [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(0))];
-            assert_eq!(bench.replica.report().released, released, "{tracks}, {end}, {held:?}");
+            assert_eq!(bench.replica.report().released, released, "{end}, {held:?}");
         }
     }
 }

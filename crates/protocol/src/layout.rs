@@ -197,11 +197,6 @@ impl Layout {
         self.limits.declared_bytes / usize::from(self.lanes)
     }
 
-    /// A conflict group of this many transactions is worth running on several cores.
-    pub fn least_group_on_tracks(&self) -> u32 {
-        self.events_per_executor.saturating_mul(2)
-    }
-
     /// The most executors that an epoch can have. Each shard has the same number.
     pub fn executors(&self) -> u16 {
         LEAST_EXECUTORS.next_multiple_of(self.shards)

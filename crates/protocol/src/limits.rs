@@ -63,6 +63,11 @@ impl Limits {
         self.slice_bytes / 4
     }
 
+    /// An executor whose rows take more forwards none, as several executors' may wait on one node.
+    pub fn held_bytes(&self) -> usize {
+        2 * self.slice_bytes
+    }
+
     /// A larger payload goes straight to its receiver, so that no bundle of a relay grows large.
     pub fn bundled_bytes(&self) -> usize {
         self.slice_bytes / 64

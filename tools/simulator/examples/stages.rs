@@ -1,23 +1,21 @@
 //! Prints what each stage of an epoch costs, for Tallyway's events posted to one real replica.
 //!
-//! All but the executors run on one thread, with the order log in memory and every row made up when it is
+//! All of it runs on one thread, with the order log in memory and every row made up when it is
 //! fetched. So the figures are the engine's own work, without disks, sockets or waiting.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use clap::Parser;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, StreamId, TableSchema, table_of};
-use ledgerline_engine::{Fetch, Input, Job, LogCommand, Output, Replica, Setup, Threads};
+use ledgerline_engine::{Fetch, Input, Job, LogCommand, Output, Replica, Setup};
 use ledgerline_protocol::{
     Checkpoint, Epoch, LaneId, Layout, NodeId, Post, Request, RequestKey, Settings, ShardId, Ticket,
 };
 use ledgerline_trials::load::{Accounts, Generator, Preset};
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -25,7 +23,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODE: NodeId = NodeId { shard: ShardId(0), replica: 0 };
 const LINES_PER_REQUEST: usize = 1000;
-const EPOCH_INTERVAL: Duration = Duration::from_millis(40);
+const EPOCH_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Parser)]
 struct Arguments {
@@ -41,12 +39,6 @@ struct Arguments {
     /// Also makes the records for Kafka.
     #[arg(long)]
     publish: bool,
-    /// On how many tracks the largest group may run.
-    #[arg(long, default_value_t = 1)]
-    tracks: usize,
-    /// For how many transactions a hand-over between tracks is taken to last.
-    #[arg(long, default_value_t = 2)]
-    hand_over_delay: u32,
 }
 
 struct Rig {
@@ -61,7 +53,8 @@ struct Rig {
     /// For each stage of the current epoch, the time of all its jobs and of the longest.
     spent: BTreeMap<&'static str, (Duration, Duration)>,
     rejected: u32,
-    executors: ThreadPool,
+    /// The executors of the last epoch, which wait until the next has asked for its rows.
+    executors: Vec<Job>,
 }
 
 fn main() {
@@ -71,10 +64,13 @@ fn main() {
     let mut generator = Generator::new(accounts, arguments.load.load(), 1).expect("it is a preset");
     let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for epoch in 0..arguments.epochs {
-        let now = EPOCH_INTERVAL * epoch;
-        rig.post(&mut generator, arguments.events, epoch);
-        rig.settle(now);
-        rig.settle(now + EPOCH_INTERVAL);
+        let now = EPOCH_INTERVAL * (epoch + 1);
+        // The first batches are small, and each may be twice the one before.
+        rig.post(&mut generator, arguments.events.min(128 << epoch.min(16)), epoch);
+        let earlier = std::mem::take(&mut rig.executors);
+        rig.settle(now, earlier.is_empty());
+        earlier.into_iter().for_each(|job| rig.carry_out(Output::Job(job)));
+        rig.settle(now, true);
         for (stage, times) in std::mem::take(&mut rig.spent) {
             samples
                 .entry(stage)
@@ -119,7 +115,7 @@ impl Rig {
             layout,
             settings,
             spill: Default::default(),
-            threads: Threads::default().with_tracks(arguments.tracks, arguments.hand_over_delay),
+            threads: Default::default(),
             filter: Default::default(),
             issuer: Default::default(),
         };
@@ -134,7 +130,7 @@ impl Rig {
             currencies: HashMap::new(),
             spent: BTreeMap::new(),
             rejected: 0,
-            executors: ThreadPoolBuilder::new().num_threads(8).build().expect("threads start"),
+            executors: Vec::new(),
         }
     }
 
@@ -142,10 +138,7 @@ impl Rig {
     fn post(&mut self, generator: &mut Generator, events: usize, epoch: u32) {
         let mut streams: BTreeMap<StreamId, Vec<String>> = BTreeMap::new();
         let mut declaration = Declaration::default();
-        // The first batches are small, so the first events wait for later epochs.
-        if epoch > 10 {
-            self.currencies.clear();
-        }
+        self.currencies.clear();
         for _ in 0..events {
             let draft = generator.next(1_798_761_600_000);
             let json = draft.json();
@@ -191,20 +184,20 @@ impl Rig {
     }
 
     /// Runs the replica until it has nothing to do.
-    fn settle(&mut self, now: Duration) {
+    fn settle(&mut self, now: Duration, holds_executors: bool) {
         loop {
             let start = cpu_time();
             self.inputs.drain(..).for_each(|input| self.replica.handle(input, now));
             let outputs: Vec<_> = std::iter::from_fn(|| self.replica.poll(now)).collect();
             self.note("engine's thread", start);
-            let mut executors = Vec::new();
             for output in outputs {
                 match output {
-                    Output::Job(job) if job.is_urgent() => executors.push(job),
+                    Output::Job(job) if job.is_urgent() && holds_executors => {
+                        self.executors.push(job)
+                    }
                     output => self.carry_out(output),
                 }
             }
-            self.execute(executors);
             if self.log.1 && !self.log.0.is_empty() {
                 let (records, _) = std::mem::take(&mut self.log);
                 self.inputs.push_back(Input::Log { lane: LaneId(0), records, at_end: true });
@@ -215,32 +208,15 @@ impl Rig {
         }
     }
 
-    /// Runs an epoch's executors side by side.
-    fn execute(&mut self, jobs: Vec<Job>) {
-        let began = Instant::now();
-        let runs: Vec<_> = (self.executors).install(|| {
-            let run = |job: Job| {
-                let start = cpu_time();
-                (job.run(), cpu_time() - start)
-            };
-            jobs.into_par_iter().with_max_len(1).map(run).collect()
-        });
-        if !runs.is_empty() {
-            self.add("executing lasts", began.elapsed());
-        }
-        for (finished, time) in runs {
-            self.add(finished.stage(), time);
-            self.inputs.push_back(Input::Finished(finished));
-        }
-    }
-
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Job(job) => {
                 let start = cpu_time();
-                let finished = job.run();
+                let mut finished = job.run();
                 self.note(finished.stage(), start);
+                let sequel = finished.take_sequel();
                 self.inputs.push_back(Input::Finished(finished));
+                sequel.into_iter().for_each(|job| self.carry_out(Output::Job(job)));
             }
             Output::Fetch(fetch) => self.fetch(&fetch),
             Output::Log(LogCommand::ReadLog { .. }) => self.log.1 = true,

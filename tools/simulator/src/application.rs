@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_api::erased::MAX_RESULT_BYTES;
 use ledgerline_api::{Application, ApplicationBuilder, Codec, Event, Keys, Placement, Record};
 use ledgerline_api::{Rejection, Table, Transaction};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::resends::Resends;
@@ -23,12 +23,26 @@ struct Account {
 
 #[derive(Serialize, Deserialize)]
 struct Cell {
+    #[serde(serialize_with = "in_either_form")]
     value: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Note {
     text: String,
+}
+
+/// Stores a number as usual, but one in three by another of serde's methods than reads it. Its row
+/// then has no decoded form, so that one row takes both of an executor's paths in turn.
+pub fn in_either_form<N, S>(number: &N, serializer: S) -> Result<S::Ok, S::Error>
+where
+    N: Copy + Into<u128> + Serialize,
+    S: Serializer,
+{
+    match (*number).into() {
+        wide if wide % 3 == 0 && !serializer.is_human_readable() => serializer.serialize_u128(wide),
+        _ => number.serialize(serializer),
+    }
 }
 
 const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);

@@ -7,12 +7,13 @@ use std::time::Duration;
 use ledgerline_api::{ApplicationBuilder, Keys, Placement, Record, Table, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::application::declare;
+use crate::application::{declare, in_either_form};
 use crate::script::{Access, CLUMPED, EXPIRING, NAMED, letter, name};
 
 /// A row of the first version.
 #[derive(Serialize, Deserialize)]
 pub struct Old {
+    #[serde(serialize_with = "in_either_form")]
     value: u32,
     padding: String,
 }
@@ -20,6 +21,7 @@ pub struct Old {
 /// A row of the second version.
 #[derive(Serialize, Deserialize)]
 pub struct New {
+    #[serde(serialize_with = "in_either_form")]
     value: u32,
     padding: String,
     #[serde(default)]

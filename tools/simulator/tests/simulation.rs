@@ -72,7 +72,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "searches for receipts",
         "source records lost",
         "sources paused",
-        "a group on tracks",
+        "rows forwarded ahead",
         "executors side by side",
         "executors side by side in slices",
         "twins",

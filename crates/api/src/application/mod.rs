@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::Table;
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Outcome, StreamId, StreamSchema, TableId,
+    Declaration, Effects, EventPayload, Generator, Outcome, Rows, StreamId, StreamSchema, TableId,
     TableSchema,
 };
 
@@ -121,7 +121,21 @@ impl Application {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, row, out);
+        self.apply_decoded(stream, packed, keys, (&|index| row(index), None), out);
+    }
+
+    /// As [`apply`](Self::apply), but if it is given decoded rows, it leaves those that it puts decoded
+    /// too. `out` is then for [`Applied`](crate::erased::Applied), or for [`Effects::encode`].
+    #[inline]
+    pub fn apply_decoded<'r>(
+        &self,
+        stream: StreamId,
+        packed: &[u8],
+        keys: usize,
+        rows: Rows<'r>,
+        out: &mut Effects,
+    ) {
+        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, rows, out);
     }
 
     /// As [`apply`](Self::apply), for an event that the engine rejects without calling the

@@ -18,7 +18,7 @@ pub(crate) use self::added::{columns_after, lacks_defaults, read_first_columns, 
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;
-pub(crate) use self::write::{Purpose, append_row, write};
+pub(crate) use self::write::{Purpose, append_row, check_fields, write};
 
 /// One column of a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -36,12 +36,17 @@ pub(crate) fn write(
 /// `out` may hold a part of it.
 #[inline]
 pub(crate) fn append_row<R: Record>(row: &R, out: &mut Vec<u8>) -> Result<(), RowError> {
-    // This notices a field that `skip_serializing_if` leaves out, and else compiles to nothing.
-    let (purpose, is_doubtful) = (Purpose::Display, false.into());
-    row.serialize(&mut Writer::<false> { columns: &[], purpose, is_doubtful, visit: &mut |_| {} })?;
+    check_fields(row)?;
     let start = out.len();
     stored::append(row, out).map_err(RowError::new)?;
     stored::check_readable::<R>(&out[start..]).map_err(RowError::new)
+}
+
+/// Notices a field that `skip_serializing_if` leaves out, and else compiles to nothing.
+#[inline]
+pub(crate) fn check_fields(row: &impl Serialize) -> Result<(), RowError> {
+    let (purpose, is_doubtful) = (Purpose::Display, false.into());
+    row.serialize(&mut Writer::<false> { columns: &[], purpose, is_doubtful, visit: &mut |_| {} })
 }
 
 /// Looks at the values of fields only if `CELLS` is set.

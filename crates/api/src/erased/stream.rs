@@ -7,7 +7,8 @@ use std::fmt::Write;
 use std::marker::PhantomData;
 
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Outcome, OutcomeFrame, Outcomes, Rows,
+    TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
@@ -70,15 +71,26 @@ impl Declaration {
 /// What applying an event did.
 #[derive(Default)]
 pub struct Effects {
-    keys: KeySet,
-    writes: Writes,
-    outcome: Vec<u8>,
+    pub(super) keys: KeySet,
+    pub(super) writes: Writes,
+    pub(super) outcome: Vec<u8>,
 }
 
 impl Effects {
     /// The index of each declared key that changed, rising, with its new row or `None` if deleted.
     pub fn writes(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.writes.iter()
+    }
+
+    /// Gives the rows that were left decoded their stored form.
+    pub fn encode(&mut self) {
+        (0..self.writes.changes.len()).for_each(|index| self.writes.encode(index));
+    }
+
+    /// The size of its outcome, and of the stored form of all that it put.
+    #[inline]
+    pub fn stored_bytes(&self) -> usize {
+        self.writes.stored_bytes() + self.outcome.len()
     }
 
     /// The declared key with this index, as it is stored.
@@ -163,7 +175,7 @@ impl StreamSchema {
         tables: &[TableSchema],
         packed: &[u8],
         keys: usize,
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows @ (row, _): Rows<'r>,
         out: &mut Effects,
     ) {
         out.writes.clear();
@@ -175,7 +187,7 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
-        self.settle(event, row, out, |out| self.run(tables, event, row, out));
+        self.settle(event, row, out, |out| self.run(tables, event, rows, out));
     }
 
     pub(crate) fn reject<'r>(
@@ -217,15 +229,9 @@ impl StreamSchema {
     }
 
     #[inline]
-    fn run<'r>(
-        &self,
-        tables: &[TableSchema],
-        event: &[u8],
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
-        out: &mut Effects,
-    ) {
+    fn run<'r>(&self, tables: &[TableSchema], event: &[u8], rows: Rows<'r>, out: &mut Effects) {
         let (schema, mut fault) = ((tables, self.outcomes), None);
-        let applied = panics::contain(|| self.logic.apply(schema, event, row, out, &mut fault));
+        let applied = panics::contain(|| self.logic.apply(schema, event, rows, out, &mut fault));
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
             if !rejection.keeps_writes {
@@ -252,7 +258,7 @@ trait Logic: Send + Sync {
         &self,
         schema: Schema,
         event: &[u8],
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection>;
@@ -296,14 +302,16 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         &self,
         (tables, outcomes): Schema,
         event: &[u8],
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
         let Some(event) = &self.codec.unpack(event) else { return Err(not_unpacked()) };
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
-        let row = |index| row(index);
-        let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);
+        let row = |index| rows.0(index);
+        let decoded = |index| rows.1?(index);
+        let rows: Rows = (&row, rows.1.and(Some(&decoded)));
+        let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
         outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
     }
 }

@@ -4,7 +4,7 @@
 //! owner --Redirect--> the last epoch's executor --Forward--> this epoch's executor
 //! ```
 //!
-//! An owner can then lend all other rows while the last epoch still runs. So only running, and one
+//! An owner can then lend all other rows while the last epoch still runs. So only applying, and one
 //! small hop, are serial; lending and returning have two epochs' time. Which rows are redirected
 //! follows from the two plans alone, and never from what happens to have come back already.
 //!
@@ -15,6 +15,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
+use ledgerline_api::erased::Applied;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Step};
@@ -131,12 +132,12 @@ impl Redirected {
 /// A holder's answer to its lenders' requests: for each new executor, the rows of each owner.
 pub(crate) fn forward<'a>(
     (epoch, holder): (Epoch, ExecutorId),
-    worked: &Worked,
+    (worked, applied): (&Worked, &Applied),
     requests: impl Iterator<Item = (RangeId, &'a [u8])>,
     layout: &Layout,
 ) -> Result<Vec<Payload>, Malformed> {
     let mut bodies: BTreeMap<u16, Vec<u8>> = BTreeMap::new();
-    let mut rows = Vec::new();
+    let (mut rows, mut encoded) = (Vec::new(), Vec::new());
     for (owner, request) in requests {
         let (loan, mut request) = (worked.loan_of(owner), Reader(request));
         while !request.is_empty() {
@@ -144,7 +145,11 @@ pub(crate) fn forward<'a>(
             let mut places = Reader(request.bytes()?);
             rows.clear();
             while !places.is_empty() {
-                let row = loan(places.number()?)?;
+                let row = match loan(places.number()?)?.map(|row| (row, applied.row(row))) {
+                    Some((_, Some(written))) => Lent::Row(written.encode(&mut encoded)),
+                    Some((number, None)) => Lent::Row(worked.get(number)),
+                    None => Lent::Withheld,
+                };
                 let has_room = body.len() + rows.len() < layout.limits.forward_bytes();
                 if has_room { row } else { Lent::Withheld }.write(&mut rows);
             }

@@ -1,14 +1,20 @@
 //! The executor: running an epoch's groups on borrowed rows.
 //!
-//! A `borrower` waits for events and rows, and then the `run_loop` applies them, in `slices` if they
-//! are large. A `holder` keeps the changed rows for `forwarding` to the next epoch.
+//! A `borrower` waits for events and rows, and hands out the jobs of a `run`. That has three steps,
+//! and the next epoch waits only for the second:
+//!
+//! 1. `loading` finds each transaction's rows among the loans.
+//! 2. The events are applied `ahead`, on decoded rows. A `holder` then does the `forwarding`.
+//! 3. The `run_loop` encodes and commits what they did, and answers reads. It also applies whatever
+//!    was too large for the second step, in `slices`.
 
+pub(crate) mod ahead;
 pub(crate) mod borrower;
+pub(crate) mod call;
 pub(crate) mod forwarding;
-pub(crate) mod hand_over;
 pub(crate) mod holder;
+pub(crate) mod loading;
+pub(crate) mod run;
 pub(crate) mod run_loop;
-pub(crate) mod schedule;
 pub(crate) mod slices;
-pub(crate) mod tracks;
 pub(crate) mod worked;

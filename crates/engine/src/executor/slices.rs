@@ -14,10 +14,15 @@
 
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
-use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Spillable, Step};
+use ledgerline_protocol::{
+    Epoch, ExecutorId, LaneId, Limits, Name, Payload, RangeId, Spillable, Step,
+};
 
 use crate::Setup;
-use crate::executor::run_loop::{Borrowing, Caller, Executor, Ran, Stretch};
+use crate::executor::ahead::Ahead;
+use crate::executor::call::Caller;
+use crate::executor::loading::Loaded;
+use crate::executor::run_loop::{Executor, Ran, Stretch};
 use crate::executor::worked::Worked;
 use crate::guard::{Guard, Unfinished};
 use crate::owner::lending::{Ask, Request};
@@ -62,8 +67,6 @@ pub(crate) struct Executed {
     /// The rows to forward to the next epoch's executors.
     pub worked: Worked,
     pub rest: Option<Box<Slices>>,
-    /// Whether it ran on several [tracks](crate::executor::tracks).
-    pub is_from_tracks: bool,
 }
 
 /// What ends a body of outcomes.
@@ -116,22 +119,37 @@ impl Slices {
         &self.next.stretches
     }
 
-    /// Runs the next slice on what its lenders have sent.
+    pub(crate) fn caller<'a>(&self, setup: &'a Setup, guard: &'a dyn Guard) -> Caller<'a> {
+        Caller { setup, guard, epoch: self.epoch }
+    }
+
+    /// Reads what the lenders have sent for the next slice.
+    pub(crate) fn load(
+        &mut self,
+        loans: &[(RangeId, Opened)],
+        limits: &Limits,
+    ) -> Result<Loaded, Malformed> {
+        if self.stage != Stage::Sizes {
+            return Loaded::new(loans, &self.next.uses, limits);
+        }
+        self.is_oversized = sum_of_sizes(loans)? > limits.transaction_bytes;
+        Ok(Loaded::default())
+    }
+
+    /// Runs the next slice to its end.
     pub(crate) fn run(
         mut self: Box<Self>,
         (setup, guard): (&Setup, &dyn Guard),
-        borrowing: &Borrowing,
+        mut loaded: Loaded,
+        ahead: Ahead,
     ) -> Result<Executed, Unfinished> {
-        let (slice, mut worked, mut all_ran) = (&self.next, Worked::default(), Vec::new());
-        if self.stage == Stage::Sizes {
-            self.is_oversized = sum_of_sizes(borrowing)? > setup.layout.limits.transaction_bytes;
-        } else {
-            let caller = Caller { setup, guard, epoch: self.epoch };
-            let mut executor = Executor::new(caller, &slice.uses, borrowing)?;
-            executor.runner.read_bytes = self.read_bytes;
-            executor.runner.is_oversized = self.stage == Stage::Oversized;
+        let (slice, mut all_ran) = (&self.next, Vec::new());
+        if self.stage != Stage::Sizes {
+            let mut executor = Executor::new(self.caller(setup, guard), &mut loaded, ahead);
+            executor.read_bytes = self.read_bytes;
+            executor.is_oversized = self.stage == Stage::Oversized;
             if planted!("an-executor-forgets-its-reads") {
-                executor.runner.read_bytes *= usize::from(setup.node.replica);
+                executor.read_bytes *= usize::from(setup.node.replica);
             }
             for stretch in &slice.stretches {
                 all_ran.push(executor.run(stretch)?);
@@ -139,14 +157,14 @@ impl Slices {
                     break;
                 }
             }
-            (self.read_bytes, worked) = (executor.runner.read_bytes, executor.runner.rows);
+            self.read_bytes = executor.read_bytes;
         }
-        borrowing.check(&slice.stretches);
-        Ok(self.hand_on(setup, worked, all_ran)?)
+        slice.stretches.iter().for_each(|stretch| stretch.transactions.check_again());
+        Ok(self.hand_on(setup, loaded.rows, all_ran)?)
     }
 
     /// Makes the payloads of the slice that has run.
-    pub(crate) fn hand_on(
+    fn hand_on(
         mut self: Box<Self>,
         setup: &Setup,
         mut worked: Worked,
@@ -170,14 +188,13 @@ impl Slices {
         }
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
-        // Several executors' rows may wait on one node to be forwarded, so huge ones don't.
         let is_sliced = self.number > 0 || !(is_over || planted!("a-sliced-epoch-forwards-rows"));
-        if is_sliced || worked.bytes() > 2 * setup.layout.limits.slice_bytes {
+        if is_sliced || worked.bytes() > setup.layout.limits.held_bytes() {
             worked = Worked::default();
         }
         self.number += 1;
         let (executor, rest) = (self.executor, (!is_over).then_some(self));
-        Ok(Executed { executor, payloads, worked, rest, is_from_tracks: false })
+        Ok(Executed { executor, payloads, worked, rest })
     }
 
     fn outcomes(&mut self, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
@@ -240,9 +257,9 @@ impl Slices {
 }
 
 /// The bytes of the rows that the owners have measured.
-fn sum_of_sizes(borrowing: &Borrowing) -> Result<usize, Malformed> {
+fn sum_of_sizes(loans: &[(RangeId, Opened)]) -> Result<usize, Malformed> {
     let mut bytes = 0usize;
-    for (_, size) in &borrowing.loans {
+    for (_, size) in loans {
         bytes = bytes.saturating_add(Reader(size).number()?);
     }
     Ok(bytes)

@@ -10,16 +10,20 @@ use crate::owner::lending::Lent;
 pub(crate) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
 /// The rows of an executor's slice.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Worked {
     /// In order of first use, which gives them their numbers.
     rows: Vec<Borrowed>,
+    /// The loans as they came, and then the values that did not fit where the old ones were.
     values: Vec<u8>,
     /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
     loans: Vec<(RangeId, Vec<u32>)>,
+    /// How many rows the run loop has come to.
+    reached: usize,
+    bytes: usize,
 }
 
-#[derive(Clone)]
+#[derive(Default)]
 struct Borrowed {
     /// Where its value is. That is empty if it is absent or withheld.
     place: Range<u32>,
@@ -37,7 +41,8 @@ impl Worked {
     ) -> Worked {
         let rows_each = rows / lenders.len().max(1);
         let loans = lenders.map(|owner| (owner, Vec::with_capacity(rows_each))).collect();
-        Worked { rows: Vec::with_capacity(rows), values: Vec::with_capacity(bytes), loans }
+        let (rows, values) = (Vec::with_capacity(rows), Vec::with_capacity(bytes));
+        Worked { rows, values, loans, reached: 0, bytes: 0 }
     }
 
     #[inline]
@@ -45,36 +50,45 @@ impl Worked {
         self.rows.len()
     }
 
-    /// What the values take, those that were outgrown included.
+    /// What the values of the [reached](Self::reach) rows take, those that were outgrown included.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.values.len()
+        self.bytes
+    }
+
+    /// Copies a body that has rows in it, and returns where it ends.
+    pub fn take_in(&mut self, body: &[u8]) -> usize {
+        append(&mut self.values, body).end as usize
     }
 
     /// Adds the next row of the lender with this index, and returns its number.
     #[inline(always)]
-    pub fn add(&mut self, lender: usize, lent: Lent) -> usize {
-        let (value, withheld) = match lent {
-            Lent::Row(value) => (value, false),
-            Lent::Withheld => (None, true),
-        };
-        let place = value.map_or(0..0, |value| append(&mut self.values, value));
+    pub fn add(&mut self, lender: usize) -> usize {
         self.loans[lender].1.push(self.rows.len() as u32);
-        self.rows.push(Borrowed { place, is_present: value.is_some(), changed: false, withheld });
+        self.rows.push(Borrowed::default());
         self.rows.len() - 1
     }
 
-    /// Adds a track's copy of a row, and returns its number.
+    /// Gives a row what was lent for it, which ends there in a body that was [taken in](Self::take_in).
     #[inline(always)]
-    pub fn add_copy(&mut self, value: Option<&[u8]>, changed: bool) -> usize {
-        let place = value.map_or(0..0, |value| append(&mut self.values, value));
-        self.rows.push(Borrowed { place, is_present: value.is_some(), changed, withheld: false });
-        self.rows.len() - 1
+    pub fn fill(&mut self, number: usize, lent: Lent, end: usize) {
+        let row = &mut self.rows[number];
+        match lent {
+            Lent::Row(Some(value)) => {
+                (row.place, row.is_present) = ((end - value.len()) as u32..end as u32, true);
+            }
+            Lent::Row(None) => {}
+            Lent::Withheld => row.withheld = true,
+        }
     }
 
+    /// The next transaction uses this row.
     #[inline]
-    pub fn is_changed(&self, number: usize) -> bool {
-        self.rows[number].changed
+    pub fn reach(&mut self, number: usize) {
+        if number == self.reached {
+            self.bytes += self.rows[number].place.len();
+            self.reached += 1;
+        }
     }
 
     pub fn is_withheld(&self, number: usize) -> bool {
@@ -98,19 +112,20 @@ impl Worked {
             self.values[row.place.start as usize..row.place.end as usize].copy_from_slice(value);
         } else {
             row.place = append(&mut self.values, value);
+            self.bytes += value.len();
         }
     }
 
-    /// Looks an owner's rows up by their place in its loan.
-    pub fn loan_of<'a>(&'a self, owner: RangeId) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
+    /// Looks up the numbers of an owner's rows by their place in its loan. `None` if one is not here.
+    pub fn loan_of(&self, owner: RangeId) -> impl Fn(usize) -> Result<Option<usize>, Malformed> {
         let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
         move |place| {
             if self.loans.is_empty() {
-                return Ok(Lent::Withheld);
+                return Ok(None);
             }
             let number =
                 *loan.and_then(|(_, numbers)| numbers.get(place)).ok_or(NOT_LENT)? as usize;
-            Ok(if self.is_withheld(number) { Lent::Withheld } else { Lent::Row(self.get(number)) })
+            Ok((!self.is_withheld(number)).then_some(number))
         }
     }
 

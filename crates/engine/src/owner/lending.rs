@@ -1,12 +1,8 @@
 //! What executors and owners say to each other about rows: the request for a slice's rows, and the
 //! rows that are lent.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::spilled::Opened;
-use ledgerline_protocol::{ExecutorId, RangeId};
 
 /// What an executor wants of the rows that it names.
 #[derive(Clone, Copy)]
@@ -65,7 +61,7 @@ impl<'a> Lent<'a> {
 
     /// Reads one, or else the index of the holder that has it.
     #[inline(always)]
-    fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
+    pub fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
         Ok(match reader.number::<usize>()? {
             0 => Ok(Lent::Row(None)),
             1 => Ok(Lent::Withheld),
@@ -74,40 +70,3 @@ impl<'a> Lent<'a> {
         })
     }
 }
-
-/// Reads one loan's rows in order, wherever they came from.
-pub(crate) struct LoanReader<'a> {
-    lent: Reader<'a>,
-    forwarded: Vec<Reader<'a>>,
-}
-
-impl<'a> LoanReader<'a> {
-    pub fn new(
-        owner: RangeId,
-        loan: &'a [u8],
-        forwards: &'a BTreeMap<ExecutorId, Opened>,
-    ) -> Result<LoanReader<'a>, Malformed> {
-        let mut lent = Reader(loan);
-        let forwarded = lent.list(|item| {
-            let body = forwards.get(&ExecutorId(item.number()?)).ok_or(NOT_FORWARDED)?;
-            let mut sections = Reader(body);
-            loop {
-                let (from, rows) = (RangeId(sections.number()?), sections.bytes()?);
-                if from == owner {
-                    return Ok(Reader(rows));
-                }
-            }
-        })?;
-        Ok(LoanReader { lent, forwarded })
-    }
-
-    #[inline(always)]
-    pub fn next_row(&mut self) -> Result<Lent<'a>, Malformed> {
-        Lent::read(&mut self.lent)?.or_else(|holder| {
-            let forwarded = self.forwarded.get_mut(holder).ok_or(NOT_FORWARDED)?;
-            Lent::read(forwarded)?.map_err(|_| NOT_FORWARDED)
-        })
-    }
-}
-
-const NOT_FORWARDED: Malformed = Malformed("a row was redirected and not forwarded");

@@ -27,7 +27,7 @@ pub(crate) struct Conflicts<'a> {
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
-    /// Every declared key, as twice its row's number, and one more if it may be written.
+    /// Every declared key, as its row's number.
     declared: Vec<u32>,
     /// Where in `declared` each transaction's keys start, and where the last one's end.
     starts: Vec<u32>,
@@ -84,18 +84,18 @@ impl<'a> Conflicts<'a> {
             Some(known) => known.written |= key.writes,
             None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
         }
-        self.declared.push(row << 1 | u32::from(key.writes));
+        self.declared.push(row);
     }
 
     pub fn transactions(&self) -> usize {
         self.starts.len() - 1
     }
 
-    /// Each of a transaction's rows, and whether it may write it.
+    /// A transaction's rows.
     #[inline]
-    pub fn keys_of(&self, transaction: usize) -> impl ExactSizeIterator<Item = (usize, bool)> {
+    pub fn keys_of(&self, transaction: usize) -> impl ExactSizeIterator<Item = usize> {
         let keys = self.starts[transaction] as usize..self.starts[transaction + 1] as usize;
-        self.declared[keys].iter().map(|&bits| (bits as usize >> 1, bits & 1 == 1))
+        self.declared[keys].iter().map(|&row| row as usize)
     }
 
     /// The written keys of a few evenly spaced transactions, from which a shell finds hot keys.
@@ -103,7 +103,7 @@ impl<'a> Conflicts<'a> {
         let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
         let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
         let written_keys = |transaction| {
-            let rows = self.keys_of(transaction).map(|(row, _)| &self.rows[row]);
+            let rows = self.keys_of(transaction).map(|row| &self.rows[row]);
             rows.filter(|row| row.written).take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
         };
         (first..self.transactions()).step_by(step).map(written_keys).collect()
@@ -113,7 +113,7 @@ impl<'a> Conflicts<'a> {
     pub fn groups(&self) -> Groups {
         let mut groups = Groups::new(self.transactions());
         for transaction in 0..self.transactions() {
-            for (row, _) in self.keys_of(transaction) {
+            for row in self.keys_of(transaction) {
                 let Row { written, first_user, .. } = self.rows[row];
                 if written && first_user as usize != transaction {
                     groups.join(transaction as u32, first_user);

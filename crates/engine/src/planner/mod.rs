@@ -136,10 +136,10 @@ impl Planner<'_> {
     fn borrow_rows(&mut self, transaction: usize, assignment: &mut Assignment) {
         let keys = self.conflicts.keys_of(transaction);
         assignment.uses.put_count(keys.len());
-        for (row, writes) in keys {
+        for row in keys {
             let (lent_to, number) = &mut self.numbers[row];
             if *lent_to == assignment.executor {
-                Use::Again(*number as usize).write(writes, &mut assignment.uses);
+                Use::Again(*number as usize).write(&mut assignment.uses);
                 continue;
             }
             (*lent_to, *number) = (assignment.executor, assignment.rows);
@@ -150,7 +150,7 @@ impl Planner<'_> {
             loan_keys.put_bytes(row.key);
             *loan_rows += 1;
             *loan_writes |= row.written;
-            Use::NextFrom(lender).write(writes, &mut assignment.uses);
+            Use::NextFrom(lender).write(&mut assignment.uses);
         }
     }
 }

@@ -47,10 +47,9 @@ impl Groups {
             sizes[groups[transaction] as usize] += 1;
         }
         let largest = sizes.iter().copied().max().unwrap_or(0);
-        // The epoch lasts as long as its largest group, so smaller shares only add overhead. On
-        // tracks, that group takes about half the time.
-        let has_tracks = largest >= layout.least_group_on_tracks() as usize;
-        let time = if has_tracks { largest / 2 } else { largest };
+        // The epoch lasts as long as its largest group, so much smaller shares only add overhead.
+        let is_large = largest >= 2 * layout.events_per_executor as usize;
+        let time = if is_large { largest / 2 } else { largest };
         let share = time.max(layout.events_per_executor as usize).max(1);
         let bins = (groups.len() - largest + time).div_ceil(share).clamp(1, most_bins);
         let mut bin_of = vec![0u16; groups.len()];

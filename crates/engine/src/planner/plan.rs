@@ -79,21 +79,18 @@ pub(crate) enum Use {
 }
 
 impl Use {
-    /// Writes it, and whether the transaction may write the row.
     #[inline]
-    pub fn write(self, writes: bool, out: &mut Vec<u8>) {
-        let bits = match self {
+    pub fn write(self, out: &mut Vec<u8>) {
+        out.put_count(match self {
             Use::NextFrom(lender) => lender << 1,
             Use::Again(number) => number << 1 | 1,
-        };
-        out.put_count(bits << 1 | usize::from(writes));
+        });
     }
 
     #[inline]
-    pub fn read(reader: &mut Reader) -> Result<(Use, bool), Malformed> {
+    pub fn read(reader: &mut Reader) -> Result<Use, Malformed> {
         let bits: usize = reader.number()?;
-        let kind = if bits & 2 == 0 { Use::NextFrom } else { Use::Again };
-        Ok((kind(bits >> 2), bits & 1 == 1))
+        Ok(if bits & 1 == 0 { Use::NextFrom(bits >> 1) } else { Use::Again(bits >> 1) })
     }
 }
 

@@ -180,7 +180,6 @@ impl<'a> Cutting<'a> {
         Cutting { setup, lenders, rows, wanted, uses, keys: 0, bytes: 0 }
     }
 
-    /// A later slice runs serially, so it does no harm to say that every key may be written.
     fn add(&mut self, key: &[u8]) -> Result<(), Malformed> {
         let Cutting { setup, lenders, rows, wanted, uses, .. } = self;
         let range = is_stored_key(key).then(|| setup.layout.range_of(key));
@@ -190,7 +189,7 @@ impl<'a> Cutting<'a> {
         self.keys += 1;
         let is_same = |it: &(_, usize, Range<usize>)| it.1 == lender && keys[it.2.clone()] == *key;
         if let Some(&(number, ..)) = rows.find(hash(key), is_same) {
-            Use::Again(number).write(true, uses);
+            Use::Again(number).write(uses);
             return Ok(());
         }
         *count += 1;
@@ -198,7 +197,7 @@ impl<'a> Cutting<'a> {
         self.bytes += key.len();
         let row = (rows.len(), lender, keys.len() - key.len()..keys.len());
         rows.insert_unique(hash(key), row, |it| hash(&wanted[it.1].1[it.2.clone()]));
-        Use::NextFrom(lender).write(true, uses);
+        Use::NextFrom(lender).write(uses);
         Ok(())
     }
 }

@@ -161,9 +161,12 @@ impl Replica {
         Ok(())
     }
 
-    fn handle_finished(&mut self, Finished { epoch, product }: Finished) -> Result<(), Stop> {
+    fn handle_finished(&mut self, mut finished: Finished) -> Result<(), Stop> {
         let shard = &mut self.shard;
-        shard.context.open_epoch(epoch).running_jobs -= 1;
+        shard.context.outputs.extend(finished.take_sequel().map(Output::Job));
+        let Finished { epoch, product, .. } = finished;
+        let has_sequel = matches!(product, Ok(Product::Forwarded(..)));
+        shard.context.open_epoch(epoch).running_jobs -= usize::from(!has_sequel);
         shard.context.note_arrival(epoch, Awaited::Job);
         match product? {
             Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
@@ -172,8 +175,11 @@ impl Replica {
                 shard.exchange.spread(epoch, planned.parts, &mut shard.context)
             }
             Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
-            Product::Scheduled | Product::Executed(None) => Ok(()),
-            Product::Executed(Some(it)) => self.groups.handle_executed(epoch, it, shard),
+            Product::Loaded(run) => self.groups.handle_loaded(epoch, run, shard),
+            Product::Forwarded(holder, forwards, _) => {
+                self.groups.handle_forwarded(epoch, holder, forwards, shard)
+            }
+            Product::Executed(it) => self.groups.handle_executed(epoch, it, shard),
             Product::Answers(lane, answers) => {
                 let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
                 lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);

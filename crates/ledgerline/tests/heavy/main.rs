@@ -29,7 +29,7 @@ const CASES: &[Case] = &[
     ("only_its_own_size_rejects_an_event", 1024, 1024, only_its_own_size_rejects_an_event),
     ("the_largest_events_with_the_least_memory", 512, 640, only_its_own_size_rejects_an_event),
     ("millions_of_new_rows_in_one_epoch", 512, 640, millions_of_new_rows_in_one_epoch),
-    ("large_rows_that_pass_between_tracks", 2048, 2048, large_rows_that_pass_between_tracks),
+    ("large_rows_that_pass_between_events", 2048, 2048, large_rows_that_pass_between_events),
     ("a_burst_waits_for_a_full_disk", 512, 640, a_burst_waits_for_a_full_disk),
 ];
 
@@ -145,8 +145,8 @@ fn millions_of_new_rows_in_one_epoch(site: &mut Site) {
 }
 
 /// One conflict group, in which a writer keeps rewriting 7 MB for three readers. Each reader has
-/// small rows of its own, which keep it on another track.
-fn large_rows_that_pass_between_tracks(site: &mut Site) {
+/// small rows of its own.
+fn large_rows_that_pass_between_events(site: &mut Site) {
     let rewrite = |writes| Chore { writes, ..write_large_row(0) };
     let reader = |number: u64, reads| {
         let writes = 1000 * number..1000 * number + 200;

@@ -115,13 +115,13 @@ pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_orde
     assert_eq!(site.exported_rows().len(), 1998);
 }
 
-pub fn hangs_on_two_tracks_of_one_group_are_both_named_and_rejected() {
+pub fn two_hangs_in_one_large_group_are_named_and_rejected_in_turn() {
     let mut site = Site::new();
     tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
     site.memory_mib = "1024";
     site.restart();
     (2..=7).for_each(|count| assert_eq!(site.bump(), count));
-    // The first event writes a row that all others read, and those take turns at the two tracks.
+    // The first event writes a row that all others read.
     let event = |key| match key {
         0 => json!({"key": 0}).to_string(),
         2000 | 2001 => json!({"key": key, "reads": 0, "at": "apply", "how": "loop"}).to_string(),
@@ -130,8 +130,7 @@ pub fn hangs_on_two_tracks_of_one_group_are_both_named_and_rejected() {
     site.post(&Vec::from_iter((0..4000).map(event)).join("\n"));
     let suspect = site.suspect();
     let (epoch, _) = suspect.split_once(':').unwrap();
-    // On one thread, the later event would never be reached.
-    for name in [format!("{epoch}:2001"), format!("{epoch}:2000")] {
+    for name in [format!("{epoch}:2000"), format!("{epoch}:2001")] {
         let is_named =
             || site.run(&["status"]).ok()?.contains(&format!("event {name} ")).then_some(());
         eventually("the event is named", is_named);

@@ -40,7 +40,7 @@ fn main() -> ExitCode {
         embedded::crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn,
         embedded::hangs_in_two_executors_that_take_turns_are_named_and_rejected_in_turn,
         embedded::hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order,
-        embedded::hangs_on_two_tracks_of_one_group_are_both_named_and_rejected,
+        embedded::two_hangs_in_one_large_group_are_named_and_rejected_in_turn,
         embedded::an_interrupted_command_rejects_nothing_and_can_be_repeated,
         embedded::a_slow_event_before_a_poison_one_is_waited_for,
         embedded::an_event_that_passes_its_trial_is_run,

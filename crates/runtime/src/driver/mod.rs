@@ -80,8 +80,15 @@ impl Workers {
         sentry: Arc<Sentry>,
         inputs: &Inputs,
     ) -> Result<Workers> {
-        let guard = sentry.clone();
-        let run = move |job: Job| Ok(guard.run(job).map(Input::Finished));
+        let (guard, halves) = (sentry.clone(), inputs.clone());
+        let run = move |job: Job| {
+            let Some(mut finished) = guard.run(job) else { return Ok(None) };
+            let Some(sequel) = finished.take_sequel() else {
+                return Ok(Some(Input::Finished(finished)));
+            };
+            halves.send(Input::Finished(finished));
+            Ok(guard.run(sequel).map(Input::Finished))
+        };
         let fetch = move |fetch: Fetch| {
             let fetched = state_store.fetch(&fetch)?;
             if fetched.bytes() >= LARGE_FETCH_BYTES {

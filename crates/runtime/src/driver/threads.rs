@@ -10,18 +10,10 @@ const CORES_PER_THREAD: usize = 2;
 /// Waking a thread costs about as much as working on a few hundred rows.
 const LEAST_ROWS_PER_TASK: usize = 2048;
 
-/// A row's hand-over between tracks is quicker than this many transactions, but tracks that are
-/// scheduled with no slack wait for each other whenever one is late.
-const HAND_OVER_DELAY: u32 = 2;
-
 /// Starts the helpers that a node with so many cores and ranges of slots is worth. They end with
-/// the replica. Its memory has room for so many `executors` at once.
-pub(crate) fn start_threads(cores: usize, ranges: usize, executors: usize) -> Result<Threads> {
-    let worth = cores / CORES_PER_THREAD;
-    Ok(start_owners(ranges.min(worth))?.with_tracks(worth.min(executors), HAND_OVER_DELAY))
-}
-
-fn start_owners(count: usize) -> Result<Threads> {
+/// the replica.
+pub(crate) fn start_threads(cores: usize, ranges: usize) -> Result<Threads> {
+    let count = ranges.min(cores / CORES_PER_THREAD);
     if count <= 1 {
         return Ok(Threads::default());
     }

@@ -41,7 +41,7 @@ pub struct Metrics {
     state_syncs: Counter,
     later_slices: Counter,
     unplanned_epochs: Counter,
-    epochs_on_tracks: Counter,
+    epochs_forwarded_ahead: Counter,
     epoch_events: Histogram,
     largest_group_events: Histogram,
     epoch_seconds: Histogram,
@@ -90,8 +90,8 @@ impl Metrics {
                 "Times that this shard lent rows again within an epoch, which was too large for one slice";
             unplanned_epochs: Counter::<u64>::default(),
                 "Epochs that declared too many keys to be planned, and ran on one executor";
-            epochs_on_tracks: Counter::<u64>::default(),
-                "Epochs in which this node ran a large conflict group on several cores";
+            epochs_forwarded_ahead: Counter::<u64>::default(),
+                "Epochs in which this node forwarded hot rows before it had encoded the others";
             epoch_events: sizes(), "Events in an epoch, over all lanes";
             largest_group_events: sizes(), "Events in an epoch's largest group";
             epoch_seconds: durations(), "Time from an epoch's first stage here to its last";
@@ -106,7 +106,7 @@ impl Metrics {
         self.events.inc_by(trace.events.into());
         self.later_slices.inc_by(trace.later_slices.into());
         self.unplanned_epochs.inc_by(trace.unplanned.into());
-        self.epochs_on_tracks.inc_by(trace.used_tracks.into());
+        self.epochs_forwarded_ahead.inc_by(trace.forwarded_ahead.into());
         self.epoch_events.observe(trace.all_events.into());
         self.largest_group_events.observe(trace.largest_group.into());
         let passage = Passage::of(trace);

@@ -123,7 +123,6 @@ impl Node {
             threads: start_threads(
                 self.config.cores(),
                 identity.layout.ranges_of(node.shard).count(),
-                self.budget(role).executors_at_once(),
             )?,
             filter: state_store.key_filter(),
             issuer,

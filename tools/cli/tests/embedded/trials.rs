@@ -112,7 +112,7 @@ fn verify_starts_from_any_tables_that_a_ledger_starts_from() {
 }
 
 #[test]
-fn groups_that_run_on_several_cores_give_the_serial_results() {
+fn large_groups_on_decoded_rows_give_the_serial_results() {
     let (mut site, recording) = (generated_site(), tempfile::tempdir().unwrap());
     site.memory_mib = 2048;
     drop(site.serve());
@@ -123,9 +123,11 @@ fn groups_that_run_on_several_cores_give_the_serial_results() {
     let loads = ["--load", "standard,zipf-wallets,all-fx,one-group,moving", "--record"];
     succeeds(bench_at(&server, "1000", "20000").args(loads).arg(recording.path()));
     let metrics = server.client.get("/metrics");
-    let epochs =
-        metrics.lines().find_map(|it| it.strip_prefix("ledgerline_epochs_on_tracks_total "));
-    assert_ne!(epochs.unwrap(), "0");
+    let groups = |part: &str| {
+        let name = format!("ledgerline_largest_group_events_{part} ");
+        metrics.lines().find_map(|it| it.strip_prefix(&name)).unwrap()
+    };
+    assert_ne!(groups(r#"bucket{le="4096.0"}"#), groups("count"));
 
     let mut verify = ledgerline();
     verify.args(["verify", "--stream-snapshot", "--config"]).arg(site.config());

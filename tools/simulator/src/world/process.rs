@@ -68,7 +68,6 @@ fn threads_of(seed: u64, id: ProcessId) -> Threads {
     Threads::new(count, least_rows, move |tasks, run| {
         (0..tasks).rev().for_each(|task| run((first + task) % tasks));
     })
-    .with_tracks(dice.pick(&[1, 2, 3, 4]), dice.pick(&[0, 0, 1]))
 }
 
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
@@ -310,8 +309,8 @@ impl World<'_> {
             }
             Output::Done(trace) => {
                 (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
-                if trace.used_tracks {
-                    self.coverage.note("a group on tracks");
+                if trace.forwarded_ahead {
+                    self.coverage.note("rows forwarded ahead");
                 }
                 if trace.executors > 1 {
                     self.coverage.note("executors side by side");

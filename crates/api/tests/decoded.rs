@@ -1,0 +1,198 @@
+//! An event on decoded rows does exactly what it does on stored ones, whatever its types' serde code.
+
+use std::fmt::Debug;
+use std::marker::PhantomData;
+use std::rc::Rc;
+
+use ledgerline_api::erased::{Applied, Declaration, Effects, EventPayload, StreamId, Written};
+use ledgerline_api::{Application, Event, Keys, Record, Rejection, Table, Transaction};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use xxhash_rust::xxh3::xxh3_64;
+
+trait Sample: Record + Debug {
+    fn new(number: u64) -> Self;
+}
+
+fn table<R>() -> Table<u8, R> {
+    Table::new("rows", &["id"])
+}
+
+/// Reads a row, replaces or deletes it so many times, and reads it again.
+#[derive(Deserialize)]
+#[serde(bound = "")]
+struct Replace<R> {
+    number: u64,
+    times: u32,
+    #[serde(skip)]
+    row: PhantomData<R>,
+}
+
+impl<R: Sample> Event for Replace<R> {
+    type Output = u64;
+
+    fn declare(&self, keys: &mut Keys) {
+        keys.read_write(table::<R>(), &0);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<u64, Rejection> {
+        let before = transaction.get(table::<R>(), &0);
+        for _ in 0..self.times {
+            transaction.put(table(), &0, &R::new(self.number));
+        }
+        if self.times == 0 {
+            transaction.delete(table::<R>(), &0);
+        }
+        let seen = format!("{before:?} {:?}", transaction.get(table::<R>(), &0));
+        match self.number % 11 {
+            1 => Err("aborted".into()),
+            2 => Err(Rejection::new("refused").with_detail(seen).keeping_writes()),
+            _ => Ok(xxh3_64(seen.as_bytes())),
+        }
+    }
+}
+
+/// How many events left their row decoded, and how many the engine rejected.
+#[derive(Debug, Default)]
+struct Tally {
+    decoded: u32,
+    failed: u32,
+}
+
+/// Runs the same events both ways, and fails if they differ. Every third event uses the type `Other`.
+fn compare_on<R: Sample, Other: Sample>(events: impl Iterator<Item = (u64, u64)>) -> Tally {
+    let builder = Application::builder("twins", 1).table(table::<R>());
+    let builder = builder.stream::<Replace<R>>("a", 1).stream::<Replace<Other>>("b", 1);
+    let application = builder.build().unwrap();
+    let (mut stored, mut applied, mut tally) = (None, Applied::new(1, 0, 0), Tally::default());
+    let (mut declaration, mut expected, mut found) = <(Declaration, Effects, Effects)>::default();
+    for (index, (number, times)) in events.enumerate() {
+        let event = format!(r#"{{"number":{number},"times":{times}}}"#);
+        let stream = StreamId(index as u16 % 3 / 2);
+        application.declare(stream, EventPayload::Value(event.as_bytes()), &mut declaration);
+        let (packed, row) = (declaration.packed(), |_| Option::<Vec<u8>>::as_deref(&stored));
+        application.apply(stream, packed, 1, &row, &mut expected);
+        let decoded =
+            |_| if let Written::Decoded(row) = applied.row(0)? { Some(row) } else { None };
+        application.apply_decoded(stream, packed, 1, (&row, Some(&decoded)), &mut found);
+        assert_eq!(found.stored_bytes(), expected.stored_bytes(), "{event}");
+        applied.push(&found, &[0]);
+        assert!(applied.pop(packed, &mut found));
+        assert_eq!(found.outcome().read(), expected.outcome().read(), "{event}");
+        assert!(found.writes().eq(expected.writes()), "{event}");
+
+        expected.writes().for_each(|(_, row)| stored = row.map(<[u8]>::to_vec));
+        let room = &mut Vec::new();
+        assert_eq!(applied.row(0).and_then(|row| row.encode(room)), stored.as_deref());
+        tally.decoded += u32::from(matches!(applied.row(0), Some(Written::Decoded(_))));
+        let result = expected.outcome().read().unwrap().members();
+        let faults = [Rejection::ENCODING_FAILED, Rejection::TOO_LARGE, Rejection::PANICKED];
+        tally.failed += u32::from(faults.iter().any(|reason| result.contains(reason)));
+    }
+    tally
+}
+
+/// Numbers of every magnitude, each put up to three times.
+fn events() -> impl Iterator<Item = (u64, u64)> {
+    let random = (0..600_u32).map(|seed| xxh3_64(&seed.to_le_bytes()));
+    random.map(|random| (random >> (random % 64), random / 64 % 4))
+}
+
+fn compare<R: Sample>() -> Tally {
+    compare_on::<R, R>(events())
+}
+
+macro_rules! row {
+    ($name:ident |$number:ident| $($(#[$attribute:meta])* $field:ident: $type:ty = $value:expr,)*) => {
+        #[derive(Debug, Serialize, Deserialize)]
+        struct $name {
+            $($(#[$attribute])* $field: $type,)*
+        }
+
+        impl Sample for $name {
+            fn new($number: u64) -> Self {
+                Self { $($field: $value,)* }
+            }
+        }
+    };
+}
+
+#[test]
+fn every_kind_of_column_stays_decoded() {
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Side {
+        Buy,
+        Sell,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Cents(i64);
+    row! { Plain |n|
+        a: u8 = n as u8, b: u16 = n as u16, c: u32 = n as u32, d: u64 = n,
+        e: i8 = n as i8, f: i16 = n as i16, g: i32 = !n as i32, h: Cents = Cents(!n as i64),
+        flag: bool = n & 1 == 0,
+        side: Side = if n & 2 == 0 { Side::Buy } else { Side::Sell },
+        note: Option<String> = (n & 4 == 0).then(|| "é".repeat(n as usize % 200)),
+    }
+    let tally = compare::<Plain>();
+    assert!(tally.decoded > 400 && tally.failed == 0, "{tally:?}");
+}
+
+#[test]
+fn a_skipped_field_resets_at_each_read_and_need_not_be_send() {
+    row! { Cached |n| value: u64 = n, #[serde(skip)] _cache: Rc<u64> = Rc::new(n), }
+    let tally = compare::<Cached>();
+    assert!(tally.decoded > 400 && tally.failed == 0, "{tally:?}");
+}
+
+#[test]
+fn a_row_that_cannot_be_stored_rejects_its_event_at_once() {
+    fn picky<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        match u64::deserialize(deserializer)? {
+            0 => Err(de::Error::custom("refused")),
+            1 => Ok(7),
+            2 => std::panic::resume_unwind(Box::new("on purpose")),
+            number => Ok(number),
+        }
+    }
+    row! { Picky |n| #[serde(deserialize_with = "picky")] value: u64 = n % 7, }
+    row! { Sparse |n|
+        value: u64 = n,
+        #[serde(skip_serializing_if = "Option::is_none")] rest: Option<u8> = (n & 1 == 0).then_some(1),
+    }
+    row! { Long |n| text: String = "x".repeat(n as usize % 5 * 16_384), }
+    for tally in [compare::<Picky>(), compare::<Sparse>(), compare::<Long>()] {
+        assert!(tally.decoded > 50 && tally.failed > 50, "{tally:?}");
+    }
+}
+
+#[test]
+fn a_type_that_reads_other_values_than_it_writes_is_encoded_as_it_is_put() {
+    fn narrow<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(*number as u32)
+    }
+    fn lenient<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let is_stored = !deserializer.is_human_readable();
+        u64::deserialize(deserializer).or_else(|error| if is_stored { Ok(0) } else { Err(error) })
+    }
+    row! { Narrow |n| #[serde(serialize_with = "narrow")] value: u64 = n, }
+    row! { Lenient |n|
+        #[serde(serialize_with = "narrow", deserialize_with = "lenient")] value: u64 = n % 3,
+    }
+    for tally in [compare::<Narrow>(), compare::<Lenient>()] {
+        assert!(tally.decoded == 0 && tally.failed == 0, "{tally:?}");
+    }
+}
+
+#[test]
+fn an_older_handler_reads_and_keeps_the_columns_of_a_decoded_row() {
+    row! { Older |n| value: u64 = n, }
+    row! { Newer |n| value: u64 = n, #[serde(default)] note: String = n.to_string(), }
+    let tally = compare_on::<Newer, Older>(events());
+    assert!(tally.decoded > 200 && tally.failed == 0, "{tally:?}");
+}
+
+#[test]
+fn decoded_rows_count_toward_all_that_an_event_may_put() {
+    row! { Text |n| text: String = "x".repeat(n as usize), }
+    // Each row is stored in 16 KiB, so 4,096 of them are just within the limit.
+    assert_eq!(compare_on::<Text, Text>([(16_382, 4096), (16_382, 4097)].into_iter()).failed, 1);
+}

@@ -55,8 +55,6 @@ pub struct Report {
     pub lacks_keys: bool,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
-    /// Why it never forwards rows from one epoch's executors to the next's, if it doesn't.
-    pub forwarding_is_off: Option<String>,
     /// What the oldest unfinished epoch waits for; empty if there is none.
     pub waiting_for: Vec<Wait>,
     /// How long that epoch has been open here.

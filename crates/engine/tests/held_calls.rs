@@ -11,7 +11,7 @@ use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
-    Setup,
+    Setup, Trace,
 };
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
@@ -92,6 +92,9 @@ struct Bench {
     plans: Vec<Finished>,
     /// The records of receipts that it has appended.
     receipts: Vec<(LaneId, Bytes)>,
+    /// Whether its batches have the version before this release's.
+    logs_old_batches: bool,
+    done: Vec<Trace>,
 }
 
 impl Bench {
@@ -121,6 +124,8 @@ impl Bench {
             delays_plans: false,
             plans: Vec::new(),
             receipts: Vec::new(),
+            logs_old_batches: false,
+            done: Vec::new(),
         }
     }
 
@@ -146,7 +151,8 @@ impl Bench {
         let (batch, digest) =
             Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
-        let input = self.log(LaneId(lane), batch);
+        let old = self.logs_old_batches.then(|| [b"LLB\x04", &batch[4..]].concat().into());
+        let input = self.log(LaneId(lane), old.unwrap_or(batch));
         self.give(input);
     }
 
@@ -177,6 +183,7 @@ impl Bench {
                         self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
                     }
+                    Output::Done(trace) => self.done.push(trace),
                     Output::Stop(stop) => panic!("{stop}"),
                     _ => {}
                 }
@@ -287,4 +294,22 @@ fn an_event_that_is_declared_again_has_no_less_stack_than_at_first() {
     bench.order(0, Boundary::None, &[json!({"writes": 1})]);
     let places = DECLARED_AT.take();
     assert!(places.len() > 1 && places[1..].iter().all(|&it| it >= places[0]), "{places:?}");
+}
+
+#[test]
+fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
+    // Half of the events are one group.
+    let events = Vec::from_iter((0..120).map(|key: u32| json!({"writes": key.max(59)})));
+    let planned = |logs_old_batches| {
+        let mut bench = Bench::new(1, &[], |setup| {
+            let marks = MARKS.expires_after(Duration::from_secs(1));
+            let application = Application::builder("desk", 1).table(marks);
+            setup.application = application.stream::<Touch>("touches", 1).build().unwrap().into();
+            setup.layout.events_per_executor = 10;
+        });
+        bench.logs_old_batches = logs_old_batches;
+        bench.order(0, Boundary::None, &events);
+        (bench.done[0].forwards_rows, bench.done[0].executors)
+    };
+    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 3)]);
 }

@@ -197,6 +197,11 @@ impl Layout {
         self.limits.declared_bytes / usize::from(self.lanes)
     }
 
+    /// Whether payloads for or from most shards go through relays.
+    pub fn has_relays(&self) -> bool {
+        self.shards > self.relay_above_shards
+    }
+
     /// The most executors that an epoch can have. Each shard has the same number.
     pub fn executors(&self) -> u16 {
         LEAST_EXECUTORS.next_multiple_of(self.shards)

@@ -29,7 +29,13 @@ impl LedgerTime {
     /// Whether a stored row of an expiring table has expired by this time.
     #[inline]
     pub fn has_expired(self, stored: &[u8]) -> bool {
-        stored.last_chunk().is_none_or(|&deadline| u64::from_le_bytes(deadline) <= self.0)
+        LedgerTime::deadline_of(stored).is_none_or(|deadline| deadline <= self)
+    }
+
+    /// The deadline with which such a row ends.
+    #[inline]
+    pub fn deadline_of(stored: &[u8]) -> Option<LedgerTime> {
+        stored.last_chunk().map(|&deadline| LedgerTime(u64::from_le_bytes(deadline)))
     }
 }
 

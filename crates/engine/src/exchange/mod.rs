@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Bundle, Epoch, Hop, Layout, Message, Name, NodeId, Payload, Progress, Spillable,
+    Bundle, Epoch, Hop, Message, Name, NodeId, Payload, Progress, Spillable,
 };
 
 use self::peers::Peers;
@@ -77,10 +77,10 @@ enum Content {
 
 impl Exchange {
     pub fn new(context: &Context) -> Exchange {
-        let Layout { shards, relay_above_shards, .. } = *context.layout();
+        let layout = context.layout();
         Exchange {
             peers: Peers::new(context.layout(), context.settings().progress_interval),
-            relay: (shards > relay_above_shards).then(|| Relay::new(Grid::new(shards))),
+            relay: layout.has_relays().then(|| Relay::new(Grid::new(layout.shards))),
             seen: BTreeMap::new(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,

@@ -8,6 +8,9 @@
 //! small hop, are serial; lending and returning have two epochs' time. Which rows are redirected
 //! follows from the two plans alone, and never from what happens to have come back already.
 //!
+//! A row that expires travels with its deadline, and the request gives the one that a `put` has set.
+//! So a holder forwards it as absent exactly when its owner would have lent it so.
+//!
 //! A ledger of one shard forwards to itself, so that its owner and its executor work side by side.
 
 use std::collections::BTreeMap;
@@ -15,7 +18,9 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use ledgerline_api::erased::Applied;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Applied, LedgerTime, table_of};
+use ledgerline_protocol::batch::Planning;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Step};
@@ -29,21 +34,14 @@ use crate::owner::rows::Addresses;
 const LEAST_EXECUTORS_WORTH: usize = 3;
 
 /// Whether the epoch after one of this size uses row forwarding, unless a checkpoint lies between.
-pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
+pub(crate) fn is_worthwhile(setup: &Setup, planning: Planning, transactions: usize) -> bool {
     let share = setup.layout.events_per_executor as usize;
     // On one shard those messages stay in the process, and a replay gains by them.
     let least =
         if setup.layout.shards == 1 { share.div_ceil(2) } else { LEAST_EXECUTORS_WORTH * share };
-    transactions >= least && obstacle(setup).is_none()
-}
-
-/// Why this ledger never forwards rows, if it doesn't.
-pub(crate) fn obstacle(Setup { layout, application, .. }: &Setup) -> Option<&'static str> {
-    if layout.shards > layout.relay_above_shards {
-        return Some("the ledger has so many shards that their messages go through relays");
-    }
-    // Only its owner can tell whether a row has expired from one epoch to the next.
-    application.expiring_tables().next().map(|_| "the application has a table whose rows expire")
+    let is_ruled_out = planning == Planning::First
+        && (setup.layout.has_relays() || setup.application.expiring_tables().next().is_some());
+    transactions >= least && !is_ruled_out
 }
 
 /// The rows that a range has lent to an executor of the epoch before, and that may have changed.
@@ -59,9 +57,11 @@ pub(crate) struct Redirected {
 }
 
 /// Finds what is away of each of a range's loans, and asks every holder to forward that.
+/// The times are those of the holders' epoch and of this one.
 pub(crate) fn redirect<'a>(
     (epoch, range): (Epoch, RangeId),
     away: &[Away],
+    (application, time_before, time): (&Application, LedgerTime, LedgerTime),
     loans: impl Iterator<Item = (ExecutorId, &'a Addresses, &'a mut Redirected)>,
 ) -> Vec<Payload> {
     if away.is_empty() {
@@ -80,12 +80,17 @@ pub(crate) fn redirect<'a>(
         }
     }
     let mut bodies = vec![Vec::new(); away.len()];
+    bodies.iter_mut().for_each(|body| body.put_number(time.0));
     for (executor, addresses, redirected) in loans {
         let mut wanted = vec![Vec::new(); away.len()];
         for (place, address) in addresses.iter().enumerate() {
             let is_same = |it: &_| address_at(it).key == address.key;
             if let Some(&(holder, at)) = held.find(address.table_hash(), is_same) {
-                wanted[usize::from(holder)].put_number(at.into());
+                let table = application.tables().get(usize::from(table_of(address.key).0));
+                let renewed = table.and_then(|it| it.lifetime()).map(|it| time_before.plus(it));
+                let places = &mut wanted[usize::from(holder)];
+                places.put_number(u64::from(at) << 1 | u64::from(renewed.is_some()));
+                renewed.into_iter().for_each(|deadline| places.put_number(deadline.0));
                 redirected.add(place, away[usize::from(holder)].0);
             }
         }
@@ -115,7 +120,7 @@ impl Redirected {
 
     /// Says in a loan's body that the next row comes from the holder with this index.
     pub fn write_row(holder: usize, body: &mut Vec<u8>) {
-        body.put_count((holder + 1) << 1 | 1);
+        body.put_count((holder + 2) << 1 | 1);
     }
 
     /// The place and the holder's index of each row, from this place on.
@@ -140,16 +145,27 @@ pub(crate) fn forward<'a>(
     let (mut rows, mut encoded) = (Vec::new(), Vec::new());
     for (owner, request) in requests {
         let (loan, mut request) = (worked.loan_of(owner), Reader(request));
+        let time = LedgerTime(request.number()?);
         while !request.is_empty() {
             let body = bodies.entry(request.below(layout.executors())?).or_default();
             let mut places = Reader(request.bytes()?);
             rows.clear();
             while !places.is_empty() {
-                let row = match loan(places.number()?)?.map(|row| (row, applied.row(row))) {
-                    Some((_, Some(written))) => Lent::Row(written.encode(&mut encoded)),
-                    Some((number, None)) => Lent::Row(worked.get(number)),
-                    None => Lent::Withheld,
-                };
+                let bits: usize = places.number()?;
+                let renewed =
+                    (bits & 1 == 1).then(|| places.number().map(LedgerTime)).transpose()?;
+                let row = loan(bits >> 1)?.map_or(Lent::Withheld, |number| {
+                    let written = applied.row(number);
+                    let is_put = written.is_some() || worked.is_changed(number);
+                    let is_put = is_put || planted!("forwarding-renews-a-row");
+                    let deadline = if is_put { renewed } else { worked.deadline(number) };
+                    let row = written.map_or(worked.get(number), |it| it.encode(&mut encoded));
+                    match row.zip(deadline) {
+                        Some((row, deadline)) if deadline > time => Lent::Expiring(row, deadline),
+                        Some(_) => Lent::Row(None),
+                        None => Lent::Row(row),
+                    }
+                });
                 let has_room = body.len() + rows.len() < layout.limits.forward_bytes();
                 if has_room { row } else { Lent::Withheld }.write(&mut rows);
             }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::RangeId;
 use ledgerline_protocol::codec::{Malformed, Put};
 
@@ -18,6 +19,8 @@ pub(crate) struct Worked {
     values: Vec<u8>,
     /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
     loans: Vec<(RangeId, Vec<u32>)>,
+    /// The deadlines that rows were lent with, as far as the last row that has one.
+    deadlines: Vec<Option<LedgerTime>>,
     /// How many rows the run loop has come to.
     reached: usize,
     bytes: usize,
@@ -42,7 +45,7 @@ impl Worked {
         let rows_each = rows / lenders.len().max(1);
         let loans = lenders.map(|owner| (owner, Vec::with_capacity(rows_each))).collect();
         let (rows, values) = (Vec::with_capacity(rows), Vec::with_capacity(bytes));
-        Worked { rows, values, loans, reached: 0, bytes: 0 }
+        Worked { rows, values, loans, ..Worked::default() }
     }
 
     #[inline]
@@ -74,12 +77,25 @@ impl Worked {
     pub fn fill(&mut self, number: usize, lent: Lent, end: usize) {
         let row = &mut self.rows[number];
         match lent {
-            Lent::Row(Some(value)) => {
+            Lent::Row(Some(value)) | Lent::Expiring(value, _) => {
                 (row.place, row.is_present) = ((end - value.len()) as u32..end as u32, true);
             }
             Lent::Row(None) => {}
             Lent::Withheld => row.withheld = true,
         }
+        if let Lent::Expiring(_, deadline) = lent {
+            self.deadlines.resize(self.deadlines.len().max(number + 1), None);
+            self.deadlines[number] = Some(deadline);
+        }
+    }
+
+    /// The deadline that a row was lent with.
+    pub fn deadline(&self, number: usize) -> Option<LedgerTime> {
+        *self.deadlines.get(number)?
+    }
+
+    pub fn is_changed(&self, number: usize) -> bool {
+        self.rows[number].changed
     }
 
     /// The next transaction uses this row.

@@ -2,6 +2,7 @@
 //! rows that are lent.
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 /// What an executor wants of the rows that it names.
@@ -47,6 +48,8 @@ impl Request {
 #[derive(Clone, Copy)]
 pub(crate) enum Lent<'a> {
     Row(Option<&'a [u8]>),
+    /// A row that may be forwarded to a later epoch, and its deadline.
+    Expiring(&'a [u8], LedgerTime),
     /// There was no room for it. Its owner lends it with a later slice.
     Withheld,
 }
@@ -54,7 +57,15 @@ pub(crate) enum Lent<'a> {
 impl<'a> Lent<'a> {
     #[inline]
     pub fn write(self, body: &mut Vec<u8>) {
-        let Lent::Row(row) = self else { return body.put_count(1) };
+        let row = match self {
+            Lent::Row(row) => row,
+            Lent::Withheld => return body.put_count(1),
+            Lent::Expiring(row, deadline) => {
+                body.put_count(3);
+                body.put_number(deadline.0);
+                return body.put_bytes(row);
+            }
+        };
         body.put_count(row.map_or(0, |row| row.len() + 1) << 1);
         body.extend_from_slice(row.unwrap_or_default());
     }
@@ -65,8 +76,12 @@ impl<'a> Lent<'a> {
         Ok(match reader.number::<usize>()? {
             0 => Ok(Lent::Row(None)),
             1 => Ok(Lent::Withheld),
+            3 => {
+                let deadline = LedgerTime(reader.number()?);
+                Ok(Lent::Expiring(reader.bytes()?, deadline))
+            }
             bits if bits & 1 == 0 => Ok(Lent::Row(Some(reader.take((bits >> 1) - 1)?))),
-            bits => Err((bits >> 1) - 1),
+            bits => Err((bits >> 1) - 2),
         })
     }
 }

@@ -35,6 +35,8 @@ pub(crate) struct Loan {
     /// The rows of the current slice.
     pub rows: Arc<Addresses>,
     pub redirected: Redirected,
+    /// Whether its executor may forward the current slice's rows, and so needs their deadlines.
+    is_passed_on: bool,
     ask: Ask,
     writing: Writing,
 }
@@ -53,13 +55,26 @@ struct Writing {
 }
 
 impl Loan {
-    pub fn new(planned: plan::Loan) -> Loan {
+    pub fn new(planned: plan::Loan, forwards_rows: bool) -> Loan {
         let most_bytes =
             if planted!("no-row-is-withheld") { usize::MAX } else { planned.most_bytes };
         let (row_bytes, ask) = (planned.row_bytes(), Ask::Rows(most_bytes));
         let plan::Loan { range, executor, writes, keys, .. } = planned;
         let (unfilled, rows, redirected, writing) = Default::default();
-        Loan { range, executor, writes, keys, row_bytes, unfilled, rows, redirected, ask, writing }
+        let is_passed_on = forwards_rows && writes;
+        Loan {
+            range,
+            executor,
+            writes,
+            keys,
+            row_bytes,
+            unfilled,
+            rows,
+            redirected,
+            is_passed_on,
+            ask,
+            writing,
+        }
     }
 
     /// Finds the cells of its keys.
@@ -98,8 +113,12 @@ impl Loan {
             let Some(stored) = stored.or(fetched) else { return false };
             let row = stored.and_then(|stored| range.live(self.rows.get(place).key, stored, time));
             *row_bytes += row.map_or(0, <[u8]>::len);
+            let passed_on = row.zip(stored).filter(|_| self.is_passed_on);
+            let expiring = passed_on.and_then(|(row, stored)| {
+                Some(Lent::Expiring(row, LedgerTime::deadline_of(&stored[row.len()..])?))
+            });
             if wants_rows {
-                Lent::Row(row).write(body);
+                expiring.unwrap_or(Lent::Row(row)).write(body);
             }
             true
         });
@@ -146,6 +165,7 @@ impl Loan {
             false => (self.keys, self.row_bytes) = (request.keys, KEY_OVERHEAD_BYTES),
         }
         (self.redirected, self.ask) = (Redirected::default(), request.ask);
+        self.is_passed_on = false;
         Ok(())
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct Owner {
     reserved: VecDeque<Lending>,
     /// What the last epoch to find its cells lends, if rows are forwarded from it.
     away: Vec<(RangeId, Away)>,
+    /// That epoch's time.
+    away_since: LedgerTime,
 }
 
 struct Lending {
@@ -52,6 +54,8 @@ struct Lending {
     slice: u32,
     /// The bodies of the first few loans for this slice, while the next waits for the state store.
     written: Vec<Payload>,
+    /// Its requests to holders, if they are to go through a relay along with the loans.
+    redirects: Vec<Payload>,
     stage: Stage,
     returns: Option<Gather>,
 }
@@ -66,8 +70,8 @@ enum Stage {
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        let (planned, reserved, away) = Default::default();
-        Owner { returned, planned, reserved, away }
+        let (planned, reserved, away, away_since) = Default::default();
+        Owner { returned, planned, reserved, away, away_since }
     }
 
     /// Takes a plan's loans.
@@ -78,9 +82,10 @@ impl Owner {
             checkpoint: plan.boundary.is_checkpoint(),
             forwards_rows: plan.forwards_rows,
             is_planned: plan.is_planned,
-            loans: plan.loans.drain(..).map(Loan::new).collect(),
+            loans: plan.loans.drain(..).map(|it| Loan::new(it, plan.forwards_rows)).collect(),
             slice: 0,
             written: Vec::new(),
+            redirects: Vec::new(),
             stage: Stage::Fetching,
             returns: None,
         };
@@ -100,7 +105,7 @@ impl Owner {
             return Ok(shard.rows.make_room(&mut shard.context));
         }
         only.stage = Stage::Fetching;
-        reserve(only.epoch, &mut only.loans, Vec::new(), shard).map(|()| true)
+        reserve(only, (Vec::new(), self.away_since), shard).map(|()| true)
     }
 
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
@@ -166,7 +171,8 @@ impl Owner {
         if planted!("a-returned-row-is-not-redirected") && self.reserved.is_empty() {
             self.away.iter_mut().for_each(|it| it.1.1 = Default::default());
         }
-        reserve(epoch, &mut lending.loans, std::mem::take(&mut self.away), shard)?;
+        reserve(&mut lending, (std::mem::take(&mut self.away), self.away_since), shard)?;
+        self.away_since = lending.time;
         let away = lending.loans.iter().filter(|loan| loan.writes && lending.forwards_rows);
         self.away = away.map(|loan| (loan.range, (loan.executor, loan.rows.clone()))).collect();
         self.reserved.push_back(lending);
@@ -176,21 +182,24 @@ impl Owner {
 
 /// Finds the loans' cells, and sends for the rows that are in the state store or away.
 fn reserve(
-    epoch: Epoch,
-    loans: &mut [Loan],
-    away: Vec<(RangeId, Away)>,
+    &mut Lending { epoch, time, ref mut loans, ref mut redirects, .. }: &mut Lending,
+    (away, away_since): (Vec<(RangeId, Away)>, LedgerTime),
     shard: &mut Shard,
 ) -> Result<(), Stop> {
     let keys = loans.iter().map(|loan| loan.keys.len() / USUAL_KEY_BYTES).sum();
     let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
+    let expiry = (&*shard.context.setup.application, away_since, time);
     let requests = shard.rows.in_each_range(by_range, keys, |id, range, mut loans| {
         loans.iter_mut().try_for_each(|loan| loan.reserve(range))?;
         let away: Vec<_> = away.iter().filter(|it| it.0 == id).map(|it| it.1.clone()).collect();
         let loans = loans.into_iter().map(|it| (it.executor, &*it.rows, &mut it.redirected));
-        Ok::<_, Malformed>(forwarding::redirect((epoch, id), &away, loans))
+        Ok::<_, Malformed>(forwarding::redirect((epoch, id), &away, expiry, loans))
     });
     for requests in requests {
-        requests?.into_iter().try_for_each(|request| shard.send(request))?;
+        redirects.extend(requests?);
+    }
+    if !shard.context.layout().has_relays() {
+        redirects.drain(..).try_for_each(|request| shard.send(request))?;
     }
     loans.iter_mut().for_each(|loan| loan.prefetch(epoch, shard));
     shard.rows.fetch_reserved(epoch, &mut shard.context);
@@ -222,7 +231,8 @@ impl Lending {
                 Name { epoch, slice, step: Step::Lend, from: loan.range.0, to: loan.executor.0 };
             self.written.push(shard.context.setup.payload(name, body));
         }
-        let loans = std::mem::take(&mut self.written);
+        let mut loans = std::mem::take(&mut self.redirects);
+        loans.append(&mut self.written);
         self.stage = Stage::Lent;
         if slice > 0 {
             return loans.into_iter().try_for_each(|loan| shard.send(loan));

@@ -5,6 +5,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::Epoch;
+use ledgerline_protocol::batch::Planning;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Reader};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,6 +21,7 @@ const SAMPLED_KEYS: usize = 16;
 /// Which transaction declares which row. Both are numbered in order of appearance.
 #[derive(Default)]
 pub(crate) struct Conflicts<'a> {
+    pub planning: Planning,
     pub boundary: Boundary,
     pub time: LedgerTime,
     /// Whether some lane had no room for all of its keys.
@@ -53,6 +55,10 @@ impl<'a> Conflicts<'a> {
         let mut index = HashTable::with_capacity(expected_keys);
         for declaration in declarations {
             let mut reader = Reader(declaration);
+            let planning = reader.one_of([Planning::First, Planning::Second])?;
+            if this.lanes.is_empty() {
+                this.planning = planning;
+            }
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             this.time = this.time.max(LedgerTime(reader.number()?));
             this.is_incomplete |= reader.flag()?;

@@ -33,7 +33,7 @@ pub(crate) fn plan(
     let packing = conflicts.groups().pack(executors, layout);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
-        && forwarding::is_worthwhile(setup, conflicts.transactions());
+        && forwarding::is_worthwhile(setup, conflicts.planning, conflicts.transactions());
     let blank = |_| Plan {
         is_planned,
         forwards_rows,

@@ -3,7 +3,6 @@
 use ledgerline_protocol::{Candidacy, Epoch};
 
 use super::Replica;
-use crate::executor::forwarding;
 use crate::shard::Shard;
 use crate::{Report, Wait};
 
@@ -43,7 +42,7 @@ impl Replica {
                 .iter()
                 .map(|l| l.sequencer.intakes.posts.unpublished(context))
                 .sum(),
-            forwarding_is_off: forwarding::obstacle(&context.setup).map(String::from),
+
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }

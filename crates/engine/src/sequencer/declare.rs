@@ -26,7 +26,7 @@ const SPARE_STACK_BYTES: usize = 32 << 10;
 pub(crate) struct Declared {
     /// How many transactions there are.
     pub count: usize,
-    /// What the planner needs: the epoch's boundary and time, whether keys are left out, and for each
+    /// What the planner needs: the epoch's rules, boundary and time, whether keys are left out, and for each
     /// transaction a count and that many [`Key`]s.
     pub for_planner: Payload,
     /// What an executor needs to run them all: each [`Transaction`].
@@ -130,7 +130,7 @@ pub(crate) fn declare(
         ..Buffers::default()
     };
     let Header { epoch, lane, boundary, time, .. } = batch.header;
-    out.keys.push(boundary as u8);
+    out.keys.extend([batch.planning as u8, boundary as u8]);
     out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
     out.keys.push(false.into());
     let keys_start = out.keys.len();

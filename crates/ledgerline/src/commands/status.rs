@@ -66,10 +66,6 @@ fn describe(overview: &Overview) -> String {
         "" => "No restart is safe now: the ledger needs every process that runs.\n".into(),
         safe => format!("Safe to restart now, one at a time: {safe}.\n"),
     };
-    let mut engines = overview.nodes.iter().filter_map(|it| it.status.as_ref()?.engine.as_ref());
-    if let Some(reason) = engines.find_map(|engine| engine.forwarding_is_off.as_ref()) {
-        text += &format!("Row forwarding is off, as {reason}. That lowers only the top rate.\n");
-    }
     text.extend(overview.findings.iter().map(|finding| format!("{finding}\n")));
     let are_nodes_ready = overview.nodes.iter().all(|node| node.ready);
     text + &match &overview.results {

@@ -20,7 +20,9 @@ use crate::posted::Pieces;
 use crate::{Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+/// It has the same bytes as the version before, and names [`Planning::Second`].
+const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
@@ -48,6 +50,17 @@ pub struct Header {
     pub time: LedgerTime,
 }
 
+/// The rules by which an epoch is planned. They decide which large reads wait for a later epoch, and
+/// receipts hash that. So a replay uses the rules that lane 0's batch names, and not its own release's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Planning {
+    /// No row is forwarded through relays, or if any table expires. A large group leaves executors idle.
+    First,
+    /// What new batches name.
+    #[default]
+    Second,
+}
+
 /// A batch's events come first, run by run, and then its reads.
 #[derive(Default)]
 pub struct Batch {
@@ -55,6 +68,8 @@ pub struct Batch {
     pub header: Header,
     /// Its checksum, which the next batch must name.
     pub digest: u64,
+    /// The rules that its format names.
+    pub planning: Planning,
     /// The size of its record.
     pub bytes: usize,
     /// Its events, partition by partition.
@@ -127,6 +142,9 @@ impl Batch {
             time: LedgerTime(reader.number()?),
         };
         let mut batch = Batch { header, digest, bytes: bytes.len(), ..Batch::default() };
+        if version < FIRST_VERSION_OF_SECOND_PLANNING {
+            batch.planning = Planning::First;
+        }
         batch.read_sections(version, reader, bytes)?;
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));

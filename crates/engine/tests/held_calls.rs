@@ -311,5 +311,5 @@ fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
         bench.order(0, Boundary::None, &events);
         (bench.done[0].forwards_rows, bench.done[0].executors)
     };
-    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 3)]);
+    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 4)]);
 }

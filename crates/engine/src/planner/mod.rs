@@ -30,7 +30,7 @@ pub(crate) fn plan(
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let is_planned = !conflicts.is_incomplete;
     let executors = if is_planned { layout.executors().into() } else { 1 };
-    let packing = conflicts.groups().pack(executors, layout);
+    let packing = conflicts.groups().pack(executors, layout, conflicts.planning);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.planning, conflicts.transactions());

@@ -2,6 +2,7 @@
 //! for each executor.
 
 use ledgerline_protocol::Layout;
+use ledgerline_protocol::batch::Planning;
 
 /// A union-find forest of transactions, in which a parent always comes before its child.
 pub(crate) struct Groups {
@@ -38,7 +39,7 @@ impl Groups {
     }
 
     /// Spreads the groups evenly over as many bins as can be kept busy.
-    pub fn pack(self, most_bins: usize, layout: &Layout) -> Packing {
+    pub fn pack(self, most_bins: usize, layout: &Layout, planning: Planning) -> Packing {
         // Each transaction's group is named by the group's first transaction.
         let mut groups = self.parents;
         let mut sizes = vec![0usize; groups.len()];
@@ -47,11 +48,16 @@ impl Groups {
             sizes[groups[transaction] as usize] += 1;
         }
         let largest = sizes.iter().copied().max().unwrap_or(0);
-        // The epoch lasts as long as its largest group, so much smaller shares only add overhead.
-        let is_large = largest >= 2 * layout.events_per_executor as usize;
-        let time = if is_large { largest / 2 } else { largest };
-        let share = time.max(layout.events_per_executor as usize).max(1);
-        let bins = (groups.len() - largest + time).div_ceil(share).clamp(1, most_bins);
+        // The largest group fills one bin. The next epoch also waits for the rows of all others, so
+        // those are no larger than is worth an executor's messages.
+        let worth = layout.events_per_executor as usize;
+        let weight = match planning {
+            Planning::First if largest >= 2 * worth => largest / 2,
+            Planning::First => largest,
+            Planning::Second => largest.min(worth),
+        };
+        let share = weight.max(worth).max(1);
+        let bins = (groups.len() - largest + weight).div_ceil(share).clamp(1, most_bins);
         let mut bin_of = vec![0u16; groups.len()];
         if bins > 1 {
             let others = (groups.len() - largest).div_ceil(bins - 1);

@@ -84,7 +84,14 @@ impl Budget {
         let source_room = self.buffer_bytes(self.partitions * 2);
         let read_room = self.buffer_bytes(self.lanes * 2);
         let free_bytes = self.memory_bytes - FIXED_BYTES.min(self.memory_bytes / 2);
+        // Extra epochs get only the room that full batches leave, so they make no batch smaller.
+        let full_batch = (wanted.busy_batch_events * OPEN_EVENT_BYTES)
+            .max(wanted.batch_bytes * OPEN_COPIES)
+            .max(wanted.batch_work_bytes);
+        let epochs = (self.memory_bytes / 16 / self.lanes / full_batch) as u64;
+        let spare_epochs = epochs.saturating_sub(wanted.epochs_in_flight);
         Settings {
+            extra_epochs_in_flight: wanted.extra_epochs_in_flight.min(spare_epochs),
             unsaved_bytes: self.scaled_down.map_or(free_bytes as u64 / 4, |it| it.unsaved_bytes),
             batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
             busy_batch_events: wanted.busy_batch_events.min(batch_room / OPEN_EVENT_BYTES),

@@ -11,6 +11,7 @@ use super::{Budget, Config, NodeConfig, ScaledDown};
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
+const EXTRA_EPOCHS_IN_FLIGHT: u64 = 8;
 const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -42,12 +43,13 @@ pub struct Tuning {
     pub allow_exceeding_memory: bool,
     /// The cores that each node should count on. By default, all that it may use.
     pub cores: Option<usize>,
-    /// The least time between two epochs. By default 10, or 2 on an embedded ledger.
+    /// The least time between two epochs. By default 10, or 2 on an embedded ledger or if epochs are full.
     pub epoch_interval_ms: Option<u64>,
     /// About the most events in an epoch, shared among the lanes by their load.
     /// By default 32,768, and never over 16,384 a lane.
     pub epoch_events: Option<usize>,
-    /// How many epochs may be begun and not yet done. By default 8.
+    /// How many epochs may be begun and not yet done. By default 8, and up to 16 if they are large and
+    /// the memory has room.
     pub epochs_in_flight: Option<u64>,
     /// A payload of this size or more goes to one replica of a shard, and is only offered to the
     /// rest. By default 8,192. While epochs have under 5,000 events, it counts eightfold.
@@ -139,6 +141,8 @@ impl Config {
             batch_events: (epoch_events / lanes).clamp(1, usual.busy_batch_events),
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
+            hurries_full_batches: epoch_interval.is_none(),
+            extra_epochs_in_flight: tuning.epochs_in_flight.map_or(EXTRA_EPOCHS_IN_FLIGHT, |_| 0),
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),

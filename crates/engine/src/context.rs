@@ -70,6 +70,18 @@ impl Context {
         self.done.plus(self.settings().window_epochs)
     }
 
+    /// Whether the last done epoch was at least half full.
+    pub fn is_busy(&self) -> bool {
+        let room = self.settings().batch_events * usize::from(self.layout().lanes);
+        2 * self.done_events as usize >= room
+    }
+
+    /// How many epochs may be begun and not yet done, at the present load.
+    pub fn epochs_in_flight(&self) -> u64 {
+        let settings = self.settings();
+        if self.is_busy() { settings.most_epochs_in_flight() } else { settings.epochs_in_flight }
+    }
+
     /// Whether an epoch is known to belong to a later configuration. It is known for certain once
     /// the plans of all epochs before it are here.
     pub fn is_beyond_configuration(&self, epoch: Epoch) -> bool {

@@ -11,9 +11,14 @@ use crate::posted::TRACES_PER_SLOT;
 pub struct Settings {
     /// The least time between two epochs.
     pub epoch_interval: Duration,
+    /// Whether a full batch is spared that wait, while epochs are at least half full.
+    pub hurries_full_batches: bool,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: u64,
-    /// How far beyond its last done epoch a replica takes payloads. More than `epochs_in_flight`.
+    /// How many more may be while they are at least half full, since each stage then takes longer.
+    /// At lower rates they would only let a slow replica keep its lanes for longer.
+    pub extra_epochs_in_flight: u64,
+    /// How far beyond its last done epoch a replica takes payloads. More than may be in flight.
     pub window_epochs: u64,
     /// The most events in a batch while all lanes are equally busy.
     pub batch_events: usize,
@@ -79,11 +84,20 @@ pub struct Settings {
     pub publishes: bool,
 }
 
+impl Settings {
+    /// The most epochs that may be begun and not yet done, at any load.
+    pub fn most_epochs_in_flight(&self) -> u64 {
+        self.epochs_in_flight + self.extra_epochs_in_flight
+    }
+}
+
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
             epoch_interval: Duration::from_millis(10),
+            hurries_full_batches: false,
             epochs_in_flight: 8,
+            extra_epochs_in_flight: 0,
             window_epochs: 32,
             batch_events: 4096,
             busy_batch_events: 16_384,

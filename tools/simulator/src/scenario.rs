@@ -409,7 +409,7 @@ pub fn draw_small_limits(dice: &mut Dice) -> Limits {
 fn draw_settings(dice: &mut Dice) -> Settings {
     let usual = Settings::default();
     let epochs_in_flight = dice.pick(&[1, 2, 5, 5, 16]);
-    Settings {
+    let drawn = Settings {
         epoch_interval: millis(dice.pick(&[2, 10, 10, 25])),
         epochs_in_flight,
         window_epochs: epochs_in_flight + dice.pick(&[1, 4, 27]),
@@ -425,7 +425,9 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
         ..usual
-    }
+    };
+    let extra_epochs_in_flight = (drawn.window_epochs - epochs_in_flight) / 3;
+    Settings { hurries_full_batches: extra_epochs_in_flight > 0, extra_epochs_in_flight, ..drawn }
 }
 
 /// A lane with room for few keys goes on only if it forgets them soon.

@@ -348,7 +348,7 @@ impl Intake for Posts {
     /// `patience`, or from more batches than can have been under way.
     fn is_neglected(&self, patience: Duration, turn: &Turn, context: &Context) -> bool {
         let (settings, waited) = (context.settings(), context.now - self.pending.served_at);
-        let is_left_out = self.pending.passed_over > settings.epochs_in_flight
+        let is_left_out = self.pending.passed_over > context.epochs_in_flight()
             && waited >= settings.takeover_after * LEFT_OUT_AFTER;
         turn.takes_events && self.are_due(turn.head, context) && (is_left_out || waited >= patience)
     }

@@ -58,7 +58,7 @@ impl Replica {
     pub fn is_caught_up(&self) -> bool {
         let Shard { context, exchange, .. } = &self.shard;
         let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
-        context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
+        context.begun <= context.done.plus(2 * context.epochs_in_flight())
             && self.lanes.iter().all(|lane| lane.reached_end)
             && others.all(|shard| exchange.peers.has_heard_from(shard))
             && context.builds.is_settled(context.now)

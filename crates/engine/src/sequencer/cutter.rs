@@ -32,6 +32,9 @@ const PATIENCE_WITH_A_SOURCE: u32 = 40;
 /// The wait before batches are appended again doubles each time, but no more often than this.
 const MOST_DOUBLINGS: u32 = 4;
 
+/// A full batch waits only this long, so that lanes hear of an epoch before they begin the next.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(2);
+
 /// While requests wait for keys to be forgotten, an epoch moves the time on this often.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -173,7 +176,7 @@ impl Sequencer {
         if head.at_end && context.builds.is_named() {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It
             // has all the batches that it needs in order to catch up.
-            let lags = head.epoch > context.done.plus(context.settings().epochs_in_flight);
+            let lags = head.epoch > context.done.plus(context.epochs_in_flight());
             if !self.is_leading(context) && !lags {
                 self.watch_leading_replica(head, pace, context);
             }
@@ -277,10 +280,10 @@ impl Sequencer {
         }
         if epoch <= context.begun {
             // A replica this far behind publishes late. It falls silent, so that a sibling steps in.
-            let last = context.done.plus(2 * context.settings().epochs_in_flight);
+            let last = context.done.plus(2 * context.epochs_in_flight());
             return (epoch <= last.min(context.window_end())).then_some(context.now);
         }
-        if epoch > context.done.plus(context.settings().epochs_in_flight) {
+        if epoch > context.done.plus(context.epochs_in_flight()) {
             return None;
         }
         let (turn, intakes) = (self.turn(head, pace, context), self.intakes.all());
@@ -296,8 +299,12 @@ impl Sequencer {
             }
         };
         // Waiting makes batches larger, unless they are full.
-        let least = context.settings().epoch_interval;
+        let mut least = context.settings().epoch_interval;
         let is_full = self.intakes.queued_events() >= self.batch_events;
+        // One request can fill a batch, and every lane pays for the epoch that it begins.
+        if is_full && context.settings().hurries_full_batches && context.is_busy() {
+            least = least.min(HURRIED_INTERVAL);
+        }
         let interval = if is_full { least } else { pace.interval };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.
         let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));

@@ -211,7 +211,7 @@ impl<'a> Transaction<'a> {
         key: &K,
     ) -> Result<(&'a TableSchema, Option<usize>), Rejection> {
         let schema = TableSchema::of(self.tables, table)?;
-        Ok((schema, self.declared.find(schema.id(), key)))
+        Ok((schema, self.declared.find(schema, key)))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The one place where an executor calls the application.
 
-use ledgerline_api::erased::{DecodedRows, Effects, Outcome, StreamId};
+use ledgerline_api::erased::{DecodedRows, Effects, Metadata, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
@@ -55,7 +55,7 @@ impl Caller<'_> {
         effects: &mut Effects,
     ) -> Result<(), Unfinished> {
         let (application, stream) = (&self.setup.application, partition.stream);
-        let call = Call { id, partition, offset, event, keys, row };
+        let call = Call { id, partition, offset, event, metadata: &Metadata::NONE, keys, row };
         match (!is_oversized).then(|| self.guard.enter(&call)) {
             Some(Ruling::Run) => {
                 application.apply_decoded(stream, event, keys, (row, decoded), effects);

@@ -14,6 +14,9 @@ use crate::planner::conflicts::Conflicts;
 use crate::planner::packing::Packing;
 use crate::planner::plan::{Loan, Plan, Route, Use, Work};
 
+/// With relays, the same executors run so many epochs in a row.
+const EPOCHS_PER_TURN: u64 = 32;
+
 pub(crate) struct Planned {
     /// One for each shard.
     pub(crate) parts: Vec<Payload>,
@@ -65,8 +68,18 @@ pub(crate) fn plan(
 }
 
 /// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.
+///
+/// With relays they only swap their bins, and move on now and then. What a relay has for a holder
+/// then shares a bundle with its next loans.
 fn choose_executors(layout: &Layout, epoch: Epoch, bins: usize) -> Vec<ExecutorId> {
     let (shards, all) = (usize::from(layout.shards), usize::from(layout.executors()));
+    if layout.has_relays() {
+        let first = usize::from(layout.planner_of(epoch.minus(epoch.0 % EPOCHS_PER_TURN)).0);
+        let behind = |bin: usize| (bin + (epoch.0 % bins as u64) as usize) % bins + 1;
+        return (0..bins)
+            .map(|bin| ExecutorId(((first + all - behind(bin)) % all) as u16))
+            .collect();
+    }
     let first = (usize::from(layout.planner_of(epoch).0) + shards - 1) * (all / shards);
     let spread = if planted!("two-bins-share-an-executor") { shards } else { all };
     (0..bins).map(|bin| ExecutorId(((first + bin * spread / bins) % all) as u16)).collect()

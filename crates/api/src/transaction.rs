@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use crate::erased::{DecodedRows, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema};
+use crate::erased::{
+    DecodedRows, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema, Written,
+};
 use crate::key_set::KeySet;
 use crate::{Record, Rejection, Table, columns, decoded};
 
@@ -46,8 +48,7 @@ impl<'a> Transaction<'a> {
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
     pub fn get<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> Option<R> {
-        let found = self.find_readable(table, key);
-        let (schema, index) = found.map_err(|it| it.note_in(self.fault)).ok()?;
+        let (schema, index) = self.find(table, key, Use::Read)?;
         if let Some(row) = self.decoded_row(index) {
             if schema.has_types::<K, R>()
                 && let Ok(row) = decoded::read(row)
@@ -77,16 +78,20 @@ impl<'a> Transaction<'a> {
 
     /// Inserts or replaces the row.
     pub fn put<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K, row: &R) {
-        if let Err(fault) = self.try_put(table, key, row) {
+        let Some((schema, index)) = self.find(table, key, Use::Write) else { return };
+        let stays_decoded = self.decoded.is_some() && schema.has_types::<K, R>();
+        if stays_decoded && self.writes.put_decoded(index, row) {
+            return;
+        }
+        if let Err(fault) = self.put_encoded((schema, index), table, row) {
             fault.note_in(self.fault);
         }
     }
 
     /// Removes the row, if there is one.
     pub fn delete<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) {
-        match self.find_writable(table, key) {
-            Ok((_, index)) => self.writes.changes[index] = Change::Deleted,
-            Err(fault) => fault.note_in(self.fault),
+        if let Some((_, index)) = self.find(table, key, Use::Write) {
+            self.writes.changes[index] = Change::Deleted;
         }
     }
 
@@ -94,27 +99,15 @@ impl<'a> Transaction<'a> {
     #[inline]
     fn decoded_row(&self, index: usize) -> Option<&[u8]> {
         match &self.writes.changes[index] {
-            Change::Untouched => self.decoded?(index),
+            Change::Untouched => match self.decoded?.get(index)? {
+                Written::Decoded(row) => Some(row),
+                Written::Absent | Written::Stored(_) => None,
+            },
             Change::Decoded { place, .. } => {
                 Some(&self.writes.decoded[place.start as usize..place.end as usize])
             }
             Change::Deleted | Change::Put(_) => None,
         }
-    }
-
-    #[inline]
-    fn try_put<K: Record, R: Record>(
-        &mut self,
-        table: Table<K, R>,
-        key: &K,
-        row: &R,
-    ) -> Result<(), Rejection> {
-        let (schema, index) = self.find_writable(table, key)?;
-        let stays_decoded = self.decoded.is_some() && schema.has_types::<K, R>();
-        if stays_decoded && self.writes.put_decoded(index, row) {
-            return Ok(());
-        }
-        self.put_encoded((schema, index), table, row)
     }
 
     #[inline(never)]
@@ -180,39 +173,33 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    /// A transaction may also read back what it has written.
-    #[inline]
-    fn find_readable<K: Record, R: Record>(
-        &mut self,
-        table: Table<K, R>,
-        key: &K,
-    ) -> Result<(&'a TableSchema, usize), Rejection> {
-        let (schema, index) = self.find(table, key)?;
-        let is_written = |index: usize| !matches!(self.writes.changes[index], Change::Untouched);
-        let index = index.filter(|&index| self.declared.access(index).reads || is_written(index));
-        Ok((schema, index.ok_or_else(|| undeclared("read", table.name, key))?))
-    }
-
-    #[inline]
-    fn find_writable<K: Record, R: Record>(
-        &mut self,
-        table: Table<K, R>,
-        key: &K,
-    ) -> Result<(&'a TableSchema, usize), Rejection> {
-        let (schema, index) = self.find(table, key)?;
-        let index = index.filter(|&index| self.declared.access(index).writes);
-        Ok((schema, index.ok_or_else(|| undeclared("write", table.name, key))?))
-    }
-
-    #[inline]
+    /// A key's table and its position, or else notes a fault. A transaction may also read back what
+    /// it has written.
+    #[inline(always)]
     fn find<K: Record, R: Record>(
         &mut self,
         table: Table<K, R>,
         key: &K,
-    ) -> Result<(&'a TableSchema, Option<usize>), Rejection> {
-        let schema = TableSchema::of(self.tables, table)?;
-        Ok((schema, self.declared.find(schema, key)))
+        wanted: Use,
+    ) -> Option<(&'a TableSchema, usize)> {
+        let schema =
+            TableSchema::of(self.tables, table).map_err(|it| it.note_in(self.fault)).ok()?;
+        let index = self.declared.find(schema, key).filter(|&index| match wanted {
+            Use::Read if !matches!(self.writes.changes[index], Change::Untouched) => true,
+            Use::Read => self.declared.access(index).reads,
+            Use::Write => self.declared.access(index).writes,
+        });
+        if index.is_none() {
+            undeclared(wanted, table.name, key).note_in(self.fault);
+        }
+        Some((schema, index?))
     }
+}
+
+#[derive(Clone, Copy)]
+enum Use {
+    Read,
+    Write,
 }
 
 /// Reads a row with fewer or more columns than `R` has, or else notes a fault.
@@ -232,7 +219,8 @@ fn read_other_columns<K: Record, R: Record>(
 }
 
 #[cold]
-fn undeclared(verb: &str, table: &str, key: &impl Record) -> Rejection {
+fn undeclared(wanted: Use, table: &str, key: &impl Record) -> Rejection {
+    let verb = if matches!(wanted, Use::Read) { "read" } else { "write" };
     let key = serde_json::to_string(key).unwrap_or_default();
     Rejection::new(Rejection::UNDECLARED_ACCESS)
         .with_detail(format!("the event did not declare that it would {verb} key {key} of {table}"))

@@ -4,7 +4,9 @@ use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use ledgerline_api::erased::{Applied, Declaration, Effects, EventPayload, StreamId, Written};
+use ledgerline_api::erased::{
+    Applied, Declaration, DecodedRows, Effects, EventPayload, StreamId, Written,
+};
 use ledgerline_api::{Application, Event, Keys, Record, Rejection, Table, Transaction};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_64;
@@ -71,9 +73,8 @@ fn compare_on<R: Sample, Other: Sample>(events: impl Iterator<Item = (u64, u64)>
         application.declare(stream, EventPayload::Value(event.as_bytes()), &mut declaration);
         let (packed, row) = (declaration.packed(), |_| Option::<Vec<u8>>::as_deref(&stored));
         application.apply(stream, packed, 1, &row, &mut expected);
-        let decoded =
-            |_| if let Written::Decoded(row) = applied.row(0)? { Some(row) } else { None };
-        application.apply_decoded(stream, packed, 1, (&row, Some(&decoded)), &mut found);
+        let decoded = DecodedRows(&applied, &[0]);
+        application.apply_decoded(stream, packed, 1, (&row, Some(decoded)), &mut found);
         assert_eq!(found.stored_bytes(), expected.stored_bytes(), "{event}");
         applied.push(&found, &[0]);
         assert!(applied.pop(packed, &mut found));
@@ -128,6 +129,8 @@ fn every_kind_of_column_stays_decoded() {
     row! { Plain |n|
         a: u8 = n as u8, b: u16 = n as u16, c: u32 = n as u32, d: u64 = n,
         e: i8 = n as i8, f: i16 = n as i16, g: i32 = !n as i32, h: Cents = Cents(!n as i64),
+        i: u128 = u128::from(n) << (n % 65), j: i128 = !i128::from(n) << (n % 63),
+        list: Vec<u16> = vec![n as u16; n as usize % 150],
         flag: bool = n & 1 == 0,
         side: Side = if n & 2 == 0 { Side::Buy } else { Side::Sell },
         note: Option<String> = (n & 4 == 0).then(|| "é".repeat(n as usize % 200)),

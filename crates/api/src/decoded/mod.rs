@@ -13,7 +13,7 @@ use postcard::ser_flavors::{Flavor, Slice};
 
 use self::read::Reader;
 use self::write::Writer;
-use crate::stored::{self, Compare};
+use crate::stored::{Compare, append_number};
 use crate::{Record, columns, panics};
 
 /// Calls a macro with each type of integer, its tag, and serde's methods for it.
@@ -28,17 +28,21 @@ macro_rules! for_integers {
             i16 6 serialize_i16 deserialize_i16 visit_i16
             i32 7 serialize_i32 deserialize_i32 visit_i32
             i64 8 serialize_i64 deserialize_i64 visit_i64
+            u128 9 serialize_u128 deserialize_u128 visit_u128
+            i128 10 serialize_i128 deserialize_i128 visit_i128
         }
     };
 }
 use for_integers;
 
 /// A byte that is a `bool`, or says whether an `Option` has a value.
-const FLAG: u8 = 9;
+const FLAG: u8 = 11;
 /// An enum's variant, in four bytes.
-const VARIANT: u8 = 10;
+const VARIANT: u8 = 12;
 /// A length in two bytes, and then text or bytes.
-const BYTES: u8 = 11;
+const BYTES: u8 = 13;
+/// How many items a list has, in two bytes.
+const COUNT: u8 = 14;
 /// Stands for a value that has no decoded form. Nothing reads it.
 const UNFIT: u8 = 0;
 
@@ -83,11 +87,12 @@ pub(crate) fn encode(decoded: &[u8], out: &mut Vec<u8>) {
             ($($type:ident $tag:literal $write:ident $read:ident $visit:ident)*) => {
                 match tag {
                     $($tag => (reader.value($tag))
-                        .and_then(|it| stored::append(&$type::from_le_bytes(it), out)),)*
+                        .and_then(|it| append_number(&$type::from_le_bytes(it), out)),)*
                     FLAG => reader.value(FLAG).map(|[flag]| out.push(flag)),
-                    VARIANT => reader.position().and_then(|it| stored::append(&it, out)),
+                    VARIANT => reader.position().and_then(|it| append_number(&it, out)),
+                    COUNT => reader.count().and_then(|it| append_number(&it, out)),
                     _ => reader.bytes().and_then(|bytes| {
-                        stored::append(&bytes.len(), out).map(|()| out.extend_from_slice(bytes))
+                        append_number(&bytes.len(), out).map(|()| out.extend_from_slice(bytes))
                     }),
                 }
             };

@@ -4,7 +4,7 @@ use postcard::{Error, Result};
 use serde::de::value::U32Deserializer;
 use serde::de::{DeserializeSeed, Deserializer, EnumAccess, SeqAccess, VariantAccess, Visitor};
 
-use super::{BYTES, FLAG, UNFIT, VARIANT, for_integers};
+use super::{BYTES, COUNT, FLAG, UNFIT, VARIANT, for_integers};
 
 /// The bytes that are yet to be read.
 pub(super) struct Reader<'de>(pub &'de [u8]);
@@ -29,6 +29,11 @@ impl<'de> Reader<'de> {
     #[inline(always)]
     pub fn position(&mut self) -> Result<u32> {
         self.value(VARIANT).map(u32::from_le_bytes)
+    }
+
+    #[inline(always)]
+    pub fn count(&mut self) -> Result<usize> {
+        Ok(u16::from_le_bytes(self.value(COUNT)?).into())
     }
 
     #[inline(always)]
@@ -74,8 +79,8 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     for_integers!(read_integers);
 
     refuse! {
-        deserialize_any() deserialize_i128() deserialize_u128() deserialize_f32() deserialize_f64()
-        deserialize_char() deserialize_unit() deserialize_unit_struct(&str) deserialize_seq()
+        deserialize_any() deserialize_f32() deserialize_f64()
+        deserialize_char() deserialize_unit() deserialize_unit_struct(&str)
         deserialize_map() deserialize_identifier() deserialize_ignored_any()
     }
 
@@ -112,6 +117,12 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     #[inline(always)]
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
         visitor.visit_newtype_struct(self)
+    }
+
+    #[inline(always)]
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let items = self.count()?;
+        self.deserialize_tuple(items, visitor)
     }
 
     #[inline(always)]

@@ -3,10 +3,11 @@
 use postcard::ser_flavors::Flavor;
 use postcard::{Error, Result};
 use serde::ser::{
-    Impossible, Serialize, SerializeStruct, SerializeTuple, SerializeTupleStruct, Serializer,
+    Impossible, Serialize, SerializeSeq, SerializeStruct, SerializeTuple, SerializeTupleStruct,
+    Serializer,
 };
 
-use super::{BYTES, FLAG, VARIANT, for_integers};
+use super::{BYTES, COUNT, FLAG, VARIANT, for_integers};
 
 pub(super) struct Writer<Out> {
     pub out: Out,
@@ -24,7 +25,8 @@ impl<Out: Flavor> Writer<Out> {
     #[inline(always)]
     fn value(&mut self, tag: u8, value: &[u8], stored_bytes: usize) -> Result<()> {
         self.stored_bytes = self.stored_bytes.wrapping_add(stored_bytes);
-        self.out.try_push(tag).and_then(|()| self.out.try_extend(value)).or_else(|_| self.refuse())
+        let is_written = self.out.try_push(tag).is_ok() && self.out.try_extend(value).is_ok();
+        if is_written { Ok(()) } else { self.refuse() }
     }
 
     #[inline(always)]
@@ -36,7 +38,7 @@ impl<Out: Flavor> Writer<Out> {
 
 /// What postcard takes for a number: seven bits to a byte.
 #[inline(always)]
-fn varint_bytes(number: u64) -> usize {
+fn varint_bytes(number: u128) -> usize {
     ((number | 1).ilog2() / 7 + 1) as usize
 }
 
@@ -44,11 +46,12 @@ macro_rules! write_integers {
     ($($type:ident $tag:literal $write:ident $read:ident $visit:ident)*) => {$(
         #[inline(always)]
         fn $write(self, value: $type) -> Result<()> {
-            let wide = value as i64;
+            let wide = value as i128;
             let stored_bytes = match ($type::BITS, $type::MIN) {
                 (8, _) => 1,
-                (_, 0) => varint_bytes(wide as u64),
-                _ => varint_bytes((wide << 1 ^ wide >> 63) as u64),
+                (_, 0) => varint_bytes(wide as u128),
+                (128, _) => varint_bytes((wide << 1 ^ wide >> 127) as u128),
+                _ => varint_bytes(((wide << 1 ^ wide >> 127) as u64).into()),
             };
             self.value($tag, &value.to_le_bytes(), stored_bytes)
         }
@@ -71,7 +74,7 @@ impl<Out: Flavor> Serializer for &mut Writer<Out> {
     type SerializeStruct = Self;
     type SerializeTuple = Self;
     type SerializeTupleStruct = Self;
-    type SerializeSeq = Never;
+    type SerializeSeq = Self;
     type SerializeMap = Never;
     type SerializeTupleVariant = Never;
     type SerializeStructVariant = Never;
@@ -84,14 +87,11 @@ impl<Out: Flavor> Serializer for &mut Writer<Out> {
     for_integers!(write_integers);
 
     refuse! {
-        serialize_i128(i128) -> ();
-        serialize_u128(u128) -> ();
         serialize_f32(f32) -> ();
         serialize_f64(f64) -> ();
         serialize_char(char) -> ();
         serialize_unit() -> ();
         serialize_unit_struct(&str) -> ();
-        serialize_seq(Option<usize>) -> Never;
         serialize_map(Option<usize>) -> Never;
         serialize_tuple_variant(&str, u32, &str, usize) -> Never;
         serialize_struct_variant(&str, u32, &str, usize) -> Never;
@@ -140,6 +140,12 @@ impl<Out: Flavor> Serializer for &mut Writer<Out> {
     }
 
     #[inline(always)]
+    fn serialize_seq(self, items: Option<usize>) -> Result<Self> {
+        let Some(Ok(items)) = items.map(u16::try_from) else { return self.refuse() };
+        self.value(COUNT, &items.to_le_bytes(), varint_bytes(items.into())).map(|()| self)
+    }
+
+    #[inline(always)]
     fn serialize_tuple(self, _: usize) -> Result<Self> {
         Ok(self)
     }
@@ -176,6 +182,7 @@ macro_rules! write_fields {
 
 write_fields! {
     SerializeStruct serialize_field(&'static str);
+    SerializeSeq serialize_element();
     SerializeTuple serialize_element();
     SerializeTupleStruct serialize_field();
 }

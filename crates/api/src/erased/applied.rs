@@ -31,6 +31,18 @@ impl<'a> Written<'a> {
     }
 }
 
+/// What earlier events have done, and the numbers of the next one's rows.
+#[derive(Clone, Copy)]
+pub struct DecodedRows<'a>(pub &'a Applied, pub &'a [u32]);
+
+impl<'a> DecodedRows<'a> {
+    /// The row of the declared key with this index, if an earlier event has written it.
+    #[inline(always)]
+    pub fn get(self, key: usize) -> Option<Written<'a>> {
+        self.0.row(self.1[key] as usize)
+    }
+}
+
 /// A queue of [`Effects`], which also knows each row's latest value. The caller numbers the rows.
 #[derive(Default)]
 pub struct Applied {

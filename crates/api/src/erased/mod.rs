@@ -13,7 +13,7 @@ mod table;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::applied::{Applied, Written};
+pub use self::applied::{Applied, DecodedRows, Written};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
@@ -42,9 +42,6 @@ pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The table and slot with which every stored key starts.
 pub const KEY_PREFIX_BYTES: usize = 3;
-
-/// Gives the row of the declared key with an index, if an earlier event has left it [decoded](Written).
-pub type DecodedRows<'r> = &'r dyn Fn(usize) -> Option<&'r [u8]>;
 
 /// An event's rows in their stored form, and those of them that are also at hand decoded.
 pub type Rows<'r> = (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>);

@@ -326,8 +326,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| rows.0(index);
-        let decoded = |index| rows.1?(index);
-        let rows: Rows = (&row, rows.1.and(Some(&decoded)));
+        let rows: Rows = (&row, rows.1);
         let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
         outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
     }

@@ -8,7 +8,7 @@
 
 use std::cell::OnceCell;
 
-use ledgerline_api::erased::{Applied, Effects, Written};
+use ledgerline_api::erased::{Applied, DecodedRows, Effects, Written};
 use ledgerline_protocol::codec::Reader;
 
 use crate::executor::call::{Caller, Event};
@@ -99,15 +99,11 @@ impl Ahead {
         (declared, lent): (&[u32], &Worked),
         effects: &mut Effects,
     ) -> Result<(), Unfinished> {
-        let written = |key: usize| self.applied.row(declared[key] as usize);
-        let decoded = |key| match written(key)? {
-            Written::Decoded(row) => Some(row),
-            Written::Absent | Written::Stored(_) => None,
-        };
+        let decoded = DecodedRows(&self.applied, declared);
         // Few calls need these: one that is sampled or held, or one with an older type of row.
         let encoded = OnceCell::<Vec<Option<Vec<u8>>>>::new();
-        let encode = |key| Some(written(key)?.encode(&mut Vec::new())?.to_vec());
-        let row = |key: usize| match written(key) {
+        let encode = |key| Some(decoded.get(key)?.encode(&mut Vec::new())?.to_vec());
+        let row = |key: usize| match decoded.get(key) {
             None => lent.get(declared[key] as usize),
             Some(Written::Absent) => None,
             Some(Written::Stored(row)) => Some(row),
@@ -115,7 +111,7 @@ impl Ahead {
                 encoded.get_or_init(|| (0..declared.len()).map(encode).collect())[key].as_deref()
             }
         };
-        caller.apply(event, (declared.len(), false), &row, Some(&decoded), effects)
+        caller.apply(event, (declared.len(), false), &row, Some(decoded), effects)
     }
 
     /// Replaces `effects` with those of the next event, and says whether that has run ahead.

@@ -66,6 +66,7 @@ impl Groups {
                 bin_of[transaction] = bin_of[group as usize];
             }
         }
+        let bins = bin_of.iter().max().map_or(1, |&last| usize::from(last) + 1);
         Packing { bins, bin_of, largest_group: largest as u32 }
     }
 }

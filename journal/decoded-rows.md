@@ -1,0 +1,41 @@
+# Applying events on decoded rows
+
+## The problem
+
+About 40% of a standard epoch is one conflict group. With twelve shards, that group's job took 18 to 21 ms of a period of 20 to 23, and
+Tallyway's rules were 44 ns of its 1,530 an event. The rest was serde, reading loans, copies and look-ups. The next epoch waited for all of it.
+
+## The options
+
+| option | what it needs | verdict |
+| --- | --- | --- |
+| Keep each row as its Rust value, and clone it at each `get` | `Clone` and `Send`, so a line in each application. A skipped field would no longer reset. A row is found unstorable only after it has been forwarded, so later epochs must hold their outcomes, and run again after a failure. | Not built. A trial of the rules alone took 85 ns against 695, but that left out the checks, which must still be made somewhere. |
+| Keep each row as fixed-width values, written and read by its own serde code | A second serde format, of 400 lines | Chosen |
+| Decode lent rows into that form before they are needed | An interpreter of each table's stored form | Not built. Most lent rows are read once, so it adds work. |
+| Unpack events before the forwarded rows come | `Send` events, or a job that blocks its thread; and the poison guard in a second place | Not built. It is about a ninth of the serial step for Tallyway, and more for the default JSON codec. |
+
+In the chosen form, reading a row back is cheap enough to do within `put`. So nothing that is left for later can fail, and the whole protocol for
+reruns is needless. A type that reads anything but what it wrote falls back to postcard for that one `put`, which then gives the old answer.
+
+An executor now loads, applies and finishes. Loading and finishing call no code of the application, so what passes between the jobs is plain bytes.
+Applying stops wherever the old loop might have ended its slice, so slices, deferred reads and receipts are as they were.
+
+## Numbers
+
+`stages --events 16000 --epochs 45`: thread CPU in ns for each event of the epoch, in the best tenth of the epochs. Three rounds took turns, on a
+machine with a load average of about 50 on 32 cores. The builds were incremental, which inlines less than a release does.
+
+| | the largest group's serial job | all executors' jobs |
+| --- | --- | --- |
+| `f29426cf`, one track | 324, 287, 299 | 893, 832, 861 |
+| `f29426cf`, four tracks | 284, 271, 238 | 1,295, 1,108, 1,017 |
+| decoded rows, six runs | 218, 209, 329, 213, 213, 225 | 855, 798, 1,329, 872, 788, 862 |
+
+Tracks gained less than this on four cores, and cost a fifth to a half more CPU, so they are deleted. `f29426cf` has them. They were not tried on top of decoded rows.
+An application whose rules take many microseconds would gain more from them.
+
+## Wrong guesses
+
+- We expected the serial step to fall to a third, and the total by two fifths. The step fell to seven tenths, and the total hardly at all.
+  What is left is flat: some 25 functions of 10 to 40 ns each. The largest are formatting the result (about 90) and unpacking the event (70).
+- Receipts hash every value that an event puts. So a hot row must still be encoded once for each event, and not once an epoch.

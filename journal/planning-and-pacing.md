@@ -29,7 +29,8 @@ Both follow from the two plans.
 Requests to holders travel in the bundle that collects a row of shards' loans. The test of messages for each epoch then failed: with 256 shards, the
 busiest node had 113 for 4 executors and 189 for 12, where 1.5 times as many are allowed. A relay had bundles for two epochs' executors.
 So with relays the same executors now run 32 epochs, and only swap their bins. That alone left the median at 186, because the packing counted
-bins that got no group, and so the set still moved.
+bins that got no group, and so the set still moved. Then it was 176: we had chosen neighbouring shards, which are also their row's relays.
+They are now evenly spaced, and a row's collector spreads nothing.
 
 ## Pacing
 

@@ -37,14 +37,20 @@ impl Grid {
 
     /// The shard that collects the loans of `lender`'s row.
     pub fn collector_for(self, lender: ShardId, epoch: Epoch) -> ShardId {
-        // Rows take their turns out of step with the planner, which would otherwise always relay too.
-        self.in_row_of(lender, epoch.0 + u64::from(self.width / 2))
+        self.in_row_of(lender, self.collectors_turn(epoch))
+    }
+
+    /// Rows take their turns out of step with the planner, which would otherwise always relay too.
+    fn collectors_turn(self, epoch: Epoch) -> u64 {
+        epoch.0 + u64::from(self.width / 2)
     }
 
     /// The shard that spreads `sender`'s payloads over `receiver`'s row. That takes a message for
-    /// each of its shards, so an epoch's senders share the work out over the whole row.
+    /// each of its shards, so an epoch's senders share the work out over all but the collector.
     pub fn spreader_for(self, sender: ShardId, receiver: ShardId, epoch: Epoch) -> ShardId {
-        self.in_row_of(receiver, xxh3_64_with_seed(&epoch.0.to_le_bytes(), sender.0.into()))
+        let others = (self.row_of(receiver).len() as u64 - 1).max(1);
+        let drawn = xxh3_64_with_seed(&epoch.0.to_le_bytes(), sender.0.into()) % others;
+        self.in_row_of(receiver, self.collectors_turn(epoch) + 1 + drawn)
     }
 
     fn in_row_of(self, shard: ShardId, turn: u64) -> ShardId {

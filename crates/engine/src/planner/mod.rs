@@ -74,11 +74,12 @@ pub(crate) fn plan(
 fn choose_executors(layout: &Layout, epoch: Epoch, bins: usize) -> Vec<ExecutorId> {
     let (shards, all) = (usize::from(layout.shards), usize::from(layout.executors()));
     if layout.has_relays() {
-        let first = usize::from(layout.planner_of(epoch.minus(epoch.0 % EPOCHS_PER_TURN)).0);
-        let behind = |bin: usize| (bin + (epoch.0 % bins as u64) as usize) % bins + 1;
-        return (0..bins)
-            .map(|bin| ExecutorId(((first + all - behind(bin)) % all) as u16))
-            .collect();
+        // A few more bins or fewer leave the others where they are.
+        let places = bins.next_power_of_two().min(all);
+        let first = (epoch.0 / EPOCHS_PER_TURN % all as u64) as usize;
+        let place = |bin: usize| (bin + (epoch.0 % bins as u64) as usize) % bins;
+        let executor = |bin| ExecutorId(((first + place(bin) * all / places) % all) as u16);
+        return (0..bins).map(executor).collect();
     }
     let first = (usize::from(layout.planner_of(epoch).0) + shards - 1) * (all / shards);
     let spread = if planted!("two-bins-share-an-executor") { shards } else { all };

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::erased::{
-    DecodedRows, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema, Written,
+    CalendarTime, DecodedRows, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema, Written,
 };
 use crate::key_set::KeySet;
 use crate::{Record, Rejection, Table, columns, decoded};
@@ -20,13 +20,14 @@ const DECODED_BYTES: usize = MAX_ROW_BYTES / 2;
 /// Touching an undeclared key, or writing too many bytes, dooms the transaction: it is rejected
 /// for that reason and leaves nothing behind, whatever the application goes on to do or return.
 pub struct Transaction<'a> {
-    tables: &'a [TableSchema],
-    declared: &'a mut KeySet,
+    pub(crate) tables: &'a [TableSchema],
+    pub(crate) declared: &'a mut KeySet,
     row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
     /// `None` if rows are to be encoded as they are put.
     decoded: Option<DecodedRows<'a>>,
-    writes: &'a mut Writes,
-    fault: &'a mut Option<Rejection>,
+    pub(crate) writes: &'a mut Writes,
+    pub(crate) fault: &'a mut Option<Rejection>,
+    pub(crate) now: CalendarTime,
 }
 
 impl<'a> Transaction<'a> {
@@ -43,7 +44,7 @@ impl<'a> Transaction<'a> {
         if decoded.is_some() && writes.decoded.is_empty() {
             writes.decoded = vec![0; DECODED_BYTES];
         }
-        Self { tables, declared, row, decoded, writes, fault }
+        Self { tables, declared, row, decoded, writes, fault, now: CalendarTime::UNKNOWN }
     }
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
@@ -141,10 +142,7 @@ impl<'a> Transaction<'a> {
         }
         if self.writes.stored_bytes() > MAX_TRANSACTION_BYTES {
             self.writes.bytes.truncate(start);
-            // How much it has put so far depends on the order of its puts.
-            let detail =
-                format!("all that the event has put is over {MAX_TRANSACTION_BYTES} bytes");
-            return Err(Rejection::new(Rejection::TOO_LARGE).with_detail(detail));
+            return Err(puts_too_much());
         }
         self.writes.changes[index] = Change::Put(range);
         Ok(())
@@ -216,6 +214,13 @@ fn read_other_columns<K: Record, R: Record>(
         Rejection::encoding_failed(detail).note_in(fault);
     }
     row
+}
+
+#[cold]
+fn puts_too_much() -> Rejection {
+    // How much it has put so far depends on the order of its puts.
+    let detail = format!("all that the event has put is over {MAX_TRANSACTION_BYTES} bytes");
+    Rejection::new(Rejection::TOO_LARGE).with_detail(detail)
 }
 
 #[cold]
@@ -308,10 +313,19 @@ impl Writes {
         self.changes[index] = Change::Put(start..self.bytes.len());
     }
 
-    /// Deletes the row of one of so many declared keys, outside a transaction.
+    /// Likewise deletes a row.
     pub fn delete(&mut self, (index, keys): (usize, usize)) {
         self.changes.resize(keys, Change::Untouched);
         self.changes[index] = Change::Deleted;
+    }
+
+    pub fn has_changed(&self, index: usize) -> bool {
+        !matches!(self.changes.get(index), None | Some(Change::Untouched))
+    }
+
+    /// Fails if so many more bytes would be over the limit on all that an event puts.
+    pub fn check_room(&self, bytes: usize) -> Result<(), Rejection> {
+        (self.bytes.len() + bytes <= MAX_TRANSACTION_BYTES).then_some(()).ok_or_else(puts_too_much)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {

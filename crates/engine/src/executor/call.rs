@@ -1,6 +1,6 @@
 //! The one place where an executor calls the application.
 
-use ledgerline_api::erased::{DecodedRows, Effects, Metadata, Outcome, StreamId};
+use ledgerline_api::erased::{CalendarTime, DecodedRows, Effects, Metadata, Outcome, StreamId};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
@@ -19,6 +19,7 @@ pub(crate) struct Caller<'a> {
     pub setup: &'a Setup,
     pub guard: &'a dyn Guard,
     pub epoch: Epoch,
+    pub calendar: CalendarTime,
 }
 
 /// An event that has come to its executor.
@@ -55,7 +56,9 @@ impl Caller<'_> {
         effects: &mut Effects,
     ) -> Result<(), Unfinished> {
         let (application, stream) = (&self.setup.application, partition.stream);
-        let call = Call { id, partition, offset, event, metadata: &Metadata::NONE, keys, row };
+        let (calendar, metadata) = (self.calendar, &Metadata::NONE);
+        let call = Call { id, partition, offset, calendar, event, metadata, keys, row };
+        effects.now = calendar;
         match (!is_oversized).then(|| self.guard.enter(&call)) {
             Some(Ruling::Run) => {
                 application.apply_decoded(stream, event, keys, (row, decoded), effects);

@@ -12,6 +12,7 @@
 //! the only one. Each step follows from the payloads before it, so all replicas cut the same
 //! slices.
 
+use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{
@@ -32,6 +33,7 @@ use crate::planner::remainder::{Remainder, Slice};
 /// An executor's work in one epoch, between two slices.
 pub(crate) struct Slices {
     epoch: Epoch,
+    calendar: CalendarTime,
     pub(crate) executor: ExecutorId,
     pub(crate) lenders: Vec<RangeId>,
     /// The number of the slice that runs next.
@@ -103,6 +105,7 @@ impl Slices {
         let planned = work.uses.map(|uses| Slice { stretches: stretches.clone(), uses });
         Ok(Slices {
             epoch,
+            calendar: work.calendar,
             executor: work.executor,
             remainder: Remainder { lanes: stretches.into() },
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
@@ -120,7 +123,7 @@ impl Slices {
     }
 
     pub(crate) fn caller<'a>(&self, setup: &'a Setup, guard: &'a dyn Guard) -> Caller<'a> {
-        Caller { setup, guard, epoch: self.epoch }
+        Caller { setup, guard, epoch: self.epoch, calendar: self.calendar }
     }
 
     /// Reads what the lenders have sent for the next slice.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashbrown::HashTable;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::batch::Planning;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Reader};
@@ -24,6 +24,7 @@ pub(crate) struct Conflicts<'a> {
     pub planning: Planning,
     pub boundary: Boundary,
     pub time: LedgerTime,
+    pub calendar: CalendarTime,
     /// Whether some lane had no room for all of its keys.
     pub is_incomplete: bool,
     pub scans: Vec<(LaneId, Scan)>,
@@ -44,7 +45,7 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a boundary, a time, scans, whether keys are left out, and the keys.
+    /// Reads each lane's declaration: a boundary, two times, scans, whether keys are left out, and the keys.
     pub fn read(declarations: &[&'a [u8]], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(|it| it.len()).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -62,6 +63,7 @@ impl<'a> Conflicts<'a> {
             }
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             this.time = this.time.max(LedgerTime(reader.number()?));
+            this.calendar = this.calendar.max(CalendarTime(reader.number()?));
             let lane = LaneId(this.lanes.len() as u16);
             this.scans.extend(reader.list(|it| Ok((lane, Scan::read(it)?)))?);
             this.is_incomplete |= reader.flag()?;

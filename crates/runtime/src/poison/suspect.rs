@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::fmt;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, Effects, EventPayload, Metadata, StreamId};
+use ledgerline_api::erased::{
+    CalendarTime, Declaration, Effects, EventPayload, Metadata, StreamId,
+};
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind};
 use ledgerline_protocol::{Epoch, OutputKind, Partition};
@@ -164,6 +166,7 @@ pub struct Exhibit {
     pub version: u32,
     kind: CallKind,
     stream: StreamId,
+    calendar: CalendarTime,
     event: Vec<u8>,
     metadata: Vec<u8>,
     rows: Vec<Option<Vec<u8>>>,
@@ -175,7 +178,15 @@ impl Exhibit {
         let (kind, stream) = (call.id.kind, call.partition.stream);
         let mut metadata = Vec::new();
         call.metadata.pack(&mut metadata);
-        Exhibit { version, kind, stream, event: call.event.into(), metadata, rows }
+        Exhibit {
+            version,
+            kind,
+            stream,
+            calendar: call.calendar,
+            event: call.event.into(),
+            metadata,
+            rows,
+        }
     }
 
     /// Makes the call. It may never return, or end the process.
@@ -192,7 +203,9 @@ impl Exhibit {
             }
             CallKind::Apply => {
                 let row = |key: usize| rows[key].as_deref();
-                application.apply(*stream, event, rows.len(), &row, &mut Effects::default());
+                let mut effects = Effects::default();
+                effects.now = self.calendar;
+                application.apply(*stream, event, rows.len(), &row, &mut effects);
             }
         }
     }

@@ -49,6 +49,7 @@ extern crate ledgerline_planted;
 mod application;
 mod columns;
 mod decimal;
+mod decoded;
 pub mod erased;
 mod event;
 mod harness;

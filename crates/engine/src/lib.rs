@@ -46,7 +46,6 @@ mod timers;
 mod topics;
 mod transaction;
 
-pub use executor::schedule::MOST_TRACKS;
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};

@@ -11,7 +11,7 @@ use ledgerline_api::erased::{LedgerTime, StreamId};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{
     Call, CallKind, Finished, Guard, Input, LogCommand, Output, Replica, RestoredKeys, Ruling,
-    Setup, Threads,
+    Setup, Trace,
 };
 use ledgerline_protocol::batch::{Batch, Header, Sections};
 use ledgerline_protocol::boundary::Boundary;
@@ -92,6 +92,9 @@ struct Bench {
     plans: Vec<Finished>,
     /// The records of receipts that it has appended.
     receipts: Vec<(LaneId, Bytes)>,
+    /// Whether its batches have the version before this release's.
+    logs_old_batches: bool,
+    done: Vec<Trace>,
 }
 
 impl Bench {
@@ -121,6 +124,8 @@ impl Bench {
             delays_plans: false,
             plans: Vec::new(),
             receipts: Vec::new(),
+            logs_old_batches: false,
+            done: Vec::new(),
         }
     }
 
@@ -146,7 +151,8 @@ impl Bench {
         let (batch, digest) =
             Batch::encode(1, header, Sections { runs: &runs, ..Sections::default() });
         self.heads[usize::from(lane)] = (epoch.next(), digest, end);
-        let input = self.log(LaneId(lane), batch);
+        let old = self.logs_old_batches.then(|| [b"LLB\x04", &batch[4..]].concat().into());
+        let input = self.log(LaneId(lane), old.unwrap_or(batch));
         self.give(input);
     }
 
@@ -177,6 +183,7 @@ impl Bench {
                         self.receipts.push((lane, batch.clone()));
                         inputs.push_back(self.log(lane, batch));
                     }
+                    Output::Done(trace) => self.done.push(trace),
                     Output::Stop(stop) => panic!("{stop}"),
                     _ => {}
                 }
@@ -235,14 +242,11 @@ fn a_replay_tells_of_an_earlier_answer_that_it_has_no_room_for_or_has_yet_to_rea
 }
 
 #[test]
-fn a_held_event_keeps_no_other_track_from_coming_to_its_own() {
-    // All events read the first one's row, and take turns at the tracks.
-    let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
+fn a_held_event_keeps_no_other_executor_from_coming_to_its_own() {
+    // No two events share a row, and each of four executors gets a quarter of them.
+    let event = |key: u32| json!({"writes": key});
     let held = [(1, 50), (1, 101), (1, 195)];
-    let mut bench = Bench::new(1, &held, |setup| {
-        setup.layout.events_per_executor = 20;
-        setup.threads = Threads::default().with_tracks(4, 2);
-    });
+    let mut bench = Bench::new(1, &held, |setup| setup.layout.events_per_executor = 20);
     bench.order(0, Boundary::None, &Vec::from_iter((0..200).map(event)));
     let reached = bench.guard.reached.take();
     assert!(held.iter().all(|event| reached.contains(event)), "{reached:?}");
@@ -266,20 +270,18 @@ fn an_event_without_rows_does_not_run_before_its_configuration_is_known_to_last(
 }
 
 #[test]
-fn tracks_get_as_far_before_a_held_event_as_a_serial_run() {
+fn applying_ahead_gets_as_far_before_a_held_event_as_the_run_loop() {
     let event = |key: u32| json!({"writes": key, "reads": (key > 0).then_some(0)});
-    // A serial run ends its first slice between lane 0's events and the held one. Of two tracks,
-    // one fills up beside that event if lane 1 has many more, and otherwise neither does.
-    for (tracks, end) in [(1, 600), (2, 600), (1, 210), (2, 210)] {
+    // The first slice ends between lane 0's events and the held one.
+    for end in [600, 210] {
         for held in [(1, 1_000_100), (1, 1_000_101)] {
             let mut bench = Bench::new(2, &[held], |setup| {
                 (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (20, 2_700);
-                setup.threads = Threads::default().with_tracks(tracks, 2);
             });
             bench.order(0, Boundary::None, &Vec::from_iter((0..100).map(event)));
             bench.order(1, Boundary::None, &Vec::from_iter((100..end).map(event)));
             let released = [(LaneId(0), Epoch(1)), (LaneId(1), Epoch(0))];
-            assert_eq!(bench.replica.report().released, released, "{tracks}, {end}, {held:?}");
+            assert_eq!(bench.replica.report().released, released, "{end}, {held:?}");
         }
     }
 }
@@ -292,4 +294,22 @@ fn an_event_that_is_declared_again_has_no_less_stack_than_at_first() {
     bench.order(0, Boundary::None, &[json!({"writes": 1})]);
     let places = DECLARED_AT.take();
     assert!(places.len() > 1 && places[1..].iter().all(|&it| it >= places[0]), "{places:?}");
+}
+
+#[test]
+fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
+    // Half of the events are one group.
+    let events = Vec::from_iter((0..120).map(|key: u32| json!({"writes": key.max(59)})));
+    let planned = |logs_old_batches| {
+        let mut bench = Bench::new(1, &[], |setup| {
+            let marks = MARKS.expires_after(Duration::from_secs(1));
+            let application = Application::builder("desk", 1).table(marks);
+            setup.application = application.stream::<Touch>("touches", 1).build().unwrap().into();
+            setup.layout.events_per_executor = 10;
+        });
+        bench.logs_old_batches = logs_old_batches;
+        bench.order(0, Boundary::None, &events);
+        (bench.done[0].forwards_rows, bench.done[0].executors)
+    };
+    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 4)]);
 }

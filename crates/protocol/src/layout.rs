@@ -202,9 +202,9 @@ impl Layout {
         self.limits.declared_bytes / usize::from(self.lanes)
     }
 
-    /// A conflict group of this many transactions is worth running on several cores.
-    pub fn least_group_on_tracks(&self) -> u32 {
-        self.events_per_executor.saturating_mul(2)
+    /// Whether payloads for or from most shards go through relays.
+    pub fn has_relays(&self) -> bool {
+        self.shards > self.relay_above_shards
     }
 
     /// The most executors that an epoch can have. Each shard has the same number.

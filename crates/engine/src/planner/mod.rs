@@ -14,6 +14,9 @@ use crate::planner::conflicts::Conflicts;
 use crate::planner::packing::Packing;
 use crate::planner::plan::{Loan, Plan, Route, Use, Work};
 
+/// With relays, the same executors run so many epochs in a row.
+const EPOCHS_PER_TURN: u64 = 32;
+
 pub(crate) struct Planned {
     /// One for each shard.
     pub(crate) parts: Vec<Payload>,
@@ -30,10 +33,10 @@ pub(crate) fn plan(
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let is_planned = !conflicts.is_incomplete;
     let executors = if is_planned { layout.executors().into() } else { 1 };
-    let packing = conflicts.groups().pack(executors, layout);
+    let packing = conflicts.groups().pack(executors, layout, conflicts.planning);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
-        && forwarding::is_worthwhile(setup, conflicts.transactions());
+        && forwarding::is_worthwhile(setup, conflicts.planning, conflicts.transactions());
     let blank = |_| Plan {
         is_planned,
         forwards_rows,
@@ -66,8 +69,19 @@ pub(crate) fn plan(
 }
 
 /// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.
+///
+/// With relays they only swap their bins, and move on now and then. What a relay has for a holder
+/// then shares a bundle with its next loans.
 fn choose_executors(layout: &Layout, epoch: Epoch, bins: usize) -> Vec<ExecutorId> {
     let (shards, all) = (usize::from(layout.shards), usize::from(layout.executors()));
+    if layout.has_relays() {
+        // A few more bins or fewer leave the others where they are.
+        let places = bins.next_power_of_two().min(all);
+        let first = (epoch.0 / EPOCHS_PER_TURN % all as u64) as usize;
+        let place = |bin: usize| (bin + (epoch.0 % bins as u64) as usize) % bins;
+        let executor = |bin| ExecutorId(((first + place(bin) * all / places) % all) as u16);
+        return (0..bins).map(executor).collect();
+    }
     let first = (usize::from(layout.planner_of(epoch).0) + shards - 1) * (all / shards);
     let spread = if planted!("two-bins-share-an-executor") { shards } else { all };
     (0..bins).map(|bin| ExecutorId(((first + bin * spread / bins) % all) as u16)).collect()
@@ -145,10 +159,10 @@ impl Planner<'_> {
     fn borrow_rows(&mut self, transaction: usize, assignment: &mut Assignment) {
         let keys = self.conflicts.keys_of(transaction);
         assignment.uses.put_count(keys.len());
-        for (row, writes) in keys {
+        for row in keys {
             let (lent_to, number) = &mut self.numbers[row];
             if *lent_to == assignment.executor {
-                Use::Again(*number as usize).write(writes, &mut assignment.uses);
+                Use::Again(*number as usize).write(&mut assignment.uses);
                 continue;
             }
             (*lent_to, *number) = (assignment.executor, assignment.rows);
@@ -159,7 +173,7 @@ impl Planner<'_> {
             loan_keys.put_bytes(row.key);
             *loan_rows += 1;
             *loan_writes |= row.written;
-            Use::NextFrom(lender).write(writes, &mut assignment.uses);
+            Use::NextFrom(lender).write(&mut assignment.uses);
         }
     }
 }

@@ -26,8 +26,8 @@ const SPARE_STACK_BYTES: usize = 32 << 10;
 pub(crate) struct Declared {
     /// How many transactions there are.
     pub count: usize,
-    /// What the planner needs: the epoch's boundary and time, the scans, whether keys are left out, and for each
-    /// transaction a count and that many [`Key`]s.
+    /// What the planner needs: the epoch's rules, boundary and time, the scans, whether keys are left out,
+    /// and for each transaction a count and that many [`Key`]s.
     pub for_planner: Payload,
     /// What an executor needs to run them all: each [`Transaction`].
     pub for_executor: Bytes,
@@ -133,7 +133,7 @@ pub(crate) fn declare(
         ..Buffers::default()
     };
     let Header { epoch, lane, boundary, time, .. } = batch.header;
-    out.keys.push(boundary as u8);
+    out.keys.extend([batch.planning as u8, boundary as u8]);
     out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
     out.keys.put_number(batch.calendar.0);
     out.keys.put_list(&Vec::from_iter(batch.scans()), |out, (_, scan)| scan.write(out));

@@ -50,6 +50,7 @@ mod application;
 mod captured;
 mod columns;
 mod decimal;
+mod decoded;
 pub mod erased;
 mod event;
 mod harness;
@@ -63,6 +64,7 @@ mod rejection;
 mod source_record;
 mod stored;
 mod table;
+mod timers;
 mod timestamp;
 mod transaction;
 
@@ -76,6 +78,7 @@ pub use output::Output;
 pub use rejection::Rejection;
 pub use source_record::SourceRecord;
 pub use table::{Placement, Record, Table};
+pub use timers::Timers;
 pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;
 #[doc(no_inline)]

@@ -37,7 +37,7 @@ fn read() -> Read {
 fn batches_of_every_format_read_alike() {
     let second = record(2, &[&RUN, &RECORDS, &READS, &[0]]);
     let third = record(3, &[&RUN, &[0], &RECORDS, &READS, &[0]]);
-    for record in [second, third, record(4, &[&tagged()])] {
+    for record in [second, third, record(4, &[&tagged()]), record(5, &[&tagged()])] {
         let batch = Batch::decode(LEDGER, &record).unwrap().unwrap();
         let [run] = &batch.runs[..] else { panic!("it has one run") };
         assert_eq!((run.partition.stream.0, run.partition.index), (1, 2));
@@ -56,7 +56,7 @@ fn a_batch_is_written_with_only_the_sections_that_it_needs() {
     let runs = [vec![builder.finish(partition, Position::START, Position::new(3, 10))]];
     let sections = Sections { runs: &runs, reads: &[read()], ..Sections::default() };
     let header = Header { epoch: Epoch(1), ..Header::default() };
-    assert_eq!(Batch::encode(LEDGER, header, sections).0, record(4, &[&tagged()]));
+    assert_eq!(Batch::encode(LEDGER, header, sections).0, record(5, &[&tagged()]));
 }
 
 #[test]

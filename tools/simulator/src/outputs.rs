@@ -138,7 +138,7 @@ impl<'a> Follower<'a> {
     pub fn follow_changes(
         &mut self,
         (epoch, layout): (Epoch, &Layout),
-        (position, changes): (Option<u64>, Vec<Change>),
+        (time_ms, position, changes): (u64, Option<u64>, Vec<Change>),
         coverage: &mut Coverage,
     ) -> Verdict {
         let (mut expected, mut found) = (Vec::new(), Vec::new());
@@ -159,7 +159,8 @@ impl<'a> Follower<'a> {
             let [before, after] =
                 [before, after].map(|row| row.map(|row| whole(key, &columns, row)));
             let source = json!({
-                "connector": "ledgerline", "name": "scripts", "table": table, "epoch": epoch, "position": position,
+                "connector": "ledgerline", "name": "scripts", "table": table, "ts_ms": time_ms,
+                "epoch": epoch, "position": position,
             });
             let value = json!({ "op": op, "before": before, "after": after, "source": source });
             let Some(next) = self.next(partition).filter(|it| it.epoch == epoch) else {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{LedgerTime, TableId, table_of};
+use ledgerline_api::erased::{CalendarTime, LedgerTime, TableId, table_of};
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, OutputId, OutputRecord, Partition, Results, Spillable};
 
@@ -24,11 +24,11 @@ pub(crate) struct Merged {
 /// holds no feed of a table that expires.
 pub(super) fn merge(
     setup: &Setup,
-    (epoch, time): (Epoch, LedgerTime),
+    (epoch, time, calendar): (Epoch, LedgerTime, CalendarTime),
     bodies: &[Spillable],
     mut expiring: Option<ExpiringRows>,
 ) -> Result<Merged, Malformed> {
-    let (layout, mut records) = (&setup.layout, Records::new(setup, epoch));
+    let (layout, mut records) = (&setup.layout, Records::new(setup, epoch, calendar));
     while let Some((key, row)) = expiring.as_mut().and_then(|rows| rows.pop_expired(time)) {
         let expiry = Write { key: &key, before: Some(&row.bytes), after: None };
         records.add_change(row.partition, expiry, None);
@@ -74,15 +74,22 @@ pub(super) fn merge(
 
 struct Records<'a> {
     pieces: Pieces<'a>,
+    calendar: CalendarTime,
     envelopes: BTreeMap<TableId, Envelope<'a>>,
     key: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl<'a> Records<'a> {
-    fn new(setup: &'a Setup, epoch: Epoch) -> Records<'a> {
+    fn new(setup: &'a Setup, epoch: Epoch, calendar: CalendarTime) -> Records<'a> {
         let (open, open_bytes, full, envelopes, key, value) = Default::default();
-        Records { pieces: Pieces { setup, epoch, open, open_bytes, full }, envelopes, key, value }
+        Records {
+            pieces: Pieces { setup, epoch, open, open_bytes, full },
+            calendar,
+            envelopes,
+            key,
+            value,
+        }
     }
 
     fn add_change(&mut self, partition: Partition, write: Write, position: Option<u64>) {
@@ -94,7 +101,7 @@ impl<'a> Records<'a> {
                 application.name(),
                 &application.tables()[usize::from(table.0)],
                 feed,
-                *epoch,
+                (*epoch, self.calendar),
             )
         });
         envelope.render(write, position, &mut self.key, &mut self.value);

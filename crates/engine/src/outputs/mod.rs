@@ -30,10 +30,11 @@ use ledgerline_protocol::{
 pub use self::expiring::ExpiringRows;
 use self::markers::Markers;
 pub(crate) use self::merge::Merged;
-use crate::Stop;
 use crate::context::Urgency;
 use crate::exchange::Gather;
+use crate::jobs::Product;
 use crate::shard::Shard;
+use crate::{Stop, Trace};
 
 /// The shards that hold a partition of any of these outputs, as far as they are on.
 fn holders(layout: &Layout, is_meant: impl Fn(OutputId) -> bool) -> BTreeSet<ShardId> {
@@ -140,9 +141,9 @@ impl Outputs {
         let rows = || self.expiring.take().expect("the shell has restored the rows that expire");
         let expiring = self.has_expiring_feed.then(rows);
         // One of the payloads is this shard's own, so the plan has brought the time.
-        let time = shard.context.trace(epoch).time;
+        let Trace { time, calendar, .. } = *shard.context.trace(epoch);
         shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-            merge::merge(setup, (epoch, time), &bodies, expiring).map(crate::jobs::Product::Merged)
+            merge::merge(setup, (epoch, time, calendar), &bodies, expiring).map(Product::Merged)
         });
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! What passes from an event's record to its result, and to its dead letter.
 
 use ledgerline_api::Rejection;
-use ledgerline_api::erased::{EventPayload, write_headers};
+use ledgerline_api::erased::write_headers;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{OutputRecord, Partition};
 
@@ -55,6 +55,6 @@ pub(super) fn dead_letter<'a>(
     let added = own[..if partition.is_posted() { 2 } else { 4 }].iter();
     scratch.clear();
     write_headers(original.chain(added.map(|(name, it)| (name.as_bytes(), Some(*it)))), scratch);
-    let value = if let EventPayload::Value(value) = record.payload { Some(value) } else { None };
+    let value = record.payload.value();
     OutputRecord { key: record.metadata.key, value, raw_headers: scratch }
 }

@@ -12,6 +12,9 @@ use crate::model::{Model, Tables};
 use crate::outputs::Follower;
 use crate::pages::NoteScan;
 use crate::resends::Answer;
+use crate::script::Content;
+use crate::timers::is_enqueued;
+use crate::times::{LONGEST_LAG_MS, calendar_at};
 use crate::verdict::{Coverage, Verdict, check};
 
 enum Moment<'a> {
@@ -42,8 +45,13 @@ impl History {
                 entered = if at.1.has_change_feed() { entered.next() } else { epoch };
                 let expired = model.enter_epoch(self.times.of(entered)?, version_of(entered).0);
                 (0..expired).for_each(|_| coverage.note("rows expired"));
-                outputs.follow_changes((entered, at.1), (None, model.take_changes()), coverage)?;
+                outputs.follow_changes(
+                    (entered, at.1),
+                    (self.times.calendar_of(entered).0, None, model.take_changes()),
+                    coverage,
+                )?;
             }
+            model.schedule.now = self.times.calendar_of(epoch);
             match moment {
                 Moment::Checkpoint(tables) => {
                     let agrees = model.equals(tables);
@@ -83,10 +91,16 @@ impl History {
                         (event.content.id().unwrap_or(0), answer),
                         coverage,
                     )?;
-                    outputs.follow_changes(at, (Some(point.1), model.take_changes()), coverage)?;
+                    outputs.follow_changes(
+                        at,
+                        (model.schedule.now.0, Some(point.1), model.take_changes()),
+                        coverage,
+                    )?;
                 }
             }
         }
+        let left = model.schedule.rows().len();
+        check!(left == 0, Timers, "{left} timers have never fired");
         Ok(())
     }
 
@@ -126,8 +140,23 @@ fn check_result(
     model: &mut Model,
     coverage: &mut Coverage,
 ) -> Verdict<Answer> {
+    let (stream, mut fired) = (event.partition.stream, None);
+    if let Some(id) = event.content.id().filter(|_| event.is_fired) {
+        if fields.reason.as_deref() == Some("timer_withdrawn") {
+            coverage.note(if is_enqueued(id) { "second firings" } else { "timers withdrawn" });
+            return Ok(Answer {
+                outcome: Err("timer_withdrawn"),
+                is_repeat: false,
+                body_differs: false,
+            });
+        }
+        coverage.note(if is_enqueued(id) { "enqueued events" } else { "timers fired" });
+        fired = Some(Content::Script(model.schedule.fire(stream, id)?));
+    }
+    let is_fresh = model.schedule.now >= calendar_at(event.sent_time, LONGEST_LAG_MS);
+    check!(is_fresh || model.schedule.streams == 0, Time, "{} ran at a stale time", text(json));
     let answer @ Answer { outcome, is_repeat, body_differs } =
-        model.answer(event.partition.stream, &event.content);
+        model.answer(stream, fired.as_ref().unwrap_or(&event.content));
     if is_repeat {
         coverage.note(if body_differs { "repeats with another body" } else { "repeats" });
         coverage.note(if outcome.is_ok() {

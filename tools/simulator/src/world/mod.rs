@@ -30,6 +30,7 @@ mod results_topic;
 mod scans;
 mod sources;
 mod story;
+mod timers;
 mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -141,7 +142,7 @@ impl<'a> World<'a> {
             posting: Posting::default(),
             topics: NativeTopics::default(),
             history,
-            sizes: Sizes::default(),
+            sizes: Sizes::new(scenario.timed_streams),
             coverage: Coverage::default(),
             tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),
@@ -156,6 +157,7 @@ impl<'a> World<'a> {
     fn starting_model(&self) -> Model {
         let mut model =
             Model::new(self.application.clone(), &self.starting_rows, self.scenario.limits);
+        model.schedule.streams = self.scenario.timed_streams;
         model.has_verdicts = self.scenario.has_verdicts;
         model
     }

@@ -49,6 +49,7 @@ impl Ahead {
         let mut this = Ahead { applied, ..Ahead::default() };
         // No less than the run loop will add to the rows and outcomes.
         let mut produced_bytes = 0;
+        let has_change_feed = caller.setup.layout.has_change_feed();
         for stretch in stretches {
             let mut transactions = Reader(&stretch.transactions);
             for _ in 0..stretch.count {
@@ -73,6 +74,12 @@ impl Ahead {
                 this.apply(caller, &event, (declared, rows), &mut effects)?;
                 this.count += 1;
                 produced_bytes += effects.stored_bytes() + NUMBER_BYTES;
+                if has_change_feed {
+                    // Its outcome also takes each row before and after, and the keys that it has packed.
+                    let numbers = 3 * declared.len() + 1;
+                    produced_bytes += this.size_of(declared, rows) + effects.stored_bytes();
+                    produced_bytes += event.packed.len() + numbers * NUMBER_BYTES;
+                }
                 if produced_bytes.max(this.applied.value_bytes() / 2) > limits.slice_bytes {
                     effects.encode();
                     this.last = Some(effects);

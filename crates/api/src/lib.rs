@@ -61,6 +61,7 @@ mod rejection;
 mod source_record;
 mod stored;
 mod table;
+mod timers;
 mod timestamp;
 mod transaction;
 
@@ -72,6 +73,7 @@ pub use keys::Keys;
 pub use rejection::Rejection;
 pub use source_record::SourceRecord;
 pub use table::{Placement, Record, Table};
+pub use timers::Timers;
 pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;
 #[doc(no_inline)]

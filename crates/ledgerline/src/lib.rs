@@ -44,3 +44,7 @@ pub fn main(application: Application) -> ExitCode {
 #[doc = include_str!("../../../docs/columns.md")]
 #[doc = include_str!("../../../docs/ordered-tables.md")]
 struct Tutorial;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/timers.md")]
+struct TimersPage;

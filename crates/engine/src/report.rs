@@ -55,8 +55,6 @@ pub struct Report {
     pub lacks_keys: bool,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
-    /// Why it never forwards rows from one epoch's executors to the next's, if it doesn't.
-    pub forwarding_is_off: Option<String>,
     /// What the oldest unfinished epoch waits for; empty if there is none.
     pub waiting_for: Vec<Wait>,
     /// How long that epoch has been open here.
@@ -142,8 +140,8 @@ pub struct Trace {
     pub later_slices: u32,
     /// How many of this shard's executors had work.
     pub executors: u8,
-    /// Whether any of them ran on several cores.
-    pub used_tracks: bool,
+    /// Whether any of them forwarded rows before it had encoded the others.
+    pub forwarded_ahead: bool,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// The longest time in which nothing came for it, and what came then.

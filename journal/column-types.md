@@ -28,6 +28,11 @@ so nothing stored depends on that: the fingerprint counts a UUID as text, as it 
 
 **What is refused.** A time without a zone is how pandas and PostgreSQL often save one, but taking it for UTC could move every row by hours. Bytes in CSV need `\x`, because `deadbeef` is valid hexadecimal, base64 and text.
 
+## A wrong guess
+
+Reading each row back seemed enough to catch `skip_serializing_if` in a nested struct. It is not: without its first field, `{count: 1, code: [7, 0]}` has the bytes of `{discount: 2, count: 7, code: []}`, and was stored as that.
+The check for skipped fields now goes to every depth.
+
 ## Cost
 
 The new scalar types pass through their text on the way to a cell, since a wrapper's compact form need not be its inner type's. That concerns imports, exports and HTTP reads, and no transaction.

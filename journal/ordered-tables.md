@@ -41,6 +41,13 @@ With a tiny budget, `simulate 24 --pages --expiry --reconfigure` ran hundreds of
 
 A generation keeps its written keys of ordered tables in two B-trees, one for rows and one for deletes. Such a table is never resident, and keeps about 10 sorted runs where a table of inserts keeps up to 1,024, since a scan seeks in each.
 
+## What was checked
+
+- The engine's simulator caught each of five planted bugs. Four took fewer than five seeds, and the flush that overtakes a scan took 590.
+- A local cluster started from 8 million entries that DuckDB wrote: 547 MB on each node's disk, with 512 MiB of memory. For 110 s, 461,000 transfers each added two entries, a third of them on one account.
+  A node was killed, another paused, and one shard became two. All 56,684 pages had unbroken running balances, and each page of newest entries had the last one that was acknowledged. DuckDB found that every account in an export equals the sum of its entries.
+- That was a build with little optimization, on four shared cores, so it gives no rate. Pages under a full load, and the cost of an ordered write, are not measured.
+
 ## The plan for transactions
 
 None of this is built. Each step can land alone.
@@ -54,7 +61,7 @@ None of this is built. Each step can land alone.
    *Trap:* a later epoch may have reserved or fetched that key. `set` must then also fill the open generation's cell, and a late fetch must not overwrite it.
    It is simpler never to prefetch or forward a row of such a table, and to lend it only when its epoch is the oldest.
 4. **Scan.** `transaction.first(TABLE, &parent, n)` and `last` end the attempt with a need, which is a `Scan`. So does a `get` of a computed key. The executor passes over that transaction,
-   gathers the needs of later ones, asks for them as a sorted set with a new `Ask`, and runs again from the first. The owner answers with `Rows::start_scan`, once the epoch is the oldest.
+   gathers the needs of later ones, asks for them as a sorted set with a new `Ask`, and runs again from the first. The owner answers with `Rows::start_scans`, once the epoch is the oldest.
 5. **Merge the executor's own writes** over the lent page with `scan::merge`. Own deletes can leave too few rows. If `has_more` is set, the need continues after the page's last key.
    Keep pages for the rest of the slice, as covered ranges, so that a hot parent costs one round an epoch.
 6. **Bounds.** More than `Scan::MAX_ROWS` rows, or a page that ends by its bytes, rejects the event. It must never look like the end of the prefix.

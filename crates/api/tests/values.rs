@@ -140,3 +140,19 @@ fn a_type_that_contains_itself_is_refused() {
     let refusal = builder::<u64, Tree>(1).build().err().unwrap().to_string();
     assert!(refusal.contains("nest at most 8 deep"), "{refusal}");
 }
+
+#[test]
+fn a_nested_field_that_is_left_out_cannot_shift_the_others() {
+    #[derive(Serialize, Deserialize)]
+    struct Line {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        discount: Option<u8>,
+        count: u8,
+        code: Vec<u8>,
+    }
+    let application = builder::<u64, One<Vec<Line>>>(1).build().unwrap();
+    // Without its first field, this line has the bytes of a discount of 2 and a count of 7.
+    let fields = ["1", r#"[{"count":1,"code":"\\x0700"}]"#];
+    let stored = application.tables()[0].encode_text(fields, &mut Vec::new(), &mut Vec::new());
+    assert!(stored.unwrap_err().to_string().contains("remove skip_serializing_if"));
+}

@@ -19,6 +19,7 @@ pub(crate) mod convert;
 mod form;
 mod read;
 mod sample;
+mod skipped;
 mod trace;
 mod write;
 
@@ -30,8 +31,9 @@ pub(crate) use self::added::{columns_after, lacks_defaults, read_first_columns, 
 pub use self::cell::{Cell, OwnedCell};
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
+pub(crate) use self::skipped::check_fields;
 pub(crate) use self::trace::trace;
-pub(crate) use self::write::{Purpose, append_row, check_fields, write};
+pub(crate) use self::write::{Purpose, append_row, write};
 use crate::Timestamp;
 
 /// One column of a table.

@@ -5,6 +5,7 @@ use serde::ser::{
 };
 
 use super::composite::Builder;
+use super::skipped::check_fields;
 use super::{Cell, Column, ColumnKind, RowError, StoredForm, convert};
 use crate::{Record, stored};
 
@@ -32,7 +33,7 @@ pub(crate) fn write(
         visit(bytes.cell());
         return Ok(true);
     }
-    let mut writer = Writer::<true> { columns, purpose, is_doubtful: false.into(), visit };
+    let mut writer = Writer { columns, purpose, is_doubtful: false.into(), visit };
     value.serialize(&mut writer)?;
     match writer.columns.first() {
         Some(missing) => Err(mismatch().in_column(missing)),
@@ -50,15 +51,7 @@ pub(crate) fn append_row<R: Record>(row: &R, out: &mut Vec<u8>) -> Result<(), Ro
     stored::check_readable::<R>(&out[start..]).map_err(RowError::new)
 }
 
-/// Notices a field that `skip_serializing_if` leaves out, and else compiles to nothing.
-#[inline]
-pub(crate) fn check_fields(row: &impl Serialize) -> Result<(), RowError> {
-    let (purpose, is_doubtful) = (Purpose::Display, false.into());
-    row.serialize(&mut Writer::<false> { columns: &[], purpose, is_doubtful, visit: &mut |_| {} })
-}
-
-/// Looks at the values of fields only if `CELLS` is set.
-struct Writer<'a, const CELLS: bool> {
+struct Writer<'a> {
     /// The columns still to be written.
     columns: &'a [Column],
     purpose: Purpose<'a>,
@@ -66,7 +59,7 @@ struct Writer<'a, const CELLS: bool> {
     visit: &'a mut dyn FnMut(Cell),
 }
 
-impl<const CELLS: bool> Writer<'_, CELLS> {
+impl Writer<'_> {
     #[inline]
     fn cell(&mut self, cell: Cell) -> Result<(), RowError> {
         let column = self.columns.split_off_first().ok_or_else(mismatch)?;
@@ -87,7 +80,6 @@ impl<const CELLS: bool> Writer<'_, CELLS> {
     #[inline]
     fn field(&mut self, value: &(impl Serialize + ?Sized)) -> Result<(), RowError> {
         match self.columns.first() {
-            _ if !CELLS => Ok(()),
             Some(column) if column.kind.is_composite() => {
                 self.is_doubtful.set(true);
                 self.cell(
@@ -113,7 +105,7 @@ macro_rules! write_cell {
 
 type Never = Impossible<(), RowError>;
 
-impl<const CELLS: bool> Serializer for &mut Writer<'_, CELLS> {
+impl Serializer for &mut Writer<'_> {
     type Ok = ();
     type Error = RowError;
     type SerializeStruct = Self;
@@ -206,7 +198,7 @@ impl<const CELLS: bool> Serializer for &mut Writer<'_, CELLS> {
     }
 }
 
-impl<const CELLS: bool> SerializeStruct for &mut Writer<'_, CELLS> {
+impl SerializeStruct for &mut Writer<'_> {
     type Ok = ();
     type Error = RowError;
 
@@ -218,17 +210,12 @@ impl<const CELLS: bool> SerializeStruct for &mut Writer<'_, CELLS> {
         self.field(value)
     }
 
-    fn skip_field(&mut self, name: &'static str) -> Result<(), RowError> {
-        let problem = "a field can't be left out; remove skip_serializing_if".to_owned();
-        Err(RowError { column: Some(name), problem })
-    }
-
     fn end(self) -> Result<(), RowError> {
         Ok(())
     }
 }
 
-impl<const CELLS: bool> SerializeTuple for &mut Writer<'_, CELLS> {
+impl SerializeTuple for &mut Writer<'_> {
     type Ok = ();
     type Error = RowError;
 
@@ -241,7 +228,7 @@ impl<const CELLS: bool> SerializeTuple for &mut Writer<'_, CELLS> {
     }
 }
 
-impl<const CELLS: bool> SerializeTupleStruct for &mut Writer<'_, CELLS> {
+impl SerializeTupleStruct for &mut Writer<'_> {
     type Ok = ();
     type Error = RowError;
 

@@ -18,6 +18,8 @@ pub(crate) const ID_STRIDE: u8 = 10;
 pub struct Cluster {
     /// The ledger's identity.
     pub ledger: u64,
+    /// This node's [number](Node::number).
+    pub own: u16,
     /// The nodes that serve topics.
     pub nodes: Vec<Node>,
     /// Every topic.
@@ -56,8 +58,6 @@ pub struct Topic {
     pub is_source: bool,
     /// For each partition, the numbers of the nodes that hold it. The first that is up leads.
     pub replicas: Vec<Vec<u16>>,
-    /// For each earlier history, where each partition ended in it. Later offsets were used again.
-    pub earlier_ends: Vec<Vec<u64>>,
 }
 
 impl Cluster {
@@ -96,6 +96,10 @@ impl Cluster {
         let alias = (turn.count() + topic.number as usize) % usize::from(ids);
         let nodes = replicas.iter().filter_map(|&number| self.node(number));
         nodes.map(|node| (node.broker_id(alias as u8), node)).collect()
+    }
+
+    pub(crate) fn is_coordinator(&self, group: &str) -> bool {
+        self.coordinator(group).is_some_and(|node| node.number == self.own)
     }
 
     /// By rendezvous hashing, so that a node's coming or going moves no other node's groups.

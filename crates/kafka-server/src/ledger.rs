@@ -1,6 +1,5 @@
 //! All that the protocol asks of a ledger, and of a clock.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
 use ledgerline_protocol::Epoch;
-use ledgerline_protocol::topics::{Extent, PartitionId, ProducerId, Stamp, TopicBatch, Verdict};
+use ledgerline_protocol::topics::{
+    Extent, GroupRecord, GroupSummary, GroupVerdict, GroupWrite, PartitionId, ProducerId, Stamp,
+    TopicBatch, Verdict,
+};
 
 use crate::Cluster;
 
@@ -30,12 +32,12 @@ pub trait Ledger: Send + Sync {
     /// An id that [fits a client](ProducerId::to_kafka), and that no node has given out before.
     fn new_producer(&self) -> Reply<ProducerId>;
 
-    /// Orders a batch. Any node takes any source partition.
+    /// Orders a request's batches, and gives a reply for each. Any node takes any source partition.
     ///
-    /// The batch is under way when this returns, whether or not the reply is ever polled. One
+    /// A batch is under way when this returns, whether or not the reply is ever polled. One
     /// producer's batches for a partition are judged in the order of these calls, and the node sends
     /// them again itself until they are. The reply comes only once its verdict is final.
-    fn produce(&self, batch: ProducedBatch) -> Reply<Verdict>;
+    fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>>;
 
     /// The offsets that this node can serve. `None` if it does not hold the partition.
     fn extent(&self, partition: PartitionId) -> Option<Extent>;
@@ -59,14 +61,17 @@ pub trait Ledger: Send + Sync {
     /// shown before this call. Results share their events' offsets, so theirs is their source's.
     fn end(&self, partition: PartitionId) -> Reply<u64>;
 
+    /// The first offset that the partition took in a later history than this, or else its end.
+    fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64>;
+
     /// A consumer group, with every write that any node had confirmed before this call.
     fn read_group(&self, group: &str) -> Reply<GroupRecord>;
 
-    /// Changes a group in one transaction. False, with no change, if its generation is another.
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<bool>;
+    /// Changes a group in one transaction.
+    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict>;
 
-    /// Every group that has been written, with its membership.
-    fn groups(&self) -> Reply<BTreeMap<String, Membership>>;
+    /// Every group that has been written.
+    fn groups(&self) -> Reply<Vec<GroupSummary>>;
 }
 
 /// A batch that has been checked, and whose every record can be read.
@@ -78,63 +83,11 @@ pub struct ProducedBatch {
     pub stamp: Stamp,
     /// The newest timestamp among its records.
     pub newest_timestamp_ms: i64,
+    /// About its size once it is decompressed.
+    pub expanded_bytes: u64,
     /// The batch as it was sent. It shares its request's buffer, so whoever keeps it beyond the
     /// reply should copy it.
     pub bytes: Bytes,
-}
-
-/// What the ledger keeps of a consumer group. One that was never written has the default.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct GroupRecord {
-    /// Its newest generation.
-    pub membership: Membership,
-    /// Where it stands in each partition.
-    pub offsets: BTreeMap<PartitionId, Committed>,
-}
-
-/// Who is in a generation. A node that takes a group over waits for them, so that they can commit
-/// what they have consumed before their partitions go to others.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Membership {
-    /// It rises by one with each rebalance.
-    pub generation: i32,
-    /// What kind of group it is, such as `consumer`.
-    pub protocol_type: String,
-    /// The members, by their ids.
-    pub members: BTreeMap<String, MemberRecord>,
-}
-
-/// What outlives its coordinator of a group's member.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct MemberRecord {
-    /// Its `group.instance.id`.
-    pub instance: Option<String>,
-    /// How long it may be silent.
-    pub session_timeout: Duration,
-    /// How long it may take to join again.
-    pub rebalance_timeout: Duration,
-}
-
-/// A group's position in one partition.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Committed {
-    /// The next offset to consume.
-    pub offset: i64,
-    /// The leader epoch of the record before it, or -1.
-    pub leader_epoch: i32,
-    /// The consumer's own note.
-    pub metadata: String,
-}
-
-/// One transaction on a group.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct GroupWrite {
-    /// The generation that the group must have. This fences a coordinator that has been replaced.
-    pub generation: i32,
-    /// Offsets to set. The others stay.
-    pub offsets: BTreeMap<PartitionId, Committed>,
-    /// The next generation, if one begins.
-    pub next: Option<Membership>,
 }
 
 /// A monotonic clock.

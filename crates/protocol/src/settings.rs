@@ -84,6 +84,9 @@ pub struct Settings {
     pub timer_bytes: u64,
     /// Whether results go to Kafka, and not only to clients. All nodes must agree on this one.
     pub publishes: bool,
+    /// Whether this node makes the ledger serve native topics. Its batches say so, and a lane that
+    /// has had one of those keeps its records from then on.
+    pub serves_topics: bool,
 }
 
 impl Settings {
@@ -129,6 +132,7 @@ impl Default for Settings {
             checkpoint_bytes: 256 << 20,
             timer_bytes: 128 << 20,
             publishes: true,
+            serves_topics: false,
         }
     }
 }

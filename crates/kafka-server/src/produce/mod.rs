@@ -17,14 +17,13 @@ use kafka_protocol::messages::{
     InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
 };
 use kafka_protocol::protocol::StrBytes;
-use ledgerline_config::security::Role;
 use ledgerline_kafka::{Produced, Refusal, Scratch};
 use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
 pub(crate) use self::flows::Flows;
 use crate::connection::Asker;
 use crate::wire::{Call, code};
-use crate::{Close, Cluster, Grant, ProducedBatch, Reply, Response};
+use crate::{Close, Cluster, ProducedBatch, Reply, Response};
 
 /// Every client gives up at once on this error.
 pub(crate) const NO_TRANSACTIONS: Failure = (
@@ -57,14 +56,11 @@ struct HandedOver {
     verdict: MaybeDone<Reply<Verdict>>,
 }
 
-pub(crate) fn may_produce(grant: &Grant) -> bool {
-    grant.role >= Role::Write
-}
-
 impl Producing {
     pub fn begin(asker: &Asker, call: Call, request: ProduceRequest, flows: &mut Flows) -> Self {
         let (cluster, mut seen) = (asker.broker.ledger.cluster(), BTreeSet::new());
-        let mut hand_over = |name: &TopicName, data: PartitionProduceData| {
+        let mut sound = Vec::new();
+        let mut check = |name: &TopicName, data: PartitionProduceData| {
             if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
                 return Err(NO_TRANSACTIONS);
             } else if !(-1..=1).contains(&request.acks) {
@@ -77,20 +73,26 @@ impl Producing {
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
             let checked = SCRATCH.with_borrow_mut(|it| Produced::check(&bytes, limits, it));
             let checked = checked.map_err(explain)?;
-            let (stamp, newest_timestamp_ms) =
-                (flows.stamp(partition, &checked), checked.newest_timestamp_ms);
-            let batch = ProducedBatch { partition, stamp, newest_timestamp_ms, bytes };
-            Ok(HandedOver {
+            let Produced { newest_timestamp_ms, expanded_bytes, .. } = checked;
+            let stamp = flows.stamp(partition, &checked);
+            sound.push(ProducedBatch {
                 partition,
                 stamp,
-                verdict: maybe_done(asker.broker.ledger.produce(batch)),
-            })
+                newest_timestamp_ms,
+                expanded_bytes,
+                bytes,
+            });
+            Ok(HandedOver { partition, stamp, verdict: MaybeDone::Gone })
         };
         let (mut topics, mut batches) = (Vec::new(), Vec::new());
         for topic in request.topic_data {
             let (name, all) = (topic.name, topic.partition_data);
             topics.push((name.clone(), all.len()));
-            batches.extend(all.into_iter().map(|data| (data.index, hand_over(&name, data))));
+            batches.extend(all.into_iter().map(|data| (data.index, check(&name, data))));
+        }
+        let handed_over = batches.iter_mut().filter_map(|(_, batch)| batch.as_mut().ok());
+        for (batch, verdict) in handed_over.zip(asker.broker.ledger.produce(sound)) {
+            batch.verdict = maybe_done(verdict);
         }
         Producing { call, wants_answer: request.acks != 0, topics, batches, settled: 0 }
     }
@@ -163,7 +165,7 @@ fn source_partition(
     index: i32,
 ) -> Result<PartitionId, Failure> {
     match asker.grant.partition(cluster, name, index) {
-        _ if !may_produce(&asker.grant) => {
+        _ if !asker.grant.may_produce() => {
             Err((ResponseError::TopicAuthorizationFailed, "this needs a token of the role `write`"))
         }
         Err(error) => {
@@ -196,7 +198,7 @@ pub(crate) async fn init_producer_id(
 ) -> InitProducerIdResponse {
     let id = if request.transactional_id.is_some_and(|id| !id.is_empty()) {
         Err(NO_TRANSACTIONS.0)
-    } else if !may_produce(&asker.grant) {
+    } else if !asker.grant.may_produce() {
         Err(ResponseError::ClusterAuthorizationFailed)
     } else {
         let id = asker.broker.ledger.new_producer().await.ok().and_then(ProducerId::to_kafka);

@@ -7,17 +7,20 @@
 //!
 //! Each kind of input has one of the tagged `sections`.
 
+mod run;
 mod sections;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::run::{Run, Scratch};
 pub use self::sections::Sections;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::Pieces;
-use crate::{Epoch, LaneId, Partition, Position, Proposal, Read};
+use crate::topics::{GroupCall, Produced, TopicsSection};
+use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
 const VERSION: u8 = 5;
@@ -76,24 +79,16 @@ pub struct Batch {
     pub runs: Vec<Run>,
     /// The reads that it orders.
     pub reads: Vec<Read>,
+    /// The requests about consumer groups that it orders.
+    pub group_calls: Vec<GroupCall>,
     /// The operators' decisions that it records.
     pub proposals: Vec<Proposal>,
     /// Which requests its posted events belong to.
     pub posted: Pieces,
+    /// What was produced to the ledger itself. The lane adds a run for each partition that takes any.
+    pub topics: Option<TopicsSection>,
     /// The calendar time when it was cut. An epoch has the latest of its batches'.
     pub calendar: CalendarTime,
-}
-
-/// A batch's records from one partition; possibly none, if only the position moved.
-pub struct Run {
-    /// The partition that the events come from.
-    pub partition: Partition,
-    /// The position after the last of them. The record holds only what is new in its trail.
-    pub to: Position,
-    /// How many events there are.
-    pub count: u32,
-    /// The events, each as a [`Record`](crate::source::Record).
-    pub records: Bytes,
 }
 
 impl Batch {
@@ -151,7 +146,8 @@ impl Batch {
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }
-        if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
+        let produced: usize = batch.produced().iter().map(|it| it.stamp.count as usize).sum();
+        if batch.events() + produced + batch.reads.len() > POSITIONS_PER_LANE {
             return Err(Malformed("it holds too many events"));
         }
         Ok(Some(batch))
@@ -175,6 +171,11 @@ impl Batch {
                 >= dealt_in.saturating_sub(planted!("a-batch-outlives-its-deal").into())
             && self.header.epoch == epoch.next()
             && self.header.follows == digest
+    }
+
+    /// The producers' batches that it holds, whether or not they count.
+    pub fn produced(&self) -> &[Produced] {
+        self.topics.as_ref().map_or(&[], |section| &section.produced)
     }
 
     /// How many events it holds.

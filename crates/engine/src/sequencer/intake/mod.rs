@@ -6,6 +6,7 @@
 mod calendar;
 mod decisions;
 mod firings;
+mod group_calls;
 mod queue;
 mod reads;
 mod sources;
@@ -16,11 +17,13 @@ use std::time::Duration;
 use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
+use ledgerline_protocol::topics::{GroupCall, TopicsSection};
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
 use self::calendar::Calendar;
 use self::decisions::Decisions;
 use self::firings::Firings;
+use self::group_calls::GroupCalls;
 pub(crate) use self::reads::MOST_READS;
 use self::reads::Reads;
 use self::sources::Sources;
@@ -28,6 +31,7 @@ use crate::context::Context;
 use crate::posted::posts::Posts;
 use crate::posted::request_keys::KeyTable;
 use crate::sequencer::head::Head;
+use crate::topics::intake::ProducedIntake;
 
 /// One kind of input, at one replica of one lane.
 ///
@@ -104,24 +108,36 @@ pub(crate) struct Draft {
     pub room: Room,
     pub runs: Vec<Vec<Chunk>>,
     pub reads: Arc<[Read]>,
+    pub group_calls: Vec<GroupCall>,
     pub proposals: Vec<Proposal>,
     pub posted: Pieces,
+    pub topics: Option<TopicsSection>,
     pub calendar: CalendarTime,
 }
 
 impl Draft {
     pub fn sections(&self) -> Sections<'_> {
-        let Draft { runs, reads, proposals, posted, .. } = self;
-        Sections { runs, reads, proposals, posted: Some(posted), calendar: self.calendar }
+        let Draft { runs, reads, group_calls, proposals, posted, .. } = self;
+        Sections {
+            runs,
+            reads,
+            group_calls,
+            proposals,
+            posted: Some(posted),
+            topics: self.topics.as_ref(),
+            calendar: self.calendar,
+        }
     }
 }
 
 pub(crate) struct Intakes {
     pub reads: Reads,
+    pub group_calls: GroupCalls,
     pub decisions: Decisions,
     pub calendar: Calendar,
     pub posts: Posts,
     pub firings: Firings,
+    pub produced: ProducedIntake,
     pub sources: Sources,
 }
 
@@ -129,26 +145,39 @@ impl Intakes {
     pub fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Intakes {
         Intakes {
             reads: Reads::new(context.settings().read_buffer_bytes),
+            group_calls: GroupCalls::default(),
             decisions: Decisions::default(),
             calendar: Calendar::default(),
             posts: Posts::new(keys, state),
             firings: Firings::new(context),
+            produced: ProducedIntake::default(),
             sources: Sources::new(state),
         }
     }
 
     /// In the order in which they get room.
-    pub fn all(&self) -> [&dyn Intake; 6] {
-        [&self.reads, &self.decisions, &self.calendar, &self.posts, &self.firings, &self.sources]
+    pub fn all(&self) -> [&dyn Intake; 8] {
+        [
+            &self.reads,
+            &self.group_calls,
+            &self.decisions,
+            &self.calendar,
+            &self.posts,
+            &self.firings,
+            &self.produced,
+            &self.sources,
+        ]
     }
 
-    pub fn all_mut(&mut self) -> [&mut dyn Intake; 6] {
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 8] {
         [
             &mut self.reads,
+            &mut self.group_calls,
             &mut self.decisions,
             &mut self.calendar,
             &mut self.posts,
             &mut self.firings,
+            &mut self.produced,
             &mut self.sources,
         ]
     }

@@ -1,0 +1,30 @@
+# Expiries in the change feed
+
+## The problem
+
+A snapshot and the feed since must equal any later snapshot, so a row that expires needs a delete, with its whole row, by the next checkpoint. But nothing happens when a row expires.
+Its owner lends it as absent from then on, and RocksDB drops it in some later compaction, at another time on each replica.
+
+## Options
+
+Only the last was built, so there are no measurements to compare.
+
+| option | why not |
+| --- | --- |
+| Publish the delete when a transaction next meets the row | Most such rows are never touched again. |
+| Publish each row's deadline, and leave it to consumers | No existing sink would act on it. |
+| Compare checkpoints | It reads the whole table every 10 s, and cannot order a delete before the insert that reuses its key. |
+| A timer for each row | Timers go by calendar time and fire late, so a snapshot would lack a row that the feed still has. |
+| Owners keep a heap of deadlines | They would have to fetch each row before RocksDB drops it, and every shard would send every holder one more payload an epoch. |
+| **The holder of a row's partition keeps a copy of it** | Chosen (`611c0ff0`). |
+
+The holder already sees every write to the row, in order. It needs no message and no read, and publishes an epoch's expiries before that epoch's changes.
+
+## What it costs
+
+- Memory for every live row of such a table, outside the node's budget. This is the weak point: a table that expires and is larger than memory cannot have a feed.
+  Keeping only keys, and fetching the rows just before they are due, would be the next step.
+- Each holder reads the whole table from the checkpoint store at every start and state sync, since partitions do not follow slots.
+- Such a shard renders its epochs one at a time. Others render several at once.
+
+A put that leaves a row as it was makes no change, but does move its deadline. So executors capture such writes too, for tables that expire (`the-feed-misses-a-renewal`).

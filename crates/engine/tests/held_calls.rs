@@ -90,6 +90,9 @@ struct Bench {
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
+    /// Likewise what executors have applied. Their loading is counted.
+    applied: Option<Vec<Finished>>,
+    loads: usize,
     /// The records of receipts that it has appended.
     receipts: Vec<(LaneId, Bytes)>,
     /// Whether its batches have the version before this release's.
@@ -123,6 +126,8 @@ impl Bench {
             logged: 0,
             delays_plans: false,
             plans: Vec::new(),
+            applied: None,
+            loads: 0,
             receipts: Vec::new(),
             logs_old_batches: false,
             done: Vec::new(),
@@ -172,7 +177,16 @@ impl Bench {
                         Some(it) if self.delays_plans && it.stage() == "plan" => {
                             self.plans.push(it)
                         }
-                        finished => inputs.extend(finished.map(Input::Finished)),
+                        Some(it)
+                            if matches!(it.stage(), "apply" | "execute")
+                                && self.applied.is_some() =>
+                        {
+                            self.applied.get_or_insert_default().push(it)
+                        }
+                        finished => {
+                            self.loads += finished.iter().filter(|it| it.stage() == "load").count();
+                            inputs.extend(finished.map(Input::Finished));
+                        }
                     },
                     Output::Fetch(fetch) => {
                         let mut fetched = fetch.answer();
@@ -312,4 +326,30 @@ fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
         (bench.done[0].forwards_rows, bench.done[0].executors)
     };
     assert_eq!([planned(true), planned(false)], [(false, 3), (true, 4)]);
+}
+
+#[test]
+fn events_that_are_parsed_ahead_come_to_the_same_receipts() {
+    let run = |parses_ahead| {
+        let mut bench = Bench::new(2, &[], |setup| {
+            let desk = Application::builder("desk", 1).table(MARKS).stream::<Touch>("touches", 2);
+            let desk = if parses_ahead { desk.parse_ahead::<Touch>() } else { desk };
+            setup.application = desk.build().unwrap().into();
+            // Only some of the second epoch's events fit into what is parsed ahead.
+            (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (2, 1_500);
+        });
+        // The second epoch waits for the row that the first has written.
+        bench.applied = Some(Vec::new());
+        (0..2).for_each(|lane| bench.order(lane, Boundary::None, &[json!({"writes": 0})]));
+        let event = |key: u32| match key % 7 {
+            0 => json!("malformed"),
+            rest => json!({"writes": (rest > 2).then_some(key), "reads": 0}),
+        };
+        bench.order(0, Boundary::None, &Vec::from_iter((0..60).map(event)));
+        bench.order(1, Boundary::None, &Vec::from_iter((60..160).map(event)));
+        bench.applied.take().into_iter().flatten().for_each(|it| bench.give(Input::Finished(it)));
+        assert_eq!((bench.loads, bench.done.len()), (4, 2));
+        bench.receipts
+    };
+    assert_eq!(run(true), run(false));
 }

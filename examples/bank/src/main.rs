@@ -44,6 +44,7 @@ fn application() -> Result<Application, BuildError> {
     Application::builder("bank", 1)
         .table(ACCOUNTS)
         .stream::<Transfer>("transfers", 4)
+        .parse_ahead::<Transfer>()
         .once_per_id("transfers", Duration::from_secs(24 * 3600))
         .build()
 }

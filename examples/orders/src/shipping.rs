@@ -103,6 +103,7 @@ pub fn application() -> Result<Application, BuildError> {
         .table(RESERVATIONS)
         .stream::<Delivery>("deliveries", 2)
         .stream::<Purchase>("purchases", 4)
+        .parse_ahead::<Purchase>()
         .stream::<Cancellation>("cancellations", 2)
         .once_per_id("deliveries", WEEK)
         .table(PARCELS)

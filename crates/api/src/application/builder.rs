@@ -1,5 +1,6 @@
 //! Defining an application, and the checks that its definition must pass.
 
+use std::any::TypeId;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -100,7 +101,24 @@ impl ApplicationBuilder {
 
     /// Adds a stream of JSON events. On a cluster it is a Kafka topic with that many partitions.
     pub fn stream<E: Event + DeserializeOwned>(self, name: &str, partitions: u32) -> Self {
-        self.stream_with::<E>(name, partitions, Json)
+        let mut builder = self.stream_with::<E>(name, partitions, Json);
+        let stream = builder.application.streams.last_mut().expect("it was just added");
+        stream.json_type = Some(TypeId::of::<E>());
+        builder
+    }
+
+    /// Lets executors parse the events of type `E` while they wait for rows, in the JSON
+    /// [streams](Self::stream) that have been added. This affects speed, never results.
+    pub fn parse_ahead<E: Event + DeserializeOwned + Send>(mut self) -> Self {
+        let name = std::any::type_name::<E>();
+        let mut found = Err(format!("parse_ahead: no JSON stream of {name} is added before it"));
+        for stream in &mut self.application.streams {
+            if stream.json_type == Some(TypeId::of::<E>()) {
+                stream.parse_ahead = Some(|value| Some(Box::<E>::new(Json.parse(value).ok()?)));
+                found = Ok(());
+            }
+        }
+        self.noting(found)
     }
 
     /// Adds a stream whose events are read by `codec`.

@@ -48,6 +48,9 @@ pub const KEY_PREFIX_BYTES: usize = 3;
 /// An event's rows in their stored form, and those of them that are also at hand decoded.
 pub type Rows<'r> = (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>);
 
+/// An event that has been [parsed ahead](crate::ApplicationBuilder::parse_ahead).
+pub type ParsedEvent = Box<dyn std::any::Any + Send>;
+
 /// An index into [`Application::tables`](crate::Application::tables).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u8);

@@ -3,14 +3,15 @@
 //!
 //! Both steps fill buffers that the caller reuses, so neither allocates once those have grown.
 
+use std::any::TypeId;
 use std::fmt::Write;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes, Rows,
-    TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
+    ParsedEvent, Rows, TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
@@ -122,6 +123,8 @@ impl Declaration {
 pub struct Effects {
     /// The calendar time of the event that is applied next. The caller sets it.
     pub now: CalendarTime,
+    /// The event that is applied next, if it has been parsed ahead. The caller sets it for every event.
+    pub parsed: Option<ParsedEvent>,
     pub(super) keys: KeySet,
     pub(super) writes: Writes,
     pub(super) outcome: Vec<u8>,
@@ -156,6 +159,8 @@ impl Effects {
     }
 }
 
+type ParseAhead = fn(&[u8]) -> Option<ParsedEvent>;
+
 /// One of an application's streams.
 pub struct StreamSchema {
     /// Also the name of its Kafka topic.
@@ -167,6 +172,9 @@ pub struct StreamSchema {
     pub(crate) can_have_ids: bool,
     pub(crate) outcomes: Option<Outcomes>,
     pub(crate) parser: Parser,
+    /// The type of its events, if it has the default codec.
+    pub(crate) json_type: Option<TypeId>,
+    pub(crate) parse_ahead: Option<ParseAhead>,
     logic: Box<dyn Logic>,
 }
 
@@ -180,6 +188,8 @@ impl StreamSchema {
             catches_overflow: overflow::is_caught::<E>(),
             can_have_ids: event::can_have_id(E::id),
             outcomes: None,
+            json_type: None,
+            parse_ahead: None,
             parser: Arc::new(move |value| codec.parse(value).map(drop)),
             logic,
         }
@@ -188,6 +198,17 @@ impl StreamSchema {
     /// Its table of outcomes, if it runs each id [once](crate::ApplicationBuilder::once_per_id).
     pub fn outcomes(&self) -> Option<Outcomes> {
         self.outcomes
+    }
+
+    /// Whether its events may be [parsed ahead](crate::ApplicationBuilder::parse_ahead).
+    pub fn parses_ahead(&self) -> bool {
+        self.parse_ahead.is_some()
+    }
+
+    /// Does so for a [packed](Declaration::packed) event. This only repeats what declaring it did.
+    pub fn parse_ahead(&self, packed: &[u8]) -> Option<ParsedEvent> {
+        let parse = self.parse_ahead?;
+        panics::contain(|| parse(PackedKeys(packed).into_event()?)).ok()?
     }
 
     pub(crate) fn declare(
@@ -393,7 +414,16 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let Some(event) = &mut self.codec.unpack(event) else { return Err(not_unpacked()) };
+        let mut parsed = out.parsed.take();
+        let mut unpacked;
+        let event = match &mut parsed {
+            Some(parsed) => parsed.downcast_mut::<E>(),
+            None => {
+                unpacked = self.codec.unpack(event);
+                unpacked.as_mut()
+            }
+        };
+        let event = event.ok_or_else(not_unpacked)?;
         SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| rows.0(index);

@@ -8,7 +8,7 @@
 
 use std::cell::OnceCell;
 
-use ledgerline_api::erased::{Applied, DecodedRows, Effects, Written};
+use ledgerline_api::erased::{Applied, DecodedRows, Effects, ParsedEvent, Written};
 use ledgerline_protocol::codec::Reader;
 
 use crate::executor::call::{Caller, Event};
@@ -36,7 +36,7 @@ pub(crate) struct Ahead {
 impl Ahead {
     pub fn run(
         caller: Caller,
-        stretches: &[Stretch],
+        (stretches, parsed): (&[Stretch], Vec<Option<ParsedEvent>>),
         loaded: &Loaded,
     ) -> Result<Ahead, Unfinished> {
         if loaded.has_withheld_rows {
@@ -47,6 +47,7 @@ impl Ahead {
         let count = stretches.iter().map(|it| it.count as usize).sum::<usize>().min(uses.len());
         let applied = Applied::new(rows.len(), count, uses.len() - count);
         let mut this = Ahead { applied, ..Ahead::default() };
+        let mut parsed = parsed.into_iter();
         // No less than the run loop will add to the rows and outcomes.
         let mut produced_bytes = 0;
         for stretch in stretches {
@@ -70,6 +71,7 @@ impl Ahead {
                     return Ok(this);
                 }
                 let event = caller.read((stretch.lane, stream), parcel)?;
+                effects.parsed = parsed.next().flatten();
                 this.apply(caller, &event, (declared, rows), &mut effects)?;
                 this.count += 1;
                 produced_bytes += effects.stored_bytes() + NUMBER_BYTES;

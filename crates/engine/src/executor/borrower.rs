@@ -87,7 +87,7 @@ impl Borrower {
                     let mut rows = None;
                     if is_large {
                         shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
-                            Run::load(slices, loans, setup).map(Product::Loaded)
+                            Run::load(slices, loans, setup)?.parse_ahead(setup).map(Product::Loaded)
                         });
                     } else {
                         rows = Some(Rows::Lent(slices, loans));

@@ -1,5 +1,6 @@
 //! One slice's way through its three [steps](crate::executor), and the jobs that they make.
 
+use ledgerline_api::erased::ParsedEvent;
 use ledgerline_protocol::codec::Malformed;
 use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{ExecutorId, RangeId};
@@ -7,7 +8,7 @@ use ledgerline_protocol::{ExecutorId, RangeId};
 use crate::Setup;
 use crate::executor::ahead::Ahead;
 use crate::executor::holder::Requests;
-use crate::executor::loading::{Forwards, Loaded};
+use crate::executor::loading::{Forwards, Loaded, parse_ahead};
 use crate::executor::slices::Slices;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
@@ -16,6 +17,7 @@ use crate::jobs::Product;
 pub(crate) struct Run {
     slices: Box<Slices>,
     loaded: Loaded,
+    parsed: Vec<Option<ParsedEvent>>,
     ahead: Ahead,
 }
 
@@ -27,7 +29,13 @@ impl Run {
     ) -> Result<Box<Run>, Malformed> {
         let loaded = slices.load(&loans, &setup.layout.limits)?;
         loans.iter().for_each(|(_, loan)| loan.check_again());
-        Ok(Box::new(Run { slices, loaded, ahead: Ahead::default() }))
+        Ok(Box::new(Run { slices, loaded, parsed: Vec::new(), ahead: Ahead::default() }))
+    }
+
+    /// Uses the time until the forwarded rows come.
+    pub fn parse_ahead(mut self: Box<Self>, setup: &Setup) -> Result<Box<Run>, Malformed> {
+        self.parsed = parse_ahead(self.slices.next_stretches(), setup)?;
+        Ok(self)
     }
 
     pub fn executor(&self) -> ExecutorId {
@@ -45,7 +53,8 @@ impl Run {
         drop(forwards);
         let (caller, stretches) = (self.slices.caller(setup, guard), self.slices.next_stretches());
         if self.slices.number == 0 {
-            self.ahead = Ahead::run(caller, stretches, &self.loaded)?;
+            self.ahead =
+                Ahead::run(caller, (stretches, std::mem::take(&mut self.parsed)), &self.loaded)?;
         }
         let (holder, rows) = (self.executor(), (&self.loaded.rows, &self.ahead.applied));
         if (self.ahead.can_forward || planted!("rows-leave-before-the-last-event"))

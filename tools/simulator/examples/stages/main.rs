@@ -1,7 +1,11 @@
-//! Prints what each stage of an epoch costs, for Tallyway's events posted to one real replica.
+//! Prints what each stage of an epoch costs beside its floor, for events posted to one real replica.
 //!
 //! All of it runs on one thread, with the order log in memory and every row made up when it is
 //! fetched. So the figures are the engine's own work, without disks, sockets or waiting.
+//! `apply` is what the next epoch waits for, and `execute` is the rest of an executor's job.
+
+mod bank;
+mod floors;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -17,6 +21,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_trials::load::{Accounts, Generator, Preset};
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::floors::Specimen;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,6 +45,12 @@ struct Arguments {
     /// Also makes the records for Kafka.
     #[arg(long)]
     publish: bool,
+    /// Runs a plain bank in place of Tallyway. Its events have so many members that it ignores.
+    #[arg(long, value_name = "MEMBERS")]
+    bank: Option<usize>,
+    /// Has that bank parse its events ahead.
+    #[arg(long, requires = "bank")]
+    parse_ahead: bool,
 }
 
 struct Rig {
@@ -53,6 +65,8 @@ struct Rig {
     /// For each stage of the current epoch, the time of all its jobs and of the longest.
     spent: BTreeMap<&'static str, (Duration, Duration)>,
     rejected: u32,
+    /// The events of the last epoch.
+    specimens: Vec<Specimen>,
     /// The executors of the last epoch, which wait until the next has asked for its rows.
     executors: Vec<Job>,
 }
@@ -62,11 +76,20 @@ fn main() {
     let mut rig = Rig::new(&arguments);
     let accounts = Accounts::new(40_000_000).expect("that is the standard size");
     let mut generator = Generator::new(accounts, arguments.load.load(), 1).expect("it is a preset");
+    let mut number = 0;
+    let mut next_event = || {
+        number += 1;
+        let Some(members) = arguments.bank else {
+            let draft = generator.next(1_798_761_600_000);
+            return (draft.stream.name(), draft.json());
+        };
+        ("transfers", bank::transfer(number, members))
+    };
     let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for epoch in 0..arguments.epochs {
         let now = EPOCH_INTERVAL * (epoch + 1);
         // The first batches are small, and each may be twice the one before.
-        rig.post(&mut generator, arguments.events.min(128 << epoch.min(16)), epoch);
+        rig.post(&mut next_event, arguments.events.min(128 << epoch.min(16)), epoch);
         let earlier = std::mem::take(&mut rig.executors);
         rig.settle(now, earlier.is_empty());
         earlier.into_iter().for_each(|job| rig.carry_out(Output::Job(job)));
@@ -78,7 +101,8 @@ fn main() {
                 .extend((epoch > arguments.epochs / 3).then_some(times));
         }
     }
-    println!("CPU ns an event best tenth  median  longest job");
+    let floors = floors::measure(&rig.specimens);
+    println!("CPU ns an event best tenth  median  longest job  floor");
     for (stage, times) in samples.into_iter().filter(|(_, times)| !times.is_empty()) {
         let (mut all, mut longest): (Vec<_>, Vec<_>) = times.into_iter().unzip();
         all.sort();
@@ -86,7 +110,8 @@ fn main() {
         let [best, median, longest] =
             [all[all.len() / 10], all[all.len() / 2], longest[all.len() / 10]]
                 .map(|time| time.as_nanos() / arguments.events as u128);
-        println!("{stage:<15} {best:>10} {median:>7} {longest:>12}");
+        let floor = floors.get(stage).unwrap_or(&0);
+        println!("{stage:<15} {best:>10} {median:>7} {longest:>12} {floor:>6}");
     }
     let events = arguments.events as f64 * f64::from(arguments.epochs);
     println!("{:.1}% of the events were rejected", 100.0 * f64::from(rig.rejected) / events);
@@ -94,7 +119,10 @@ fn main() {
 
 impl Rig {
     fn new(arguments: &Arguments) -> Rig {
-        let application = Arc::new(tallyway::application());
+        let application = Arc::new(match arguments.bank {
+            Some(_) => bank::application(arguments.parse_ahead),
+            None => tallyway::application(),
+        });
         let layout = Layout::new(&application, 1, 1, 1);
         let checkpoint = Checkpoint::genesis(&layout, []);
         let settings = Settings {
@@ -130,19 +158,25 @@ impl Rig {
             currencies: HashMap::new(),
             spent: BTreeMap::new(),
             rejected: 0,
+            specimens: Vec::new(),
             executors: Vec::new(),
         }
     }
 
     /// Queues the requests of one epoch.
-    fn post(&mut self, generator: &mut Generator, events: usize, epoch: u32) {
+    fn post(
+        &mut self,
+        mut next_event: impl FnMut() -> (&'static str, String),
+        events: usize,
+        epoch: u32,
+    ) {
         let mut streams: BTreeMap<StreamId, Vec<String>> = BTreeMap::new();
         let mut declaration = Declaration::default();
         self.currencies.clear();
+        self.specimens.clear();
         for _ in 0..events {
-            let draft = generator.next(1_798_761_600_000);
-            let json = draft.json();
-            let stream = self.application.stream_named(draft.stream.name()).expect("it is there");
+            let (stream, json) = next_event();
+            let stream = self.application.stream_named(stream).expect("it is there");
             let event = EventPayload::Value(json.as_bytes());
             self.application.declare(stream, event, &mut declaration);
             let fields: serde_json::Value = serde_json::from_str(&json).expect("it is JSON");
@@ -162,6 +196,8 @@ impl Rig {
                     self.currencies.entry(key.to_vec()).or_insert(*code.expect("it has one"));
                 }
             }
+            let keys = declaration.keys().map(|(key, _)| key.to_vec()).collect();
+            self.specimens.push(Specimen { json: json.clone(), keys });
             streams.entry(stream).or_default().push(json);
         }
         for (stream, events) in streams {
@@ -255,7 +291,7 @@ impl Rig {
 
 fn made_up_row(table: &TableSchema) -> Option<Vec<u8>> {
     let line = match table.name() {
-        "entries" => return None,
+        "entries" | "transfers_outcomes" => return None,
         "limits" => "0,7000000000,0,0",
         "fx_positions" => "USD,100000000000000,0",
         _ => "0,USD,1000000000",

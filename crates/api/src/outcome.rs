@@ -6,7 +6,10 @@
 //!
 //! Rows may hold frames, so a later release only adds flags. Lengths are little-endian.
 
+use std::io::{self, Write};
+
 use serde::Serialize;
+use serde_json::ser::{Formatter, Serializer};
 
 use crate::Rejection;
 use crate::erased::MAX_RESULT_BYTES;
@@ -140,14 +143,18 @@ pub(crate) fn write_applied(
     frame: &mut Vec<u8>,
 ) -> Result<(), Rejection> {
     frame.clear();
-    serde_json::to_writer(&mut *frame, output)
+    let mut is_plain = true;
+    let watch = Watch { is_plain: &mut is_plain, is_within_text: false };
+    (output.serialize(&mut Serializer::with_formatter(&mut *frame, watch)))
         .map_err(|error| Rejection::encoding_failed(format!("the output is not JSON: {error}")))?;
     // A `RawValue` keeps its white space, and results are told apart by their lines. JSON has no
     // line break within a string, so this changes no value.
-    for byte in &mut *frame {
-        *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
+    if !is_plain {
+        for byte in &mut *frame {
+            *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
+        }
     }
-    open_object(frame, reserved);
+    open_object(frame, if is_plain { &[] } else { reserved });
     // The flags take the place of the opening brace, so that the body is not moved.
     frame[0] = 0;
     let bytes = APPLIED.len() + frame.len();
@@ -157,12 +164,48 @@ pub(crate) fn write_applied(
     Ok(())
 }
 
+/// Writes compact JSON, and notes whether it is sure to have no line break and no reserved name. Names
+/// are mostly constants, so this costs far less than searching the text.
+struct Watch<'a> {
+    is_plain: &'a mut bool,
+    is_within_text: bool,
+}
+
+impl Formatter for Watch<'_> {
+    #[inline]
+    fn write_string_fragment<W: Write + ?Sized>(
+        &mut self,
+        out: &mut W,
+        text: &str,
+    ) -> io::Result<()> {
+        let is_pieced = std::mem::replace(&mut self.is_within_text, true);
+        *self.is_plain &=
+            !is_pieced && RESERVED_WITH_REPEATS.iter().all(|&it| it != text.as_bytes());
+        out.write_all(text.as_bytes())
+    }
+
+    #[inline]
+    fn end_string<W: Write + ?Sized>(&mut self, out: &mut W) -> io::Result<()> {
+        self.is_within_text = false;
+        out.write_all(b"\"")
+    }
+
+    fn write_raw_fragment<W: Write + ?Sized>(&mut self, out: &mut W, json: &str) -> io::Result<()> {
+        *self.is_plain = false;
+        out.write_all(json.as_bytes())
+    }
+}
+
 /// Turns a JSON value into an opening brace and the members that stand for it in a result.
 fn open_object(json: &mut Vec<u8>, reserved: Reserved) {
     match &json[..] {
         b"null" => json.truncate(1),
         [b'{', members @ .., b'}'] if members.trim_ascii_start().is_empty() => json.truncate(1),
-        [b'{', members @ .., b'}'] if !has_reserved_name(members, reserved) => _ = json.pop(),
+        [b'{', members @ .., b'}']
+            if reserved.is_empty() || !has_reserved_name(members, reserved) =>
+        {
+            _ = json.pop()
+        }
         _ => drop(json.splice(..0, *br#"{"output":"#)),
     }
 }

@@ -10,6 +10,7 @@ mod calendar;
 pub mod checkpoint;
 mod driver;
 pub mod gateway;
+pub mod listener;
 pub mod log;
 mod memory;
 pub mod metrics;
@@ -21,6 +22,7 @@ mod spill;
 mod state_stores;
 pub mod status;
 pub mod stored_rows;
+pub mod topics;
 
 pub use driver::SlowEpochs;
 pub use memory::MemoryGauge;

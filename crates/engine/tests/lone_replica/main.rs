@@ -1,6 +1,8 @@
 //! How far a replica gets while its guard holds calls back. A verdict on a poison event needs a
 //! replay to get as far as the first run did, and no event to run under another's name.
 
+mod planning;
+
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -97,6 +99,8 @@ struct Bench {
     receipts: Vec<(LaneId, Bytes)>,
     /// Whether its batches have the version before this release's.
     logs_old_batches: bool,
+    /// That of its next batch.
+    time: LedgerTime,
     done: Vec<Trace>,
 }
 
@@ -130,6 +134,7 @@ impl Bench {
             loads: 0,
             receipts: Vec::new(),
             logs_old_batches: false,
+            time: LedgerTime::START,
             done: Vec::new(),
         }
     }
@@ -144,7 +149,7 @@ impl Bench {
             follows,
             leading_replica: 0,
             boundary,
-            time: LedgerTime::START,
+            time: self.time,
         };
         let (mut chunk, end) = (ChunkBuilder::default(), offset + events.len() as i64);
         for (offset, event) in (offset..).zip(events) {
@@ -308,48 +313,4 @@ fn an_event_that_is_declared_again_has_no_less_stack_than_at_first() {
     bench.order(0, Boundary::None, &[json!({"writes": 1})]);
     let places = DECLARED_AT.take();
     assert!(places.len() > 1 && places[1..].iter().all(|&it| it >= places[0]), "{places:?}");
-}
-
-#[test]
-fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
-    // Half of the events are one group.
-    let events = Vec::from_iter((0..120).map(|key: u32| json!({"writes": key.max(59)})));
-    let planned = |logs_old_batches| {
-        let mut bench = Bench::new(1, &[], |setup| {
-            let marks = MARKS.expires_after(Duration::from_secs(1));
-            let application = Application::builder("desk", 1).table(marks);
-            setup.application = application.stream::<Touch>("touches", 1).build().unwrap().into();
-            setup.layout.events_per_executor = 10;
-        });
-        bench.logs_old_batches = logs_old_batches;
-        bench.order(0, Boundary::None, &events);
-        (bench.done[0].forwards_rows, bench.done[0].executors)
-    };
-    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 4)]);
-}
-
-#[test]
-fn events_that_are_parsed_ahead_come_to_the_same_receipts() {
-    let run = |parses_ahead| {
-        let mut bench = Bench::new(2, &[], |setup| {
-            let desk = Application::builder("desk", 1).table(MARKS).stream::<Touch>("touches", 2);
-            let desk = if parses_ahead { desk.parse_ahead::<Touch>() } else { desk };
-            setup.application = desk.build().unwrap().into();
-            // Only some of the second epoch's events fit into what is parsed ahead.
-            (setup.layout.events_per_executor, setup.layout.limits.slice_bytes) = (2, 1_500);
-        });
-        // The second epoch waits for the row that the first has written.
-        bench.applied = Some(Vec::new());
-        (0..2).for_each(|lane| bench.order(lane, Boundary::None, &[json!({"writes": 0})]));
-        let event = |key: u32| match key % 7 {
-            0 => json!("malformed"),
-            rest => json!({"writes": (rest > 2).then_some(key), "reads": 0}),
-        };
-        bench.order(0, Boundary::None, &Vec::from_iter((0..60).map(event)));
-        bench.order(1, Boundary::None, &Vec::from_iter((60..160).map(event)));
-        bench.applied.take().into_iter().flatten().for_each(|it| bench.give(Input::Finished(it)));
-        assert_eq!((bench.loads, bench.done.len()), (4, 2));
-        bench.receipts
-    };
-    assert_eq!(run(true), run(false));
 }

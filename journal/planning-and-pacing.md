@@ -34,6 +34,28 @@ They are now evenly spaced, and a row's collector spreads nothing.
 
 ## Pacing
 
-A full batch waits 2 ms, and 16 epochs may be in flight, but only while the last epoch was at least half full. With 64 lanes, one request of 1,000
+A full batch waits 2 ms, and with one lane 16 epochs may be in flight, but only while the last epoch was at least half full. With 64 lanes, one request of 1,000
 events fills a batch, and every lane pays for each epoch. And a replica gives up its lanes when it lags by twice the epochs in flight, which should
 take no longer at ordinary rates. The extra epochs get only the memory that full batches leave.
+
+## Numbers
+
+Twelve real replicas ran on one thread in virtual time, charged with their measured CPU, with links of 300 MB/s and a modelled log. There were 4,000,000 wallets,
+and the answers were not checked. The machine had a load average of about 75 on 32 cores, so the same work took from 666 to 1,024 ns.
+
+| millions of events a second, and an epoch's ms | standard, first round | second round | no hot rows |
+| --- | --- | --- | --- |
+| decoded rows | 2.18, 109 | 2.70, 93 | 2.94, 47 (with the new packing) |
+| and full epochs 2 ms apart | 2.09, 114 | 2.77, 89 | |
+| and the new packing | 1.87, 129 | 2.54, 96 | 3.97, 65 |
+| and 16 in flight | 1.98, 229 | 2.36, 202 | 3.81, 128 |
+
+- Hurrying gains a third where the interval was the limit. On the standard load the period is still the largest group's `apply`: in another series, charging that at half its time took 2.83 million to 4.89.
+- The packing showed no gain. Its runs were slower in step with their CPU figures, so this series cannot tell.
+- **Sixteen epochs in flight gained nothing, and doubled an epoch's time under overload.** We had turned them on for every ledger, and now do only for one lane, whose epochs are half the size.
+  Even there the 78 ms above may be queueing and not a cause. That case was not measured alone.
+
+## Not done
+
+From four shards up, a shard still lends on one thread. In the model, four shards reached 2.95 million with that thread 57% busy. More ranges would cost messages at every rate,
+and would change which rows are withheld, and so the receipts of older logs.

@@ -10,6 +10,7 @@ mod ending;
 #[cfg(feature = "mimalloc")]
 mod memory;
 mod poison;
+mod postgres_sink;
 mod process;
 pub mod reconfiguration;
 mod replay;
@@ -44,6 +45,10 @@ pub fn main(application: Application) -> ExitCode {
 #[doc = include_str!("../../../docs/columns.md")]
 #[doc = include_str!("../../../docs/ordered-tables.md")]
 struct Tutorial;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/outputs.md")]
+struct OutputsPage;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/timers.md")]

@@ -68,6 +68,11 @@ impl Column {
             && self.variants.is_empty() == earlier.variants.is_empty()
     }
 
+    /// Whether it holds integers, all of which fit a signed 64-bit one.
+    pub fn fits_i64(&self) -> bool {
+        self.kind == ColumnKind::I64 || self.kind == ColumnKind::U64 && self.bits < 64
+    }
+
     /// Whether a cell is of its kind.
     #[inline]
     pub(crate) fn holds(&self, cell: Cell) -> bool {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
     EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
-    ParsedEvent, Rows, TableSchema, once,
+    OutputSchema, ParsedEvent, Rows, TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
@@ -171,6 +171,8 @@ pub struct StreamSchema {
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
     pub(crate) outcomes: Option<Outcomes>,
+    /// Those of its application.
+    pub(crate) outputs: Vec<OutputSchema>,
     pub(crate) parser: Parser,
     /// The type of its events, if it has the default codec.
     pub(crate) json_type: Option<TypeId>,
@@ -190,6 +192,7 @@ impl StreamSchema {
             outcomes: None,
             json_type: None,
             parse_ahead: None,
+            outputs: Vec::new(),
             parser: Arc::new(move |value| codec.parse(value).map(drop)),
             logic,
         }
@@ -335,13 +338,18 @@ impl StreamSchema {
     ) {
         let (schema, mut fault) = ((tables, self.outcomes), None);
         let applied = panics::contain(|| self.logic.apply(schema, event, rows, out, &mut fault));
+        out.writes.emits.resolve(&self.outputs, &mut fault);
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
+            outcome::write_rejected(&rejection, &mut out.outcome);
+            if planted!("an-abort-emits") && rejection.reason != Rejection::UNDECLARED_ACCESS {
+                out.writes.emits.attach_to(&mut out.outcome);
+            }
             if !rejection.keeps_writes {
                 out.writes.clear();
             }
-            outcome::write_rejected(&rejection, &mut out.outcome);
         }
+        out.writes.emits.attach_to(&mut out.outcome);
     }
 }
 

@@ -6,6 +6,7 @@
 mod allowance;
 mod clocks;
 mod listening;
+mod outputs;
 mod posting;
 mod posts;
 mod stored;
@@ -156,6 +157,7 @@ impl Gateway {
         idempotency_window: Duration,
     ) -> Gateway {
         Gateway {
+            metrics: Metrics::new(&application),
             samples: Arc::new(Samples::new(name, application.streams().len())),
             application,
             tickets: Tickets::new(),
@@ -169,7 +171,6 @@ impl Gateway {
             calendar: Arc::default(),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
-            metrics: Metrics::new(),
             quarantine: Arc::default(),
             ledger: Arc::default(),
             broker: OnceLock::new(),

@@ -36,6 +36,9 @@ struct Arguments {
     /// As --expiry, and sends events again to streams that run each id once.
     #[arg(long, conflicts_with = "failover")]
     resends: bool,
+    /// Has scripts emit records, and gives some tables a change feed.
+    #[arg(long)]
+    outputs: bool,
     /// Has scripts set, move and cancel timers, and enqueue events.
     #[arg(long, conflicts_with = "failover")]
     timers: bool,
@@ -122,6 +125,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.resends {
         scenario = scenario.with_resends();
+    }
+    if arguments.outputs {
+        scenario = scenario.with_outputs();
     }
     if arguments.timers {
         scenario = scenario.with_timers();

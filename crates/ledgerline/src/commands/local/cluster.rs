@@ -254,6 +254,11 @@ impl Cluster {
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
                 allow_event_loss_by_skipped_markers: false,
+                allow_result_loss_on_power_cut: false,
+                allow_event_loss_by_unmended_brokers: false,
+                allow_loss_by_unchecked_settings: false,
+                oauth: None,
+                msk_iam_region: None,
                 let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,
                 fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
@@ -264,8 +269,10 @@ impl Cluster {
                     password: files.kafka_password(),
                 }),
             }),
+            streams: Default::default(),
             order_log: OrderLogConfig { lanes: Some(self.shape.lanes), ..Default::default() },
             log_servers: self.log_servers.iter().map(LogServer::config).collect(),
+            change_feed: Default::default(),
             topics: Default::default(),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
@@ -296,6 +303,13 @@ impl Cluster {
         config.log_servers = self.log_servers.iter().map(LogServer::config).collect();
         config.order_log.lanes = Some(self.shape.lanes);
         config.check_memory(1)?;
+        self.write(CONFIG_FILE, &toml::to_string(&config)?)
+    }
+
+    /// Names the tables that have a change feed, and keeps the configuration's other settings.
+    pub fn write_change_feed(&self, tables: &[String]) -> Result<()> {
+        let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
+        config.change_feed.tables = tables.into();
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 

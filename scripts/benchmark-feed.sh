@@ -19,7 +19,7 @@ brokers=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["kafka"])' <"
 
 mkfifo "$work/wallets" "$work/merchants"
 for table in wallets merchants; do
-  kcat -C -q -b "$brokers" -t "$table.changes" -f '%T\n' >"$work/$table" &
+  kcat -C -q -E -b "$brokers" -t "$table.changes" -f '%T\n' >"$work/$table" 2>/dev/null &
   consumers+=($!)
 done
 python3 - "$warmup" "$work/wallets" "$work/merchants" <<'PYTHON' &

@@ -139,8 +139,8 @@ impl Partition {
     pub fn from_code(stream: StreamId, code: u32) -> Partition {
         let (output, first) = match code {
             ..FIRST_POSTED_CODE => (OutputKind::Results, 0),
-            FIRST_POSTED_CODE..FIRST_EMITTED_CODE => (OutputKind::Posted, FIRST_POSTED_CODE),
-            FIRST_EMITTED_CODE.. => (OutputKind::Emitted, FIRST_EMITTED_CODE),
+            FIRST_EMITTED_CODE..=LAST_EMITTED_CODE => (OutputKind::Emitted, FIRST_EMITTED_CODE),
+            _ => (OutputKind::Posted, FIRST_POSTED_CODE),
         };
         Partition { stream, output, index: code - first }
     }
@@ -148,7 +148,9 @@ impl Partition {
 
 /// Kafka's partition numbers are below this.
 const FIRST_POSTED_CODE: u32 = 1 << 31;
+/// Outputs take only the codes that they need. All others read as they did in earlier releases.
 const FIRST_EMITTED_CODE: u32 = 3 << 30;
+const LAST_EMITTED_CODE: u32 = FIRST_EMITTED_CODE + crate::outputs::MAX_PARTITIONS - 1;
 
 #[derive(Serialize, Deserialize)]
 struct StoredPartition {

@@ -14,6 +14,7 @@ use crate::{Layout, OutputKind, Partition};
 pub struct OutputId(pub u16);
 
 const FIRST_FEED: u16 = 256;
+pub(crate) const MAX_PARTITIONS: u32 = 1 << 20;
 
 impl OutputId {
     /// The change feed's markers, which say when a consumer has all of an epoch.
@@ -163,7 +164,7 @@ impl Layout {
 
     pub(crate) fn has_sound_outputs(&self) -> bool {
         self.outputs.is_sorted_by(|a, b| a.id < b.id)
-            && self.outputs.iter().all(|it| (1..1 << 30).contains(&it.partitions))
+            && self.outputs.iter().all(|it| (1..=MAX_PARTITIONS).contains(&it.partitions))
     }
 }
 

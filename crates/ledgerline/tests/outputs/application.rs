@@ -32,7 +32,7 @@ const MEMOS: Table<(u64, String), Memo> = Table::new("memos", &["account", "text
 const SESSIONS: Table<u64, Account> =
     Table::new("sessions", &["id"]).expires_after(Duration::from_secs(2));
 const NOTICES: Output<u64> = Output::new("notices");
-const BLOBS: Output<u8> = Output::encoded_by("blobs", |&byte, out| out.push(byte));
+const BLOBS: Output<usize> = Output::encoded_by("blobs", |&bytes, out| out.resize(bytes, 0xff));
 
 #[derive(Deserialize)]
 struct Transfer {
@@ -41,6 +41,9 @@ struct Transfer {
     to: u64,
     amount: i64,
     memo: String,
+    /// How many large records it emits.
+    #[serde(default)]
+    blobs: usize,
 }
 
 impl Event for Transfer {
@@ -58,7 +61,8 @@ impl Event for Transfer {
     fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
         let &Transfer { id, from, to, amount, .. } = self;
         transaction.emit_with_headers(NOTICES, to, &id, &[("payer", from.to_string().as_bytes())]);
-        transaction.emit(BLOBS, "", &0xff);
+        transaction.emit(BLOBS, "", &1);
+        (0..self.blobs).for_each(|_| transaction.emit(BLOBS, "", &(512 << 10)));
         for (account, amount) in [(from, -amount), (to, amount)] {
             let balance =
                 transaction.get(ACCOUNTS, &account).ok_or("unknown_account")?.balance + amount;

@@ -75,6 +75,7 @@ fn outlast_kills(site: &Site) {
     check_feed(site);
     check_copy(site);
     check_refusals(site, &sink);
+    check_largest_records(site, applied.len());
     site.control_postgres("stop");
 }
 
@@ -323,6 +324,28 @@ fn check_refusals(site: &Site, sink: &str) {
     std::fs::write(site.path("ledger/typo.toml"), file.replace("\"memos\"", "\"memo\"")).unwrap();
     let refusal = site.run("layout apply --config ledger/typo.toml").unwrap_err();
     assert!(refusal.contains("names the table `memo`"), "{refusal}");
+}
+
+/// One batch emits several slices of them, after the `earlier` small ones.
+fn check_largest_records(site: &Site, earlier: usize) {
+    let event = |(id, blobs)| json!({ "id": id, "from": 0, "to": 1, "amount": 0, "memo": "", "blobs": blobs });
+    let body = String::from_iter(
+        (1u64 << 40..).zip([7, 7, 7, 8, 7, 7]).map(|it| format!("{}\n", event(it))),
+    );
+    let request =
+        site.http.post(site.url("/v1/streams/transfers/batch").unwrap()).timeout(PATIENCE);
+    let results = request.body(body).send().unwrap().text().unwrap();
+    assert_eq!((results.matches("applied").count(), results.matches("too_large").count()), (5, 1));
+    for number in 0..5 * 8 {
+        let path = format!(
+            "/v1/outputs/blobs/partitions/0/records?format=base64&limit=1&offset={}",
+            earlier + number
+        );
+        let letters = eventually("it is published", || {
+            site.get(&path).1["records"][0]["value"].as_str().map(str::len)
+        });
+        assert_eq!(letters, if number % 8 == 0 { 4 } else { (512usize << 10).div_ceil(3) * 4 });
+    }
 }
 
 fn copied_epoch(site: &Site) -> Option<u64> {

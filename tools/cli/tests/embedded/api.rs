@@ -104,7 +104,9 @@ fn a_bad_request_is_told_what_is_wrong() {
 #[test]
 fn every_route_in_the_openapi_document_answers() {
     let site = Site::with_vectors();
-    let client = &site.serve().client;
+    let mut serve = site.serve_command();
+    serve.args(["--change-feed", "wallets"]);
+    let client = &Site::serve_by(serve).client;
     let text = client.get("/openapi.json");
     let document = json(&text);
     let paths = document["paths"].as_object().unwrap();
@@ -113,6 +115,7 @@ fn every_route_in_the_openapi_document_answers() {
     for (path, methods) in paths {
         let path = path.replace("{stream}", "refunds").replace("{table}", "wallets");
         let path = path.replace("{key}", "1").replace("{id}", "a");
+        let path = path.replace("{output}", "wallets.changes").replace("{partition}", "0");
         let answer = match methods.get("post") {
             Some(_) if path == "/v1/decisions" => {
                 Ok(client.post_with(&path, &[("content-type", "application/json")], decision))

@@ -1,5 +1,6 @@
 """What the libraries send, and what they conclude from replies that a real ledger seldom gives."""
 
+import contextlib
 import json
 import os
 import socket
@@ -10,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from unittest import mock
 
-from support import PATIENCE_S, Driver
+from support import PATIENCE_S, Driver, eventually
 
 OVERLOADED = (429, b'{"error":"overloaded"}')
 UNAVAILABLE = (503, b'{"error":"unavailable"}')
@@ -82,6 +83,60 @@ class Replies:
         first, second = self.copies[:2]
         self.assertNotEqual(first.port, second.port)
         self.assertEqual(first[1:], second[1:])
+
+    def serve_zones(self, zones):
+        """Starts a node for each letter, which is its zone. Those of the zones in `self.silent` answer nothing."""
+        self.silent, self.asked, self.probed = set(), [], []
+        test = self
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def answer(self, body):
+                eventually("the zone is back", lambda: self.server.zone not in test.silent)
+                head = f"HTTP/1.1 200 OK\r\nLedgerline-Zone: {self.server.zone}\r\nContent-Length: {len(body)}\r\n\r\n"
+                with contextlib.suppress(OSError):
+                    self.wfile.write(head.encode() + body)
+
+            def do_GET(self):
+                self.answer(b"ready\n")
+                test.probed.append(self.path)
+
+            def do_POST(self):
+                test.asked.append((self.headers["Idempotency-Key"], self.server.zone))
+                self.answer(self.rfile.read(int(self.headers["Content-Length"])))
+
+        servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in zones]
+        for server, zone in zip(servers, zones):
+            server.zone = zone
+            threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+            self.addCleanup(server.server_close)
+            self.addCleanup(server.shutdown)
+        self.addCleanup(self.silent.clear)
+        return [f"http://127.0.0.1:{server.server_port}" for server in servers]
+
+    def test_a_hedge_leaves_a_silent_zone_which_is_used_again_once_it_answers(self):
+        zones = "aaaaaaaab"
+        driver = Driver(self, self.language, self.serve_zones(zones))
+
+        def post():
+            driver.send("s", {})
+            eventually("it is answered", lambda: len(driver.outcomes) == driver.sent)
+
+        for _ in range(30):
+            post()
+        eventually("every node has told its zone", lambda: self.probed.count("/readyz") >= len(zones))
+        post()
+        self.silent.add("a")
+        earlier = {key for key, _ in self.asked}
+        for _ in range(30):
+            post()
+        wasted = [key for key, zone in self.asked if zone == "a" and key not in earlier]
+        self.assertEqual(len(wasted), len(set(wasted)), "a request went to the silent zone twice")
+        self.assertLessEqual(len(wasted), zones.count("a"))
+        self.silent.clear()
+        self.asked.clear()
+        eventually("the zone is asked first", lambda: post() or dict(reversed(self.asked))[self.asked[-1][0]] == "a")
 
     def test_retries_of_an_overloaded_ledger_keep_to_a_budget(self):
         streams, timeout_s = 40, 4

@@ -25,6 +25,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use anyhow::Context;
+use axum::http::HeaderValue;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderValue, header};
 use axum::middleware::{self, Next};
@@ -64,6 +65,8 @@ struct Api {
     admission: Admission,
     reads: Admission,
     survey: Survey,
+    /// As the configuration file has it.
+    zone: Option<HeaderValue>,
 }
 
 type Shared = State<Arc<Api>>;
@@ -79,7 +82,9 @@ pub(crate) fn serve(
     let reads = admission.for_reads();
     let ledger = gateway.ledger.clone();
     let survey = Survey::new(config, ledger.clone());
-    let api = Arc::new(Api { gateway, admission, reads, survey });
+    let zone = config.nodes.iter().find(|node| node.name == name).and_then(|it| it.zone.as_ref());
+    let zone = zone.and_then(|zone| HeaderValue::from_str(zone).ok());
+    let api = Arc::new(Api { gateway, admission, reads, survey, zone });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     let places = ConnectionSlots::of_node(config.memory_bytes(), config.security.http.is_some());
     accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)

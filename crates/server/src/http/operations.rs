@@ -232,7 +232,11 @@ pub(super) async fn health() -> &'static str {
         (status = 503, body = Error, description = "Why it does not"),
     ),
 )]
-pub(super) async fn readiness(State(api): Shared) -> Result<&'static str, Error> {
+pub(super) async fn readiness(State(api): Shared) -> impl IntoResponse {
+    (api.zone.clone().map(|zone| [("ledgerline-zone", zone)]), check_ready(&api).await)
+}
+
+async fn check_ready(api: &super::Api) -> Result<&'static str, Error> {
     let mut status = api.gateway.status().await;
     if status.is_ready() {
         return Ok("ready\n");

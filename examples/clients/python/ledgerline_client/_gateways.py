@@ -1,13 +1,14 @@
 """Gets one request answered, whichever node fails.
 
-A copy that fails is replaced, and one that is slow is joined by another to a different node. Copies
-that lose the race run on, which marks a silent node as busy, so that later requests avoid it.
+A copy that fails is replaced, and one that is slow is joined by another in a different zone. A node
+that fails, or is overtaken by a later copy, is doubted. Requests avoid it until it answers that copy or a probe.
 
 Further copies come out of a budget, so that they add little to a ledger that is overloaded.
 """
 
 import http.client
 import json
+import math
 import queue
 import random
 import ssl
@@ -22,7 +23,7 @@ MAX_COPIES = 3
 # A node with so many copies under way gets no hedges, which bounds what a silent node holds up.
 BUSY_COPIES = 32
 COPY_TIMEOUT_S = 10
-SHUNNED_FOR_S = 1
+PROBE_EVERY_S = 1
 # A node closes a connection that has been idle for 120 s.
 LONGEST_IDLE_S = 60
 # Each request adds this share of a copy to the budget, which holds at most BUDGET_COPIES.
@@ -49,7 +50,8 @@ class Node:
         self.url, self.parts, self.ssl_context = url, urlsplit(url), ssl_context
         if self.parts.scheme not in ("http", "https") or not self.parts.hostname:
             raise ValueError(f"{url!r} is not a node's address; write it as https://HOST:PORT")
-        self.copies, self.shunned_until, self.idle = 0, 0.0, []
+        self.copies, self.idle, self.zone = 0, [], None
+        self.is_doubted, self.is_known, self.answered_at, self.probe_at = False, False, -math.inf, -math.inf
 
     def connect(self):
         if self.parts.scheme == "http":
@@ -82,7 +84,7 @@ class Gateways:
 
         One without a body is a GET. The answer is empty if the ledger knows no such id.
         """
-        replies, asked = queue.SimpleQueue(), []
+        replies, asked = queue.SimpleQueue(), {}
         began = next_copy = free_at = time.monotonic()
         with self._lock:
             self._budget = min(self._budget + BUDGET_SHARE, BUDGET_COPIES)
@@ -97,7 +99,7 @@ class Gateways:
                 if not (node := self._choose(asked, is_free=now >= free_at)):
                     next_copy = now + BUDGET_POLL_S
                     continue
-                asked.append(node)
+                asked[node] = now
                 copy = (node, path, {**self._headers, **headers}, body, replies)
                 threading.Thread(target=self._send_copy, args=copy, daemon=True).start()
                 free_at = now + FREE_AFTER_S
@@ -108,8 +110,11 @@ class Gateways:
                 node, reply = replies.get(timeout=(min(next_copy, deadline) if may_send else deadline) - now)
             except queue.Empty:
                 continue
-            asked.remove(node)
+            sent_at = asked.pop(node)
             if reply.answer is not None:
+                with self._lock:
+                    for other, asked_at in asked.items():
+                        other.is_doubted |= other.answered_at < asked_at < sent_at
                 self._median *= 1.05 if time.monotonic() - began > self._median else 0.95
                 return reply.answer
             if reply.is_lasting or not lasting:
@@ -134,13 +139,17 @@ class Gateways:
                     node.idle.pop()[0].close()
 
     def _choose(self, asked, is_free):
-        """Pays for a copy, and picks the node with the fewest under way among those that have not failed lately."""
+        """Pays for a copy, and picks the node with the fewest under way among those most likely to answer."""
         with self._lock:
             if not is_free and self._budget < 1:
                 return None
-            now = time.monotonic()
+            self._start_probes()
             others = [node for node in self._nodes if node not in asked and (not asked or node.copies < BUSY_COPIES)]
-            node = min(others, key=lambda it: (max(it.shunned_until, now), it.copies, random.random()), default=None)
+            # Nodes of one zone fail together, so a second copy there is only a last resort.
+            zones = {node.zone for node in asked if node.zone}
+            is_one_zone = len({node.zone for node in self._nodes}) == 1
+            others = [node for node in others if node.zone not in zones] or (others if is_free or is_one_zone else [])
+            node = min(others, key=lambda it: (it.is_doubted, it.copies, random.random()), default=None)
             if node:
                 node.copies += 1
                 self._budget -= not is_free
@@ -150,9 +159,26 @@ class Gateways:
         reply = self._exchange(node, path, headers, body)
         with self._lock:
             node.copies -= 1
-            if reply.answer is None:
-                node.shunned_until = time.monotonic() + SHUNNED_FOR_S
+            node.is_doubted = reply.answer is None
+            if node.is_doubted:
+                node.probe_at = max(node.probe_at, time.monotonic() + PROBE_EVERY_S)
+            else:
+                node.answered_at = time.monotonic()
         replies.put((node, reply))
+
+    def _start_probes(self) -> None:
+        now = time.monotonic()
+        for node in self._nodes:
+            if (node.is_doubted or not node.is_known) and node.probe_at <= now and len(self._nodes) > 1:
+                node.probe_at = math.inf
+                threading.Thread(target=self._probe, args=(node,), daemon=True).start()
+
+    def _probe(self, node: Node) -> None:
+        is_ready = self._exchange(node, "/readyz", {}, None).answer is not None
+        with self._lock:
+            node.probe_at = time.monotonic() + PROBE_EVERY_S
+            if is_ready:
+                node.is_doubted, node.is_known = False, True
 
     def _exchange(self, node, path, headers, body):
         try:
@@ -167,6 +193,7 @@ class Gateways:
             connection.close()
             return Reply(problem=repr(error), may_have_run=True)
         with self._lock:
+            node.zone = response.getheader("Ledgerline-Zone", node.zone)
             if response.will_close or self._is_closed:
                 connection.close()
             else:

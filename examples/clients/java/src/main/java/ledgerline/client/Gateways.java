@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,9 +32,9 @@ import ledgerline.client.LedgerlineException.OutcomeUnknown;
 /**
  * Gets one request answered, whichever node fails.
  *
- * <p>A copy that fails is replaced, and one that is slow is joined by another to a different node. Copies that lose
- * the race run on, which marks a silent node as busy, so that later requests avoid it. Further copies come out of a
- * budget, so that they add little to a ledger that is overloaded. Times are in nanoseconds.
+ * <p>A copy that fails is replaced, and one that is slow is joined by another in a different zone. A node that fails,
+ * or is overtaken by a later copy, is doubted. Requests avoid it until it answers that copy or a probe. Further copies
+ * come out of a budget, so that they add little to a ledger that is overloaded. Times are in nanoseconds.
  */
 final class Gateways {
     private static final int MAX_COPIES = 3;
@@ -40,7 +42,7 @@ final class Gateways {
     private static final int BUSY_COPIES = 32;
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
     private static final long MILLISECOND = 1_000_000;
-    private static final long SHUNNED_FOR = 1000 * MILLISECOND;
+    private static final long PROBE_EVERY = 1000 * MILLISECOND;
     /** Each request adds this share of a copy to the budget, which holds at most {@code BUDGET_COPIES}. */
     private static final double BUDGET_SHARE = 0.2;
     private static final double BUDGET_COPIES = 100;
@@ -55,7 +57,9 @@ final class Gateways {
     private static final class Node {
         final String url;
         int copies;
-        long shunnedUntil = System.nanoTime();
+        String zone;
+        boolean isDoubted, isKnown, isProbed;
+        long answeredAt = System.nanoTime(), probeAt = answeredAt;
 
         Node(String url) {
             if (!url.matches("https?://.+") || URI.create(url).getHost() == null) {
@@ -127,7 +131,7 @@ final class Gateways {
             request.header("Authorization", "Bearer " + token.strip());
         }
         var replies = new LinkedBlockingQueue<Reply>();
-        var asked = new ArrayList<Node>();
+        var asked = new HashMap<Node, Long>();
         long began = System.nanoTime(), nextCopy = began, freeAt = began;
         earn();
         int failures = 0, lasting = 0;
@@ -141,12 +145,12 @@ final class Gateways {
             }
             boolean maySend = !isHopeless && asked.size() < mostCopies;
             if (maySend && now - nextCopy >= 0) {
-                Node node = choose(asked, now - freeAt >= 0);
+                Node node = choose(asked.keySet(), now - freeAt >= 0);
                 if (node == null) {
                     nextCopy = now + BUDGET_POLL;
                     continue;
                 }
-                asked.add(node);
+                asked.put(node, now);
                 sendCopy(node, request.uri(URI.create(node.url + path)), new Body(body, new AtomicInteger()), replies);
                 freeAt = now + FREE_AFTER;
                 // Following the median keeps a ledger that is slow everywhere from getting everything twice.
@@ -157,8 +161,9 @@ final class Gateways {
             if (reply == null) {
                 continue;
             }
-            asked.remove(reply.node);
+            long sentAt = asked.remove(reply.node);
             if (reply.answer != null) {
+                doubtOvertaken(asked, sentAt);
                 median *= System.nanoTime() - began > median ? 1.05 : 0.95;
                 return reply.answer;
             }
@@ -184,17 +189,56 @@ final class Gateways {
         budget = Math.min(budget + BUDGET_SHARE, BUDGET_COPIES);
     }
 
-    /** Pays for a copy, and picks the node with the fewest under way among those that have not failed lately. */
-    private synchronized Node choose(List<Node> asked, boolean isFree) {
+    private synchronized void doubtOvertaken(Map<Node, Long> asked, long winnerSentAt) {
+        asked.forEach((node, askedAt) -> node.isDoubted |= askedAt - node.answeredAt > 0 && winnerSentAt - askedAt > 0);
+    }
+
+    private synchronized void startProbes() {
         long now = System.nanoTime();
+        for (Node node : nodes) {
+            if ((node.isDoubted || !node.isKnown) && !node.isProbed && now - node.probeAt >= 0 && nodes.size() > 1) {
+                node.isProbed = true;
+                var request = HttpRequest.newBuilder(URI.create(node.url + "/readyz")).build();
+                var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+                exchange.copy().orTimeout(COPY_TIMEOUT.toNanos(), NANOSECONDS).whenComplete((response, error) -> {
+                    if (error != null) {
+                        exchange.cancel(true);
+                    }
+                    handleProbed(node, response);
+                });
+            }
+        }
+    }
+
+    /** The response is null if there was none. */
+    private synchronized void handleProbed(Node node, HttpResponse<Void> response) {
+        node.isProbed = false;
+        node.probeAt = System.nanoTime() + PROBE_EVERY;
+        if (response != null) {
+            node.zone = response.headers().firstValue("Ledgerline-Zone").orElse(node.zone);
+            node.isKnown |= response.statusCode() == 200;
+            node.isDoubted &= response.statusCode() != 200;
+        }
+    }
+
+    /** Pays for a copy, and picks the node with the fewest under way among those most likely to answer. */
+    private synchronized Node choose(Set<Node> asked, boolean isFree) {
+        startProbes();
         var others = new ArrayList<>(nodes);
         others.removeIf(node -> asked.contains(node) || !asked.isEmpty() && node.copies >= BUSY_COPIES);
+        // Nodes of one zone fail together, so a second copy there is only a last resort.
+        var elsewhere = new ArrayList<>(others);
+        elsewhere.removeIf(node -> asked.stream().anyMatch(it -> it.zone != null && it.zone.equals(node.zone)));
+        boolean isOneZone = nodes.stream().map(node -> node.zone).distinct().count() == 1;
+        if (!elsewhere.isEmpty() || !(isFree || isOneZone)) {
+            others = elsewhere;
+        }
         if (others.isEmpty() || !isFree && budget < 1) {
             return null;
         }
         Collections.shuffle(others);
-        Comparator<Node> byFailure = Comparator.comparingLong(node -> Math.max(node.shunnedUntil - now, 0));
-        Node best = Collections.min(others, byFailure.thenComparingInt(node -> node.copies));
+        Comparator<Node> byDoubt = Comparator.comparing(node -> node.isDoubted);
+        Node best = Collections.min(others, byDoubt.thenComparingInt(node -> node.copies));
         best.copies++;
         budget -= isFree ? 0 : 1;
         return best;
@@ -211,8 +255,11 @@ final class Gateways {
             }
             synchronized (this) {
                 node.copies--;
-                if (reply.answer == null) {
-                    node.shunnedUntil = System.nanoTime() + SHUNNED_FOR;
+                node.isDoubted = reply.answer == null;
+                if (node.isDoubted) {
+                    node.probeAt = System.nanoTime() + PROBE_EVERY;
+                } else {
+                    node.answeredAt = System.nanoTime();
                 }
             }
             // An answer speaks for one sending, and a failure to connect for none.

@@ -75,6 +75,7 @@ mod marks;
 mod merge;
 mod objects;
 mod order_log;
+mod outbox;
 mod overdue;
 mod part;
 mod patience;

@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::location::{self, Location};
+use super::outbox::{Outbox, Parcel};
 use super::patience::Patience;
 use super::{CheckpointStoreError, Result, folder};
 
@@ -119,6 +120,9 @@ pub(super) struct Objects {
     uploads: Arc<Semaphore>,
     ranges: Arc<Semaphore>,
     pub patience: Patience,
+    pub outbox: Outbox,
+    /// If there is one, uploads go there and not to the store.
+    pub parcel: Option<Arc<Parcel>>,
 }
 
 impl Objects {
@@ -129,7 +133,8 @@ impl Objects {
         let locations: Arc<[Location]> =
             config.locations().map(Location::open).collect::<Result<_>>()?;
         let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
-        Ok(Self { locations, uploads, ranges, patience: Patience::default() })
+        let (patience, outbox, parcel) = Default::default();
+        Ok(Self { locations, uploads, ranges, patience, outbox, parcel })
     }
 
     /// The first location's.
@@ -156,6 +161,10 @@ impl Objects {
 
     /// Exactly these bytes of an object.
     pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        if let Some(parcel) = self.outbox.holding(path) {
+            let (path, range) = (path.to_owned(), range.start as usize..range.end as usize);
+            return spawn_blocking(move || Ok(parcel.read(&path)?[range].to_vec().into())).await;
+        }
         let (Range { start, end }, _turn) = (range.clone(), self.ranges.acquire().await);
         let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });
         let error = match get.await {
@@ -195,6 +204,10 @@ impl Objects {
 
     /// As [`Self::put`], taking turns with other large files.
     pub async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
+        if let Some(parcel) = self.parcel.clone() {
+            let path = path.to_owned();
+            return spawn_blocking(move || parcel.add(&path, &bytes)).await;
+        }
         let _turn = self.uploads.acquire().await;
         if let Some(file) = self.in_a_folder(path) {
             let written = spawn_blocking(move || folder::write(&file, &bytes)).await;

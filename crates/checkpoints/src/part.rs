@@ -5,6 +5,8 @@
 //! looks for all the parts, so the last of them is sure to see them all and write the manifest.
 
 use std::iter;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -21,8 +23,10 @@ use super::keys::{KeysFile, digest_keys, write_keys};
 use super::layer::{LayerName, LayerWriter};
 use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
+use super::outbox::Parcel;
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
+use super::uploads::Uploads;
 use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
 
 /// How many parts an uploader must find one by one before it lists them all.
@@ -47,6 +51,15 @@ pub struct SortedPart {
     pub build: Option<Build>,
     /// The rows changed since `previous`.
     pub delta: Arc<Delta>,
+    /// If it has been [set aside](CheckpointStore::set_aside), this stands for its rows, results and keys.
+    pub on_disk: Option<Arc<OnDisk>>,
+}
+
+/// A part's finished files, and the document that lists them.
+pub struct OnDisk {
+    summary: Summary,
+    document: Bytes,
+    files: Arc<Parcel>,
 }
 
 impl SortedPart {
@@ -61,7 +74,20 @@ impl SortedPart {
             keys: part.keys.clone(),
             build: part.build,
             delta: Arc::new(Delta::of(&part.rows, threads)),
+            on_disk: None,
         }
+    }
+
+    /// This blocks.
+    fn summary(&self) -> Summary {
+        let summarize = || Summary {
+            previous: self.previous,
+            lanes: self.lanes.clone(),
+            rows_digest: self.delta.digest(),
+            results_digest: digest_results(&self.results),
+            keys_digest: digest_keys(&self.keys),
+        };
+        self.on_disk.as_ref().map_or_else(summarize, |it| it.summary.clone())
     }
 }
 
@@ -115,6 +141,28 @@ impl CheckpointStore {
         outcome
     }
 
+    /// Writes the files of a part with these slots into `dir`, without any request. What it returns
+    /// takes next to no memory, and uploads as the part would. Until that is dropped, this process
+    /// can read the part's results.
+    pub async fn set_aside(
+        &self,
+        part: &SortedPart,
+        slots: Range<u16>,
+        dir: PathBuf,
+    ) -> Result<SortedPart> {
+        let (mut this, part) = (self.clone(), part.clone());
+        spawn_blocking(move || {
+            let files = this.objects.outbox.new_parcel(&dir)?;
+            this.objects.parcel = Some(files.clone());
+            let (name, summary) = (name_of(slots, part.previous, part.epoch), part.summary());
+            let document = write(&this, &name, &part, summary.clone())?;
+            let on_disk = Some(Arc::new(OnDisk { summary, document, files }));
+            let (results, keys, delta) = (Vec::new(), Vec::new(), Arc::new(Delta::new([])));
+            Ok(SortedPart { results, keys, delta, on_disk, ..part })
+        })
+        .await
+    }
+
     /// Why this process's last [upload of a part](Self::upload_part) failed, if it did.
     pub fn upload_failure(&self) -> Option<String> {
         self.upload_failure.lock().clone()
@@ -142,14 +190,8 @@ impl CheckpointStore {
         };
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part.previous, part.epoch);
         let path = name.index_path();
-        let (results, keys) = (part.results.clone(), part.keys.clone());
-        let summary = Summary {
-            previous: part.previous,
-            lanes: part.lanes.clone(),
-            rows_digest: part.delta.digest(),
-            results_digest: spawn_blocking(move || digest_results(&results)).await,
-            keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
-        };
+        let summarized = part.clone();
+        let summary = spawn_blocking(move || summarized.summary()).await;
         let first: PartRecord = match self.objects.find(&path).await {
             Ok(Some(first)) => first,
             Err(error) if !error.is_damage() => return Err(error),
@@ -263,7 +305,10 @@ impl CheckpointStore {
 }
 
 fn part_name(manifest: &Manifest, shard: ShardId, from: Epoch, to: Epoch) -> LayerName {
-    let slots = manifest.layout.slots_of(shard);
+    name_of(manifest.layout.slots_of(shard), from, to)
+}
+
+fn name_of(slots: Range<u16>, from: Epoch, to: Epoch) -> LayerName {
     LayerName { from: Some(from), to, slots, table: None, attempt: 0 }
 }
 
@@ -280,6 +325,14 @@ fn write(
     part: &SortedPart,
     summary: Summary,
 ) -> Result<Bytes> {
+    if let Some(OnDisk { document, files, .. }) = part.on_disk.as_deref() {
+        let mut uploads = Uploads::new(objects);
+        files
+            .paths()
+            .into_iter()
+            .try_for_each(|path| uploads.send(path.clone(), files.read(&path)?))?;
+        return uploads.finish().map(|()| document.clone());
+    }
     let (ends_configuration, (files, results, keys)) =
         (Some(part.ends_configuration), Default::default());
     let record = Mutex::new(PartRecord {
@@ -318,5 +371,8 @@ fn write(
     })?;
     let mut record = record.into_inner();
     record.files.sort_by_key(|(table, _)| *table);
+    if let Some(parcel) = &objects.parcel {
+        parcel.results.get_or_init(|| record.results.clone());
+    }
     Ok(document::encode(&record))
 }

@@ -28,7 +28,7 @@ const FILE_BYTES: usize = 16 << 20;
 const PARTS_AHEAD: usize = 32;
 
 /// Consecutive results of one partition.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ResultsSegment {
     partition: Partition,
     counts: Range<u64>,
@@ -69,6 +69,13 @@ impl CheckpointStore {
         count: u64,
         epoch: Option<Epoch>,
     ) -> Result<Vec<Results>> {
+        for parcel in self.objects.outbox.parcels() {
+            let holds =
+                |it: &&ResultsSegment| it.partition == partition && it.counts.contains(&count);
+            if let Some(segment) = parcel.results.get().and_then(|all| all.iter().find(holds)) {
+                return self.read_segment(segment.clone()).await;
+            }
+        }
         let newest = self.newest_manifest().await?;
         let mut counts = newest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
         let Some((_, end)) = counts.find(|&(it, end)| it == partition && end > count) else {

@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub done_events: u32,
     /// The newest checkpoint known to be complete.
     pub complete: Epoch,
+    /// The newest checkpoint whose part waits on this node's disk, or once did.
+    pub set_aside: Epoch,
     /// The last epoch of this replica's configuration, once that is known.
     pub last: Option<Epoch>,
     /// Whether the next configuration is known to have begun.
@@ -63,6 +65,11 @@ impl Context {
     pub fn siblings(&self) -> impl Iterator<Item = NodeId> + use<> {
         let node = self.setup.node;
         self.layout().nodes_of(node.shard).filter(move |&other| other != node)
+    }
+
+    /// The newest checkpoint that needs nothing more from memory.
+    pub fn saved(&self) -> Epoch {
+        self.complete.max(self.set_aside)
     }
 
     /// The last epoch that this replica has room for.

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Post, PostReply, Proposal, Read, Reply, Results, Seal,
 };
 
-use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, Trace};
+use crate::{Changes, EvictedTable, Fetch, Fetched, Finished, Job, Part, SetAside, Trace};
 
 /// Something that happened.
 pub enum Input {
@@ -63,6 +63,8 @@ pub enum Input {
     CheckpointComplete(Epoch),
     /// The state store now holds this checkpoint.
     CheckpointStored(Epoch),
+    /// This part is [set aside](Output::SetAside), and the state store holds its rows.
+    CheckpointSetAside(Epoch),
     /// The state store now holds the rows of the [`Output::Flush`].
     Flushed,
     /// This node saw these partitions hold this many results under their high watermarks.
@@ -104,6 +106,10 @@ pub enum Output {
     /// Upload this part. Once its checkpoint is complete, put it into the state store and answer
     /// with [`Input::CheckpointStored`]. Keep the part until after that answer.
     Save(Part),
+    /// Memory is getting short. If the checkpoint store is down, have the waiting parts wait on
+    /// disk, put their rows into the state store as a flush does, and answer for each with
+    /// [`Input::CheckpointSetAside`]. They are still to be uploaded and stored, in order.
+    SetAside(SetAside),
     /// These rows have outgrown the memory before their checkpoint. Put them into the state store,
     /// and answer with [`Input::Flushed`]. They belong to the next part, before its own rows, and
     /// no other replica may start from that state store unless the part is stored. All earlier

@@ -51,7 +51,7 @@ pub use owner::rows::{
     Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
     MOST_RESIDENT_SLOT_BYTES, ResidentTable, packed,
 };
-pub use part::Part;
+pub use part::{Part, SetAside};
 pub use posted::request_keys::{KeyRecords, RestoredKeys};
 pub use replica::Replica;
 pub use report::{Awaited, Report, Trace, Wait};

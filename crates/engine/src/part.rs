@@ -34,3 +34,12 @@ pub struct Part {
     /// The rows written since `previous`, or since the last [flush](crate::Output::Flush) after it.
     pub rows: Changes,
 }
+
+/// Which parts the replica would like to be [set aside](crate::Output::SetAside).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SetAside {
+    /// The last of them.
+    pub up_to: Epoch,
+    /// Whether some node has set a part aside already, so that no checkpoint can be complete soon.
+    pub outage_is_known: bool,
+}

@@ -8,7 +8,11 @@ use ledgerline_protocol::{Epoch, LaneState, Results};
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::{KeyRecords, MeshCommand, Output, Part};
+use crate::{KeyRecords, MeshCommand, Output, Part, SetAside};
+
+/// The index of the payloads that are kept on disk may take this, or a quarter of the room for what
+/// is unsaved if that is more.
+const LEAST_INDEX_ROOM_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Saving {
     /// The checkpoint in the state store.
@@ -23,6 +27,9 @@ pub(crate) struct Saving {
     held: VecDeque<Part>,
     /// The size of the results in each part that was handed over and is not yet complete.
     incomplete: VecDeque<(Epoch, u64)>,
+    /// The last part that was handed over, unless it ends the configuration.
+    handed_over: Epoch,
+    wish: SetAside,
     /// Since when the replica has been behind a complete checkpoint without finishing an epoch.
     stuck_since: Option<Duration>,
 }
@@ -37,6 +44,8 @@ impl Saving {
             results_bytes: 0,
             held: VecDeque::new(),
             incomplete: VecDeque::new(),
+            handed_over: checkpoint,
+            wish: SetAside::default(),
             stuck_since: None,
         }
     }
@@ -93,8 +102,34 @@ impl Saving {
         let last = vouched.max(context.complete);
         let is_due = |part: &mut Part| part.epoch <= last || planted!("a-part-is-saved-unvouched");
         while let Some(part) = self.held.pop_front_if(is_due) {
+            if !part.ends_configuration {
+                self.handed_over = part.epoch;
+            }
             context.output(Output::Save(part));
         }
+    }
+
+    /// Asks for the waiting parts to be set aside, once some node `is_short` of memory or has begun to.
+    pub fn consider_setting_aside(&mut self, is_short: bool, shard: &mut Shard) {
+        let Shard { context, exchange, .. } = shard;
+        if self.handed_over <= context.saved() {
+            return;
+        }
+        let newest = exchange.peers.newest_set_aside(context).max(context.set_aside);
+        let wish = SetAside { up_to: self.handed_over, outage_is_known: newest > context.complete };
+        let index_room_bytes = LEAST_INDEX_ROOM_BYTES.max(context.settings().unsaved_bytes / 4);
+        if (is_short || wish.outage_is_known)
+            && exchange.index_bytes() < index_room_bytes
+            && std::mem::replace(&mut self.wish, wish) != wish
+        {
+            context.output(Output::SetAside(wish));
+        }
+    }
+
+    pub fn handle_set_aside(&mut self, part: Epoch, shard: &mut Shard) {
+        shard.context.set_aside = part;
+        shard.rows.forget_set_aside(part);
+        self.incomplete.retain(|(epoch, _)| *epoch > part);
     }
 
     /// Notes that a checkpoint is complete, and says whether that is news.
@@ -113,16 +148,16 @@ impl Saving {
         true
     }
 
-    /// What this replica must keep until another checkpoint is complete.
+    /// What this replica must keep in memory until another checkpoint is complete or set aside.
     pub fn unsaved_bytes(&self, shard: &Shard) -> u64 {
         // A table that is evicted fills the open generation, also while no epoch runs. Counting that
         // could hold back the very epoch that the next checkpoint needs.
         let Context { complete, done, begun, .. } = shard.context;
-        if complete > done || complete == begun {
+        if complete > done || shard.context.saved() == begun {
             return 0;
         }
         let handed_over: u64 = self.incomplete.iter().map(|(_, bytes)| bytes).sum();
-        let rows = shard.rows.bytes_after(shard.context.complete);
+        let rows = shard.rows.bytes_after(shard.context.saved());
         rows + shard.exchange.kept_bytes() + self.results_bytes + handed_over
     }
 

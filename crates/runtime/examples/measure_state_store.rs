@@ -106,6 +106,7 @@ async fn fill(
             let (epoch, lanes, delta) =
                 (previous.next(), genesis.lanes.clone(), rows.sorted().into());
             let part = SortedPart {
+                on_disk: None,
                 build: Some(Default::default()),
                 epoch,
                 previous,

@@ -84,6 +84,7 @@ fn time_delta(checkpoint_store: &CheckpointStore, table: &TableSchema, one_in: u
 
     let (previous, lanes, start) = (newest.epoch(), newest.checkpoint.lanes, Instant::now());
     let part = SortedPart {
+        on_disk: None,
         build: Some(Default::default()),
         keys: Vec::new(),
         epoch: previous.next(),

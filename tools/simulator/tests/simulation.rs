@@ -67,6 +67,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "results partitions released",
         "results recalled",
         "rows flushed",
+        "parts set aside",
         "rows forwarded",
         "rows spilled",
         "searches for receipts",

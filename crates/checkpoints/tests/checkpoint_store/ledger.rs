@@ -162,6 +162,7 @@ impl Ledger {
             (
                 shard,
                 SortedPart {
+                    on_disk: None,
                     build: Some(Default::default()),
                     epoch,
                     previous,

@@ -30,6 +30,8 @@ use crate::{Awaited, MeshCommand, Stop};
 
 /// For how many done epochs late copies are still compared.
 const COMPARED_EPOCHS: u64 = 256;
+/// About what the mesh needs to find one payload on its disk.
+const INDEX_ENTRY_BYTES: u64 = 128;
 
 pub(crate) struct Exchange {
     pub peers: Peers,
@@ -44,7 +46,11 @@ pub(crate) struct Exchange {
     news: BTreeSet<Epoch>,
     /// Digests go out once an epoch, as nothing waits for them.
     digests: BTreeMap<NodeId, Vec<(Name, u64)>>,
-    /// The bytes kept for each epoch after the complete checkpoint.
+    /// How many payloads are kept for each epoch after the complete checkpoint, and in all.
+    kept_counts: BTreeMap<Epoch, u64>,
+    kept_count: u64,
+    /// The bytes kept for each epoch after the last checkpoint that is complete or set aside. The
+    /// mesh moves older ones to its disk.
     kept: BTreeMap<Epoch, u64>,
     kept_bytes: u64,
     /// The size of the payloads that have arrived and are not yet used.
@@ -88,6 +94,8 @@ impl Exchange {
             digests: BTreeMap::new(),
             kept: BTreeMap::new(),
             kept_bytes: 0,
+            kept_counts: BTreeMap::new(),
+            kept_count: 0,
             unused_bytes: 0,
             dropped_from_relays: Epoch(0),
             promised: BTreeMap::new(),
@@ -199,8 +207,13 @@ impl Exchange {
                 self.unused_bytes -= body.len();
             }
         }
-        while let Some(entry) = self.kept.first_entry().filter(|it| *it.key() <= context.complete) {
+        while let Some(entry) = self.kept.first_entry().filter(|it| *it.key() <= context.saved()) {
             self.kept_bytes -= entry.remove();
+        }
+        while let Some(entry) =
+            self.kept_counts.first_entry().filter(|it| *it.key() <= context.complete)
+        {
+            self.kept_count -= entry.remove();
         }
     }
 
@@ -221,6 +234,11 @@ impl Exchange {
     /// The size of the payloads that must be kept until another checkpoint is complete.
     pub fn kept_bytes(&self) -> u64 {
         self.kept_bytes
+    }
+
+    /// About the memory that kept payloads take even while they are on disk.
+    pub fn index_bytes(&self) -> u64 {
+        self.kept_count * INDEX_ENTRY_BYTES
     }
 }
 

@@ -155,13 +155,33 @@ impl Peers {
 
     /// Stops counting peers that are silent, or that spoke before the last complete checkpoint.
     pub fn forget_stale(&mut self, context: &Context) {
-        let is_recent = |at| context.now < at + self.interval * TURNS_TRUSTED;
-        let live = self.peers.iter().filter(|peer| peer.heard_at.is_some_and(is_recent));
-        let live = live.map(|peer| peer.progress);
         self.least_limit_bytes =
-            live.clone().map(|it| it.unsaved_limit_bytes).min().unwrap_or(u64::MAX);
-        let current = live.filter(|it| it.complete >= context.complete);
+            self.live(context.now).map(|it| it.unsaved_limit_bytes).min().unwrap_or(u64::MAX);
+        let current = self.live(context.now).filter(|it| it.complete >= context.complete);
         self.most_unsaved_bytes = current.map(|it| it.unsaved_bytes).max().unwrap_or(0);
+    }
+
+    /// The newest checkpoint whose part some live peer has set aside.
+    pub fn newest_set_aside(&self, context: &Context) -> Epoch {
+        self.live(context.now).map(|it| it.set_aside).max().unwrap_or_default()
+    }
+
+    /// The newest checkpoint that is complete, or set aside here and by every live peer that has passed it.
+    pub fn saved_everywhere(&self, context: &Context) -> Epoch {
+        let own = context.set_aside;
+        let lacks = |it: &Progress| it.done >= own && it.set_aside < own;
+        match own <= context.complete || self.live(context.now).any(lacks) {
+            true => context.complete,
+            false => own,
+        }
+    }
+
+    fn live(&self, now: Duration) -> impl Iterator<Item = &Progress> {
+        let is_recent = move |at| now < at + self.interval * TURNS_TRUSTED;
+        self.peers
+            .iter()
+            .filter(move |it| it.heard_at.is_some_and(is_recent))
+            .map(|it| &it.progress)
     }
 
     fn index(&self, node: NodeId) -> usize {

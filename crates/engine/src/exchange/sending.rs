@@ -91,6 +91,8 @@ impl Exchange {
             } else {
                 *self.kept.entry(payload.name.epoch).or_default() += payload.body.len() as u64;
                 self.kept_bytes += payload.body.len() as u64;
+                *self.kept_counts.entry(payload.name.epoch).or_default() += 1;
+                self.kept_count += 1;
                 context.mesh(MeshCommand::Keep(payload.clone()));
                 let askers = self.promised.remove(&payload.name).unwrap_or_default();
                 context.tell(askers, Message::Payload(payload.clone()));

@@ -85,6 +85,7 @@ impl Replica {
             begun_at: now,
             done_events: 0,
             complete: done,
+            set_aside: Epoch(0),
             last: None,
             configuration_is_over: false,
             open: Default::default(),
@@ -202,6 +203,7 @@ impl Replica {
         }
         let (pace, begun) = (self.pace(), self.shard.context.begun);
         self.time_backpressure(pace.is_full);
+        self.saving.consider_setting_aside(pace.is_short, &mut self.shard);
         self.advance_lanes(&pace);
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
@@ -317,6 +319,8 @@ impl Replica {
         Pace {
             finished: context.done.min(context.builds.agreed_through()).max(context.complete),
             interval: self.cadence.interval(context.settings().epoch_interval),
+            saved: self.shard.exchange.peers.saved_everywhere(context),
+            is_short: unsaved_bytes > most / 2,
             has_backlog: self.backlog,
             is_full: unsaved_bytes > most,
             log_is_full: self.log_is_full,
@@ -328,11 +332,11 @@ impl Replica {
     }
 
     fn progress(&self) -> Progress {
-        let Context { done, begun, complete, .. } = self.shard.context;
+        let Context { done, begun, complete, set_aside, .. } = self.shard.context;
         let unsaved_bytes = self.saving.unsaved_bytes(&self.shard);
         let unsaved_limit_bytes = self.shard.context.settings().unsaved_bytes;
         let candidacy = self.shard.context.builds.candidacy;
-        Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes, candidacy }
+        Progress { done, begun, complete, set_aside, unsaved_bytes, unsaved_limit_bytes, candidacy }
     }
 
     fn refresh_progress(&mut self) -> Progress {

@@ -85,6 +85,12 @@ impl Replica {
                 self.saving.stored = self.saving.stored.max(epoch);
                 self.shard.rows.forget_stored(epoch);
             }
+            Input::CheckpointSetAside(epoch) => {
+                self.saving.handle_set_aside(epoch, &mut self.shard);
+                self.lanes.iter_mut().for_each(|lane| lane.sequencer.intakes.posts.retire(epoch));
+                self.refresh_progress();
+                self.tell_everyone_of_progress();
+            }
             Input::Flushed => self.shard.rows.handle_flushed(),
             Input::Published(counts) => {
                 context.tell(context.siblings(), Message::Published(counts.clone()));

@@ -40,6 +40,10 @@ const CHECKPOINTS_WHILE_FULL: Duration = Duration::from_secs(1);
 
 /// What the rest of the replica asks of its lanes.
 pub(crate) struct Pace {
+    /// The newest checkpoint that is complete, or set aside by every node.
+    pub saved: Epoch,
+    /// Some node has used half of its room for what is unsaved.
+    pub is_short: bool,
     /// The publisher is full, so there are no new events from sources.
     pub has_backlog: bool,
     /// Some node has no room for more until a checkpoint is complete, so new events wait for that.
@@ -304,11 +308,13 @@ impl Sequencer {
         Some(wanted_at.max(context.begun_at + interval + stagger))
     }
 
-    /// From when on `epoch` should end in a checkpoint. One must complete before the next begins.
+    /// From when on `epoch` should end in a checkpoint. One must be saved before the next begins,
+    /// and complete before the one that ends a configuration.
     fn checkpoint_due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
         let (last, last_at) = self.checkpoint;
-        let unfinished = last > context.complete
-            || self.under_way.iter().any(|b| b.header.boundary.is_checkpoint());
+        let saved = if pace.ends_configuration { context.complete } else { pace.saved };
+        let unfinished =
+            last > saved || self.under_way.iter().any(|b| b.header.boundary.is_checkpoint());
         if self.lane != LaneId(0) || unfinished {
             None
         } else if pace.ends_configuration || pace.checkpoint_wanted > last {

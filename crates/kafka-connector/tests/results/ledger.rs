@@ -171,6 +171,7 @@ impl Ledger {
         self.checkpoint.lanes[0].sources =
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {
+            on_disk: None,
             build: Some(Default::default()),
             keys: Vec::new(),
             ends_configuration: false,

@@ -138,7 +138,9 @@ pub struct Progress {
     pub begun: Epoch,
     /// The newest checkpoint that it knows to be complete.
     pub complete: Epoch,
-    /// What it must keep until another checkpoint is complete.
+    /// The newest checkpoint whose part it has set aside on its disk.
+    pub set_aside: Epoch,
+    /// What it must keep until another checkpoint is complete or set aside.
     pub unsaved_bytes: u64,
     /// How much of that it has room for.
     pub unsaved_limit_bytes: u64,

@@ -3,15 +3,17 @@
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::FutureExt;
+use ledgerline_api::erased::LedgerTime;
 use ledgerline_checkpoints::{
     CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp,
 };
-use ledgerline_engine::{Changes, Input, Part};
+use ledgerline_engine::{Changes, Input, Part, SetAside};
 use ledgerline_protocol::{Epoch, Layout, NodeId};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::disk::Unstored;
@@ -24,6 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::compaction::{self, Retire, Turns};
 use super::failure::{Failure, persist};
+use super::outage::Outage;
 
 const STORING: &str = "storing a checkpoint";
 /// How long a replica waits for the replica ahead of it to upload.
@@ -54,6 +57,8 @@ pub struct Setup {
     pub layout: Layout,
     /// This node.
     pub node: NodeId,
+    /// Where parts wait during a long outage of the checkpoint store.
+    pub outage_dir: PathBuf,
     /// How much the checkpoint store keeps.
     pub retention: Retention,
     /// Gets [`Input::CheckpointComplete`], [`Input::CheckpointStored`] and fatal errors.
@@ -67,6 +72,7 @@ pub struct Checkpointer {
     /// Bounded by the engine, which counts a part against its memory until it is stored.
     parts: mpsc::UnboundedSender<Unsaved>,
     complete: watch::Sender<Epoch>,
+    wish: watch::Sender<SetAside>,
     _tasks: JoinSet<()>,
 }
 
@@ -78,8 +84,16 @@ enum Unsaved {
 impl Checkpointer {
     /// Starts on the current tokio runtime.
     pub fn start(setup: Setup) -> Checkpointer {
-        let Setup { state_store, checkpoint_store, layout, node, retention, inputs, retire } =
-            setup;
+        let Setup {
+            state_store,
+            checkpoint_store,
+            layout,
+            node,
+            outage_dir,
+            retention,
+            inputs,
+            retire,
+        } = setup;
         let epoch =
             state_store.epoch().expect("the state store is restored before checkpoints are saved");
         checkpoint_store.forget_upload_failure();
@@ -92,15 +106,16 @@ impl Checkpointer {
         let writer = state_store.writer();
         let uploader = Uploader {
             writer: writer.clone(),
-            flushed: Vec::new(),
             checkpoint_store: checkpoint_store.clone(),
             node,
             replicas: layout.replicas,
             cores: state_store.resources().cores,
             completions,
+            to_ingest,
             inputs: inputs.clone(),
         };
-        let upload = uploader.run(unsaved, to_ingest);
+        let (wish, wishes) = watch::channel(SetAside::default());
+        let upload = uploader.run(unsaved, Outage { dir: outage_dir, wishes });
         tasks.spawn(supervise(upload, checkpoint_store.clone(), inputs.clone()));
         let ingest = ingest_all(writer, uploaded, stored, inputs.clone());
         tasks.spawn(supervise(ingest, checkpoint_store.clone(), inputs.clone()));
@@ -126,13 +141,18 @@ impl Checkpointer {
         let collect =
             compaction::collect(checkpoint_store.clone(), (node, slots), retention, turns);
         tasks.spawn(supervise(collect, checkpoint_store, inputs));
-        Checkpointer { parts, complete, _tasks: tasks }
+        Checkpointer { parts, complete, wish, _tasks: tasks }
     }
 
     /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
     pub fn save(&self, part: Part) {
         // This fails only after an error that is already stopping the node.
         let _ = self.parts.send(Unsaved::Part(part, Unstored::begin()));
+    }
+
+    /// Handles [`Output::SetAside`](ledgerline_engine::Output::SetAside).
+    pub fn set_aside(&self, wish: SetAside) {
+        self.wish.send_replace(wish);
     }
 
     /// Handles [`Output::Flush`](ledgerline_engine::Output::Flush).
@@ -209,19 +229,23 @@ async fn follow_store(
     }
 }
 
-/// A part of a complete checkpoint, on its way into the state store. The engine bounds how many
-/// there are.
-struct Uploaded {
-    part: Part,
-    delta: Arc<Delta>,
-    stamp: Stamp,
-    counted: Unstored,
+/// What the state store is to take in of a checkpoint. The engine bounds how many there are. A part
+/// that is set aside comes twice: first its rows, and later its stamp.
+struct Ingestion {
+    epoch: Epoch,
+    previous: Epoch,
+    time: LedgerTime,
+    rows: Option<(Part, Arc<Delta>, Unstored)>,
+    /// `None` until the checkpoint is complete.
+    stamp: Option<Stamp>,
 }
+
+/// A part that is set aside, with this replica's [place](Uploader::place) and the ledger's time.
+type Waiting = (SortedPart, u32, LedgerTime);
 
 struct Uploader {
     writer: Writer,
-    /// The rows of the next part that are in the state store already, oldest first.
-    flushed: Vec<Arc<Delta>>,
+    to_ingest: mpsc::UnboundedSender<Ingestion>,
     checkpoint_store: CheckpointStore,
     node: NodeId,
     replicas: u8,
@@ -232,35 +256,74 @@ struct Uploader {
 
 impl Uploader {
     async fn run(
-        mut self,
-        mut parts: mpsc::UnboundedReceiver<Unsaved>,
-        to_ingest: mpsc::UnboundedSender<Uploaded>,
+        self,
+        parts: mpsc::UnboundedReceiver<Unsaved>,
+        outage: Outage,
     ) -> Result<(), Failure> {
+        let ((set_aside, mut waiting), count) = (mpsc::unbounded_channel(), watch::Sender::new(0));
+        let catch_up = async {
+            while let Some((part, place, time)) = waiting.recv().await {
+                let stamp = Some(self.complete(&part, place, 1).await?);
+                let SortedPart { epoch, previous, .. } = part;
+                let _ = self.to_ingest.send(Ingestion { epoch, previous, time, rows: None, stamp });
+                count.send_modify(|count| *count -= 1);
+            }
+            Ok(())
+        };
+        tokio::try_join!(self.save_all(parts, outage, (set_aside, &count)), catch_up).map(drop)
+    }
+
+    /// Parts are uploaded in order, so a new one waits for the `count` of those that are set aside
+    /// to reach zero, or joins them.
+    async fn save_all(
+        &self,
+        mut parts: mpsc::UnboundedReceiver<Unsaved>,
+        mut outage: Outage,
+        (set_aside, count): (mpsc::UnboundedSender<Waiting>, &watch::Sender<usize>),
+    ) -> Result<(), Failure> {
+        // The rows of the next part that are in the state store already, oldest first.
+        let mut flushed = Vec::new();
         while let Some(unsaved) = parts.recv().await {
             let (mut part, counted) = match unsaved {
                 Unsaved::Part(part, counted) => (part, counted),
                 Unsaved::Flush(rows) => {
-                    self.flush(rows).await?;
+                    flushed.extend(self.flush(rows).await?);
                     continue;
                 }
             };
-            let delta = self.complete(&part).await?;
-            self.inputs.send(Input::CheckpointComplete(part.epoch));
-            // Free the results now. They are in the checkpoint store, and ingesting the rows can
-            // take seconds.
+            let threads =
+                (part.rows.most_rows() / LEAST_ROWS_PER_THREAD).min(self.cores / 4).max(1);
+            let (sorted, delta) = sort(part.clone(), std::mem::take(&mut flushed), threads).await;
+            let place = self.place(&part);
+            let upload = async {
+                let _ = count.subscribe().wait_for(|&count| count == 0).await;
+                self.complete(&sorted, place, threads).await
+            };
+            let store = self.checkpoint_store.with_threads(threads);
+            let (stamp, on_disk) = tokio::select! {
+                biased;
+                stamp = upload => (Some(stamp?), None),
+                on_disk = outage.set_aside(&store, &sorted, self.writer.store().slots()) => (None, Some(on_disk)),
+            };
+            // Free the results now. They are saved, and ingesting the rows can take seconds.
             let (results, keys) =
                 (std::mem::take(&mut part.results), std::mem::take(&mut part.keys));
-            background::spawn("free", move || drop((results, keys)));
-            let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
-            let stamp = newest.lineage.stamp(part.epoch);
-            let _ = to_ingest.send(Uploaded { part, delta, stamp, counted });
+            background::spawn("free", move || drop((sorted, results, keys)));
+            let Part { epoch, previous, time, .. } = part;
+            let rows = Some((part, delta, counted));
+            let _ = self.to_ingest.send(Ingestion { epoch, previous, time, rows, stamp });
+            if let Some(on_disk) = on_disk {
+                count.send_modify(|count| *count += 1);
+                tracing::info!(%epoch, waiting = *count.borrow(), "a checkpoint waits on disk for the checkpoint store");
+                let _ = set_aside.send((on_disk, place, time));
+            }
         }
         Ok(())
     }
 
     /// Puts rows into the state store ahead of their checkpoint. Until that is stored, a restart
     /// discards the state store.
-    async fn flush(&mut self, rows: Changes) -> Result<(), Failure> {
+    async fn flush(&self, rows: Changes) -> Result<Option<Arc<Delta>>, Failure> {
         let sort = move || {
             let (sorted, spill) = (Delta::of(&rows, 1), rows.spill.clone());
             drop(rows);
@@ -270,45 +333,37 @@ impl Uploader {
         if !delta.is_empty() {
             store(&self.writer, &delta, Stamp::UNCONFIRMED).await?;
             tracing::debug!("flushed rows ahead of their checkpoint");
-            self.flushed.push(delta);
         }
         self.inputs.send(Input::Flushed);
-        Ok(())
+        Ok(Some(delta).filter(|delta| !delta.is_empty()))
     }
 
-    /// Returns once the part's checkpoint is complete, with the rows that the state store lacks. A
-    /// replica that did not upload still compares its part with the checkpoint store's first, so
-    /// rows that diverged never come to count on its disk.
-    async fn complete(&mut self, part: &Part) -> Result<Arc<Delta>, Failure> {
+    /// Returns the stamp of the part's checkpoint, once that is complete. A replica that did not
+    /// upload still compares its part with the checkpoint store's first, so rows that diverged never
+    /// come to count on its disk.
+    async fn complete(
+        &self,
+        part: &SortedPart,
+        place: u32,
+        threads: usize,
+    ) -> Result<Stamp, Failure> {
         const STEP: &str = "uploading a checkpoint";
         let results: usize = part.results.iter().map(|results| results.count as usize).sum();
-        let threads = (part.rows.most_rows() / LEAST_ROWS_PER_THREAD).min(self.cores / 4).max(1);
-        let unsorted = part.clone();
-        let flushed = std::mem::take(&mut self.flushed);
-        let sort = move || {
-            let mut sorted = SortedPart::new(&unsorted, threads);
-            let unstored = sorted.delta.clone();
-            if !flushed.is_empty() {
-                let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
-                sorted.delta = Arc::new(Delta::merged(all, &unsorted.rows.spill));
-            }
-            (sorted, unstored)
-        };
-        let (sorted, unstored) = background::run("sort", sort).await;
-        let turn = TURN + TURN_PER_ROW.mul_f64((sorted.delta.len() + results) as f64);
-        self.hears_of_completion(part.epoch, turn * self.place(part)).await;
+        let turn = TURN + TURN_PER_ROW.mul_f64((part.delta.len() + results) as f64);
+        self.hears_of_completion(part.epoch, turn * place).await;
         persist(STEP, || self.checkpoint_store.check_not_halted()).await?;
         let checkpoint_store = self.checkpoint_store.with_threads(threads);
         let (shard, mut poll) = (self.node.shard, FIRST_POLL);
         // A repeated upload sends no rows. It writes the manifest if the node that should have done
         // so died first.
-        while !persist(STEP, || checkpoint_store.upload_part(shard, &sorted)).await?
+        while !persist(STEP, || checkpoint_store.upload_part(shard, part)).await?
             && !self.hears_of_completion(part.epoch, poll).await
         {
             poll = SLOWEST_POLL.min(poll * 2);
         }
-        background::spawn("free", move || drop(sorted));
-        Ok(unstored)
+        self.inputs.send(Input::CheckpointComplete(part.epoch));
+        let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
+        Ok(newest.lineage.stamp(part.epoch))
     }
 
     /// How many live replicas get to upload before this one. The order rotates, and most parts are
@@ -322,39 +377,64 @@ impl Uploader {
         if part.ends_configuration { 0 } else { earlier.count() as u32 }
     }
 
-    async fn hears_of_completion(&mut self, epoch: Epoch, within: Duration) -> bool {
-        let heard = self.completions.wait_for(|&newest| newest >= epoch);
+    async fn hears_of_completion(&self, epoch: Epoch, within: Duration) -> bool {
+        let mut completions = self.completions.clone();
+        let heard = completions.wait_for(|&newest| newest >= epoch);
         matches!(timeout(within, heard).await, Ok(Ok(_)))
     }
 }
 
+/// Returns the whole part, and those of its rows that the state store lacks.
+async fn sort(part: Part, flushed: Vec<Arc<Delta>>, threads: usize) -> (SortedPart, Arc<Delta>) {
+    let sort = move || {
+        let mut sorted = SortedPart::new(&part, threads);
+        let unstored = sorted.delta.clone();
+        if !flushed.is_empty() {
+            let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
+            sorted.delta = Arc::new(Delta::merged(all, &part.rows.spill));
+        }
+        (sorted, unstored)
+    };
+    background::run("sort", sort).await
+}
+
 async fn ingest_all(
     writer: Writer,
-    mut parts: mpsc::UnboundedReceiver<Uploaded>,
+    mut all: mpsc::UnboundedReceiver<Ingestion>,
     stored: watch::Sender<Duration>,
     inputs: Inputs,
 ) -> Result<(), Failure> {
-    let mut last_stored_at = Instant::now();
-    while let Some(Uploaded { part, delta, stamp, counted }) = parts.recv().await {
-        writer.check_follows(part.previous)?;
-        if planted!("a-checkpoint-is-stored-before-its-ingestion") {
-            inputs.send(Input::CheckpointStored(part.epoch));
+    let (mut last_stored_at, mut newest_rows) = (Instant::now(), Epoch(0));
+    while let Some(Ingestion { epoch, previous, time, rows, stamp }) = all.recv().await {
+        if stamp.is_some() {
+            writer.check_follows(previous)?;
+            if planted!("a-checkpoint-is-stored-before-its-ingestion") {
+                inputs.send(Input::CheckpointStored(epoch));
+            }
         }
-        store(&writer, &delta, stamp).await?;
-        let (time, epoch) = (part.time, part.epoch);
+        newest_rows = newest_rows.max(epoch);
+        let vouches = epoch == newest_rows || planted!("rows-set-aside-pass-for-confirmed");
+        let newest = stamp.filter(|_| vouches).unwrap_or(Stamp::UNCONFIRMED);
+        let delta = rows.as_ref().map_or_else(|| Arc::new(Delta::new([])), |it| it.1.clone());
+        store(&writer, &delta, newest).await?;
+        // Tables move and are compacted only at a commit, so rows that are ahead get one too.
         let commit = || {
             let writer = writer.clone();
-            background::run("ingest", move || {
-                writer.expire(time).and_then(|()| writer.commit(epoch))
+            background::run("ingest", move || match stamp {
+                Some(_) => writer.expire(time).and_then(|()| writer.commit(epoch)),
+                None => writer.store().epoch().map_or(Ok(()), |stored| writer.commit(stored)),
             })
         };
         persist(STORING, commit).await?;
-        drop(counted);
-        let bytes = delta.bytes();
-        tracing::debug!(%epoch, rows = delta.len(), bytes, "stored a checkpoint");
-        inputs.send(Input::CheckpointStored(part.epoch));
-        let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
-        stored.send_replace(interval);
+        let part = rows.map(|(part, ..)| part);
+        if stamp.is_some() {
+            tracing::debug!(%epoch, rows = delta.len(), bytes = delta.bytes(), "stored a checkpoint");
+            inputs.send(Input::CheckpointStored(epoch));
+            let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
+            stored.send_replace(interval);
+        } else {
+            inputs.send(Input::CheckpointSetAside(epoch));
+        }
         background::spawn("free", move || {
             drop(delta);
             std::thread::sleep(HOLD_STORED_PART);

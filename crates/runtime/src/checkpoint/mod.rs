@@ -8,11 +8,13 @@
 //! ```
 //!
 //! An outage of the checkpoint store or a full disk delays a step and fails nothing. The engine
-//! meanwhile keeps the rows, and holds back new events when they reach its bound.
+//! meanwhile keeps the rows. In a long outage parts are set aside on disk, and new events are held
+//! back only when that is full too.
 
 mod checkpointer;
 mod compaction;
 mod failure;
+mod outage;
 mod restore;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};

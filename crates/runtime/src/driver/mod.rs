@@ -220,6 +220,10 @@ impl Driver {
                 if let Ok(Input::CheckpointStored(epoch)) = input {
                     self.stored = epoch;
                 }
+                if let Ok(Input::CheckpointSetAside(epoch)) = input {
+                    self.shell.log.sink.iter().for_each(|sink| sink.set_aside(epoch));
+                    reviewed = None;
+                }
                 self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
             }
             if reviewed.replace(self.stored) != Some(self.stored)
@@ -317,6 +321,7 @@ impl Shell {
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),
+            Output::SetAside(wish) => self.checkpointer.set_aside(wish),
             Output::Flush(rows) => self.checkpointer.flush(rows),
             Output::Complete(epoch) => {
                 self.checkpointer.completed(epoch);

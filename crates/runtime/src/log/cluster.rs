@@ -309,6 +309,10 @@ impl Sink for Kafka {
         }
     }
 
+    fn set_aside(&self, checkpoint: Epoch) {
+        self.completed(checkpoint);
+    }
+
     fn held_results(&self) -> Vec<HeldResults> {
         self.started.get().map(KafkaLog::held_results).unwrap_or_default()
     }

@@ -111,6 +111,9 @@ pub trait Sink: Send + Sync {
     /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
     fn completed(&self, checkpoint: Epoch);
 
+    /// The same for a checkpoint whose part is set aside, from which this node can read them.
+    fn set_aside(&self, checkpoint: Epoch);
+
     /// The partitions that wait for an operator's release.
     fn held_results(&self) -> Vec<HeldResults>;
 }

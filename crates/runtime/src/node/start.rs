@@ -1,6 +1,7 @@
 //! Connecting a new replica to its log, mesh, checkpointer and workers. They last until its next
 //! state sync.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -102,7 +103,13 @@ impl Node {
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
-            checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
+            checkpointer: start_checkpointer(
+                role,
+                checkpoint_store,
+                self.own.dir.join(KEPT_PAYLOADS_FOLDER),
+                &log,
+                &inputs,
+            ),
             workers: Workers::start(
                 self.config.cores(),
                 self.budget(role).executors_at_once(),
@@ -249,6 +256,7 @@ fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
 fn start_checkpointer(
     role: &Role,
     checkpoint_store: &CheckpointStore,
+    outage_dir: PathBuf,
     log: &Arc<Log>,
     inputs: &Inputs,
 ) -> Checkpointer {
@@ -259,6 +267,7 @@ fn start_checkpointer(
         checkpoint_store: checkpoint_store.clone(),
         layout: role.identity.layout.clone(),
         node: role.id,
+        outage_dir,
         retention: Retention::default(),
         inputs: inputs.clone(),
         retire: Box::new(move |oldest_kept| {

@@ -132,6 +132,7 @@ impl Ledger {
             checkpoint_store: self.checkpoint_store.clone(),
             layout: self.identity.layout.clone(),
             node: NodeId { shard: ShardId(0), replica },
+            outage_dir: self.folder.join("kept"),
             retention: Retention::default(),
             inputs,
             retire: Box::new(move |oldest| retire.send(oldest.epoch.0).unwrap_or(())),

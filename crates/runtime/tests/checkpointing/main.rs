@@ -9,4 +9,5 @@ mod histories;
 mod images;
 mod keys;
 mod ledger;
+mod outage;
 mod restore;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, table_of};
 use ledgerline_engine::RestoredKeys;
-use ledgerline_engine::{Changes, Input, KeyRecords, Part};
+use ledgerline_engine::{Changes, Input, KeyRecords, Part, SetAside};
 use ledgerline_protocol::{
     Build, Checkpoint, Epoch, LaneState, Layout, Partition, Results, ShardId,
 };
@@ -23,6 +23,7 @@ use crate::model::{Tables, money};
 use crate::verdict::{Verdict, check};
 
 const TRY_AGAIN_AFTER: Duration = millis(200);
+const SETTING_ASIDE: Duration = millis(30);
 const POLL_INTERVAL: Duration = millis(1_000);
 
 #[derive(Default)]
@@ -42,6 +43,7 @@ struct Saved {
     content: Content,
     build: Option<Build>,
     is_uploaded: bool,
+    was_set_aside: bool,
 }
 
 #[derive(PartialEq)]
@@ -60,6 +62,8 @@ pub struct Checkpointer {
     pending: VecDeque<Epoch>,
     pub complete: Epoch,
     is_storing: bool,
+    /// The last part that it has set aside.
+    set_aside: Epoch,
     /// The rows on its disk that are ahead of the stored checkpoint.
     pub flushed: BTreeMap<Bytes, Option<Bytes>>,
 }
@@ -70,6 +74,7 @@ impl Checkpointer {
             pending: VecDeque::new(),
             complete,
             is_storing: false,
+            set_aside: Epoch(0),
             flushed: BTreeMap::new(),
         }
     }
@@ -99,6 +104,13 @@ impl CheckpointStore {
 
     pub fn results_of(&self, partition: Partition) -> &[Results] {
         self.results.get(&partition).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those results, and then the ones that wait on some node's disk to follow them.
+    pub fn results_saved(&self, partition: Partition) -> impl Iterator<Item = &Results> {
+        let later = self.parts.range((self.newest().next(), ShardId(0))..).map(|(_, part)| part);
+        let later = later.filter(|part| part.was_set_aside).flat_map(|part| &part.content.results);
+        self.results_of(partition).iter().chain(later.filter(move |it| it.partition == partition))
     }
 
     /// The keys for a new replica. Records from before those that it asks for may be collected.
@@ -162,6 +174,32 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Sets the wanted parts aside one by one, while the checkpoint store is down or said to be.
+    pub(super) fn set_aside(&mut self, id: ProcessId, wish: SetAside) {
+        self.later(id, SETTING_ASIDE, move |world| {
+            let machine = world.process(id).machine;
+            let is_down = wish.outage_is_known || !world.reaches_store(machine);
+            let process = world.processes[id].as_mut().expect("only a live process has tasks");
+            let checkpointer = &mut process.checkpointer;
+            let next = checkpointer.pending.iter().find(|&&it| it > checkpointer.set_aside);
+            let Some(&epoch) = next.filter(|&&it| it <= wish.up_to) else { return Ok(()) };
+            if is_down && !checkpointer.is_storing {
+                let saved = world.checkpoint_store.parts.get_mut(&(epoch, process.node.shard));
+                let saved = saved.expect("it has been saved");
+                (checkpointer.set_aside, saved.was_set_aside) = (epoch, true);
+                checkpointer.flushed.extend(saved.content.changes.clone());
+                process.residence.follow(&saved.content.changes);
+                process.filter.add(saved.content.changes.keys());
+                world.coverage.note("parts set aside");
+                world.give_publisher(id, publisher::Input::Checkpointed(epoch));
+                world.queue(id, Input::CheckpointSetAside(epoch), Duration::ZERO);
+                world.offer_tables(id);
+            }
+            world.set_aside(id, wish);
+            Ok(())
+        });
+    }
+
     pub(super) fn save(&mut self, id: ProcessId, part: &Part) -> Verdict {
         let (node, epoch) = (self.process(id).node, part.epoch);
         let (own, checkpointer) = (copy_of(&part.rows), &self.process(id).checkpointer);
@@ -193,7 +231,7 @@ impl World<'_> {
         if !self.publishes() {
             part.results.iter().try_for_each(|results| self.history.saving(results))?;
         }
-        let saved = Saved { content, build: part.build, is_uploaded: false };
+        let saved = Saved { content, build: part.build, is_uploaded: false, was_set_aside: false };
         self.checkpoint_store.parts.entry((epoch, node.shard)).or_insert(saved);
         self.process(id).checkpointer.pending.push_back(epoch);
         self.store_next(id);
@@ -212,7 +250,11 @@ impl World<'_> {
     /// Whoever sees all parts writes the manifest. Others hear of it, or find it by slow polling.
     fn look_for_completion(&mut self, id: ProcessId, epoch: Epoch) -> Verdict {
         let parts = &self.checkpoint_store.parts;
-        let is_uploaded = |shard| parts.get(&(epoch, shard)).is_some_and(|part| part.is_uploaded);
+        // A checkpointer uploads its parts in order.
+        let counts = |part: &Saved| {
+            part.is_uploaded && part.content.previous <= self.checkpoint_store.newest()
+        };
+        let is_uploaded = |shard| parts.get(&(epoch, shard)).is_some_and(counts);
         if epoch > self.checkpoint_store.newest() && self.layout.all_shards().all(is_uploaded) {
             self.write_manifest(epoch)?;
         }
@@ -322,9 +364,13 @@ impl World<'_> {
             world.machines[machine].disk = Some(epoch);
             let process = world.processes[id].as_mut().expect("only a live process has tasks");
             let saved = &world.checkpoint_store.parts[&(epoch, process.node.shard)];
-            process.residence.follow(&saved.content.changes);
-            process.filter.add(saved.content.changes.keys());
-            process.checkpointer.flushed.clear();
+            if epoch > process.checkpointer.set_aside {
+                process.residence.follow(&saved.content.changes);
+                process.filter.add(saved.content.changes.keys());
+            }
+            if epoch >= process.checkpointer.set_aside {
+                process.checkpointer.flushed.clear();
+            }
             world.later(id, telling, move |world| {
                 world.process(id).checkpointer.is_storing = false;
                 world.store_next(id);

@@ -363,7 +363,7 @@ impl World<'_> {
         };
         self.coverage.note("answers from checkpoints");
         let mut text = Vec::new();
-        for results in self.checkpoint_store.results_of(partition) {
+        for results in self.checkpoint_store.results_saved(partition) {
             results.write_lines(first..first + u64::from(count), &mut text);
         }
         text

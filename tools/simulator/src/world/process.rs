@@ -294,6 +294,7 @@ impl World<'_> {
                 }
                 return self.save(id, &part);
             }
+            Output::SetAside(wish) => self.set_aside(id, wish),
             Output::Flush(rows) => return self.flush(id, &rows),
             Output::ReadyForTables => self.hand_over_tables(id),
             Output::Evicted(table) => return self.take_back_table(id, table),

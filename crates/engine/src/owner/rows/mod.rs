@@ -62,6 +62,8 @@ pub(crate) struct Rows {
     moves: Moves,
     /// Whether the state store is taking in a flush, so that it must not be read.
     is_flushing: bool,
+    /// The last part that is set aside and not yet stored. No flush may overtake it.
+    set_aside: Option<Epoch>,
     /// The last epoch that has written any row.
     written: Epoch,
     /// Keys that have a cell and are not yet asked for.
@@ -84,6 +86,7 @@ impl Rows {
             threads: setup.threads.clone(),
             moves: Moves::default(),
             is_flushing: false,
+            set_aside: None,
             written: Epoch(0),
             fetch: Fetch::default(),
             fetching: Vec::new(),
@@ -262,6 +265,13 @@ impl Rows {
     /// Drops the generations that the state store has taken in.
     pub fn forget_stored(&mut self, stored: Epoch) {
         self.generations_mut().for_each(|range| range.forget_stored(stored));
+        self.set_aside.take_if(|last| *last <= stored);
+    }
+
+    /// The same for a part whose rows the state store has taken in ahead of their checkpoint.
+    pub fn forget_set_aside(&mut self, part: Epoch) {
+        self.forget_stored(part);
+        self.set_aside = Some(part);
     }
 
     /// While this holds, no further epoch may reserve, and one without a plan gets no further slice.
@@ -284,7 +294,8 @@ impl Rows {
             return true;
         }
         // The state store takes changes in order, and an earlier checkpoint may free enough.
-        self.is_flushing = self.ranges[0].generations.frozen().next().is_none();
+        self.is_flushing =
+            self.set_aside.is_none() && self.ranges[0].generations.frozen().next().is_none();
         if self.is_flushing {
             let generations = self.generations_mut().map(Generations::flush).collect();
             let spill = context.setup.spill.clone();

@@ -24,7 +24,8 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --search            finds the highest held rate, starting from --rate
   --fault KIND-ROLE   kill, pause or wipe one node, broker or log server halfway through
                       the first run: kill-node, pause-broker, wipe-log and so on;
-                      kill-nodes kills every node of a cluster
+                      kill-nodes kills every node of a cluster, and pause-s3 freezes its store
+  --fault-at N        the measured second in which it begins                         [halfway]
   --fault-seconds N   how long it stays down                                         [5]
   --tune NAME=VALUE   a line for a cluster's [tuning] section; may be repeated
   --up 'WORDS'        more arguments for `ledgerline local up` or `ledgerline serve`
@@ -46,7 +47,7 @@ fail() {
 }
 
 wallets=40000000 entries=0 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
-embedded='' posted='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
+embedded='' posted='' cpus='' fault='' fault_at='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
 up_arguments=() bench_arguments=()
 
 parse_options() {
@@ -65,6 +66,7 @@ parse_options() {
         case $1 in
           --wallets | --entries | --shards | --replicas | --brokers | --cpus | --rate | --load | --seconds | \
             --warmup | --fault | --dir | --out) printf -v "${1#--}" %s "$2" ;;
+          --fault-at) fault_at=$2 ;;
           --fault-seconds) fault_seconds=$2 ;;
           --tune) up_arguments+=(--tune "$2") ;;
           --up) read -ra words <<<"$2" && up_arguments+=("${words[@]}") ;;
@@ -76,8 +78,8 @@ parse_options() {
     esac
     shift
   done
-  [[ $seconds$warmup$fault_seconds =~ ^[0-9]+$ ]] || fail "times are whole seconds"
-  [[ $fault =~ ^((kill|pause|wipe)-(node|broker|log)|kill-nodes)?$ ]] || fail "--fault $fault is unknown; see --help"
+  [[ $seconds$warmup$fault_seconds$fault_at =~ ^[0-9]+$ ]] || fail "times are whole seconds"
+  [[ $fault =~ ^((kill|pause|wipe)-(node|broker|log)|kill-nodes|pause-s3)?$ ]] || fail "--fault $fault is unknown; see --help"
   if [[ -n $embedded || $brokers == 0 ]]; then posted=yes; fi
   [[ -n $embedded || -z $cpus ]] || fail "--cpus goes with --embedded"
   [[ -z $embedded || $fault =~ ^((kill|pause)-node)?$ ]] ||
@@ -135,7 +137,7 @@ inject_fault() {
   pid=$(process_field "${role%s}" pid)
   mapfile -t pids < <(if [[ $role == nodes ]]; then process_field node pid '1,$'; else echo "$pid"; fi)
   folder=$(process_field "${role%s}" dir)
-  sleep $((warmup + seconds / 2))
+  sleep $((warmup + ${fault_at:-seconds / 2}))
   echo "Fault: $fault, process ${pids[*]}, for $fault_seconds s"
   if [[ $fault == pause-* ]]; then
     kill -STOP "$pid"

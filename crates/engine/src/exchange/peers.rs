@@ -72,6 +72,7 @@ impl Peers {
     /// Notes a peer's progress. It may step back, as when the peer has restarted.
     pub fn note_progress(&mut self, node: NodeId, progress: Progress, context: &Context) {
         let index = self.index(node);
+        let has_made_room = progress.set_aside > self.peers[index].progress.set_aside;
         self.peers[index] = Peer {
             progress,
             heard_at: Some(context.now),
@@ -81,6 +82,9 @@ impl Peers {
         self.least_limit_bytes = self.least_limit_bytes.min(progress.unsaved_limit_bytes);
         if progress.complete >= context.complete {
             self.most_unsaved_bytes = self.most_unsaved_bytes.max(progress.unsaved_bytes);
+        }
+        if has_made_room {
+            self.forget_stale(context);
         }
     }
 

@@ -21,6 +21,8 @@ after about a minute of an outage at 250,000 events/s. Outages of object stores 
 - *Tables move and are compacted only at a commit.* So rows that are ahead get a commit of the old label. Otherwise a growing resident table would never leave memory.
 - *A node that cannot set aside must not collect generations.* Lane 0 names the next checkpoint only when every live node that has passed the last one has set it aside.
 - *Kept payloads* went to disk already, but were counted as memory. They are now counted by their index alone, which bounds an outage at a low rate.
+- *Native topics* keep their newest records in memory as well. A part that is set aside continues this node's own catalogs, and consumers read its segments from the disk. A node uploads those segments even
+  if its sibling's part wins, since its later catalogs link to them. A new replica drops such catalogs.
 
 **A wrong guess.** Checkpoints first came in pairs, 0.1 s apart. The largest size that a peer had reported was lowered only at the next tick, so the second one looked due.
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema};
+use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema};
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
@@ -74,21 +74,29 @@ impl KeySet {
 
     /// The position of a key, which is told by its value alone.
     #[inline]
-    pub fn find(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
-        if self.keys.len() > SCANNED_KEYS {
-            return self.look_up(table, key);
+    pub fn find(&mut self, schema: &TableSchema, key: &impl Record) -> Option<usize> {
+        if self.keys.len() > SCANNED_KEYS || schema.is_ordered() {
+            return self.look_up(schema, key);
         }
+        let table = schema.id();
         let matches = |it: &Key| it.table == table && stored::equals(key, it.own(&self.bytes));
         self.keys.iter().position(matches)
     }
 
     #[inline(never)]
-    fn look_up(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
+    fn look_up(&mut self, schema: &TableSchema, key: &impl Record) -> Option<usize> {
         self.sought.clear();
         stored::append(key, &mut self.sought).ok()?;
+        if let Some(order) = &schema.order {
+            order.recode(&mut self.sought, 0)?;
+        }
+        let table = schema.id();
         let matches = |&index: &usize| {
             self.keys[index].table == table && self.keys[index].own(&self.bytes) == self.sought
         };
+        if self.keys.len() <= SCANNED_KEYS {
+            return (0..self.keys.len()).find(matches);
+        }
         self.lookup.find(xxh3_64(&self.sought), matches).copied()
     }
 
@@ -101,7 +109,7 @@ impl KeySet {
         access: Access,
     ) -> Result<(), Rejection> {
         let schema = TableSchema::of(tables, table)?;
-        if let Some(index) = self.find(schema.id(), key) {
+        if let Some(index) = self.find(schema, key) {
             let known = &mut self.keys[index].access;
             known.reads |= access.reads;
             known.writes |= access.writes;
@@ -154,12 +162,20 @@ impl KeySet {
             }
             out.extend_from_slice(key);
         }
-        out.push(0);
+        out.push(END);
+    }
+
+    /// As [`pack`](Self::pack), for an event that takes some of its record's metadata along.
+    pub fn pack_with(&self, metadata: Metadata, out: &mut Vec<u8>) {
+        self.pack(out);
+        out.pop();
+        out.push(END_WITH_METADATA);
+        metadata.pack(out);
     }
 
     /// Replaces the keys with those at the front of a packed event, and returns the rest of it.
     #[inline]
-    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<(Metadata<'a>, &'a [u8])> {
         self.clear();
         let mut keys = PackedKeys(packed);
         while let Some((key, access)) = keys.next_with_access() {
@@ -174,7 +190,7 @@ impl KeySet {
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
-        keys.into_event()
+        keys.into_rest()
     }
 
     fn index_new_keys(&mut self) {
@@ -185,16 +201,29 @@ impl KeySet {
     }
 }
 
+/// Either byte would stand for a key of length 0.
+const END: u8 = 0;
+const END_WITH_METADATA: u8 = 1;
+
 /// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
-/// whether it may be written. A byte with its length and rights precedes each, and a zero ends them.
+/// whether it may be written. A byte with its length and rights precedes each.
 pub struct PackedKeys<'a>(pub &'a [u8]);
 
 impl<'a> PackedKeys<'a> {
     /// Passes over the keys that are left, and returns what the event's codec packed.
     #[inline]
-    pub fn into_event(mut self) -> Option<&'a [u8]> {
+    pub fn into_event(self) -> Option<&'a [u8]> {
+        Some(self.into_rest()?.1)
+    }
+
+    #[inline]
+    fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
         while self.next_with_access().is_some() {}
-        self.0.strip_prefix(&[0])
+        match self.0 {
+            [END, event @ ..] => Some((Metadata::NONE, event)),
+            [END_WITH_METADATA, rest @ ..] => Metadata::unpack(rest),
+            _ => None,
+        }
     }
 
     #[inline]

@@ -162,8 +162,9 @@ impl Objects {
     /// Exactly these bytes of an object.
     pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         if let Some(parcel) = self.outbox.holding(path) {
-            let (path, range) = (path.to_owned(), range.start as usize..range.end as usize);
-            return spawn_blocking(move || Ok(parcel.read(&path)?[range].to_vec().into())).await;
+            let file = path.to_owned();
+            let read = spawn_blocking(move || parcel.read_range(&file, range)).await;
+            return read.map_err(|error| self.unavailable("read", path, error));
         }
         let (Range { start, end }, _turn) = (range.clone(), self.ranges.acquire().await);
         let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
@@ -15,7 +16,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::objects::Objects;
 use super::results::ResultsSegment;
+use super::uploads::Uploads;
 use super::{CheckpointStoreError, Result};
 
 /// A tenth of the disk, up to this much, is left to the tables and to the epochs under way.
@@ -39,6 +42,7 @@ struct Place {
     offset: u64,
     bytes: usize,
     checksum: u64,
+    is_uploaded: bool,
 }
 
 impl Outbox {
@@ -78,19 +82,39 @@ impl Parcel {
         let offset = {
             let places = &mut *self.places.lock();
             let offset = places.values().map(|it| it.offset + it.bytes as u64).max().unwrap_or(0);
-            places.insert(path.into(), Place { offset, bytes: bytes.len(), checksum });
+            places.insert(
+                path.into(),
+                Place { offset, bytes: bytes.len(), checksum, is_uploaded: false },
+            );
             offset
         };
         self.file.write_all_at(bytes, offset).map_err(|error| cannot_write(&self.dir, &error))
     }
 
-    pub fn paths(&self) -> Vec<String> {
-        self.places.lock().keys().cloned().collect()
+    /// Sends the files whose paths begin with `prefix` to the store, unless it has done so before.
+    pub fn upload(&self, objects: &Objects, prefix: &str) -> Result<()> {
+        let mut due = self.places.lock().clone();
+        due.retain(|path, place| path.starts_with(prefix) && !place.is_uploaded);
+        let mut uploads = Uploads::new(objects);
+        due.keys().try_for_each(|path| uploads.send(path.clone(), self.read(path)?))?;
+        uploads.finish()?;
+        self.places
+            .lock()
+            .iter_mut()
+            .for_each(|(path, it)| it.is_uploaded |= due.contains_key(path));
+        Ok(())
     }
 
-    /// One of its [paths](Self::paths).
+    /// Some of a file that it holds. Whoever reads ranges has checksums for them.
+    pub fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let offset = self.places.lock()[path].offset + range.start;
+        let mut content = vec![0; (range.end - range.start) as usize];
+        self.file.read_exact_at(&mut content, offset).map(|()| content.into())
+    }
+
+    /// A file that it holds.
     pub fn read(&self, path: &str) -> Result<Bytes> {
-        let Place { offset, bytes, checksum } = self.places.lock()[path];
+        let Place { offset, bytes, checksum, .. } = self.places.lock()[path];
         let mut content = vec![0; bytes];
         if self.file.read_exact_at(&mut content, offset).is_err() || xxh3_64(&content) != checksum {
             return Err(CheckpointStoreError::Refused(format!(

@@ -11,8 +11,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{KeyRecords, Part};
+use futures::future::{OptionFuture, try_join};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use ledgerline_engine::{KeyRecords, Part, TopicsPart};
+use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneState, Results, ShardId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
@@ -26,8 +28,10 @@ use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::outbox::Parcel;
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
-use super::uploads::Uploads;
-use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
+use super::topics::{Catalog, TopicsFile, digest_topics};
+use super::{
+    CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, TOPICS, document,
+};
 
 /// How many parts an uploader must find one by one before it lists them all.
 const PARTS_TRIED: usize = 5;
@@ -47,11 +51,13 @@ pub struct SortedPart {
     pub results: Vec<Results>,
     /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
     pub keys: Vec<KeyRecords>,
+    /// As [`Part::topics`].
+    pub topics: Option<Arc<TopicsPart>>,
     /// As [`Part::build`].
     pub build: Option<Build>,
     /// The rows changed since `previous`.
     pub delta: Arc<Delta>,
-    /// If it has been [set aside](CheckpointStore::set_aside), this stands for its rows, results and keys.
+    /// If it has been [set aside](CheckpointStore::set_aside), this stands for its rows, results, keys and records.
     pub on_disk: Option<Arc<OnDisk>>,
 }
 
@@ -60,6 +66,8 @@ pub struct OnDisk {
     summary: Summary,
     document: Bytes,
     files: Arc<Parcel>,
+    /// Those of its shard's topics, which may link to this node's own segments of earlier parts.
+    pub catalogs: Vec<Catalog>,
 }
 
 impl SortedPart {
@@ -72,6 +80,7 @@ impl SortedPart {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
+            topics: part.topics.clone(),
             build: part.build,
             delta: Arc::new(Delta::of(&part.rows, threads)),
             on_disk: None,
@@ -86,6 +95,7 @@ impl SortedPart {
             rows_digest: self.delta.digest(),
             results_digest: digest_results(&self.results),
             keys_digest: digest_keys(&self.keys),
+            topics_digest: self.topics.as_deref().map(digest_topics),
         };
         self.on_disk.as_ref().map_or_else(summarize, |it| it.summary.clone())
     }
@@ -105,6 +115,8 @@ pub(super) struct PartRecord {
     pub files: Vec<(u8, RowFile)>,
     pub results: Vec<ResultsSegment>,
     pub keys: Vec<KeysFile>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    topics: Option<TopicsFile>,
 }
 
 /// What all replicas must agree on.
@@ -115,6 +127,8 @@ struct Summary {
     rows_digest: u64,
     results_digest: u64,
     keys_digest: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    topics_digest: Option<u64>,
 }
 
 impl Summary {
@@ -124,6 +138,7 @@ impl Summary {
             (self.rows_digest != other.rows_digest, "the changed rows"),
             (self.results_digest != other.results_digest, "the results"),
             (self.keys_digest != other.keys_digest, "the keys of posted requests"),
+            (self.topics_digest != other.topics_digest, "the producers of topics"),
         ];
         checks.into_iter().find_map(|(differs, what)| differs.then_some(what))
     }
@@ -143,24 +158,35 @@ impl CheckpointStore {
 
     /// Writes the files of a part with these slots into `dir`, without any request. What it returns
     /// takes next to no memory, and uploads as the part would. Until that is dropped, this process
-    /// can read the part's results.
+    /// can read the part's results and records. `catalogs` are those of the checkpoint before.
     pub async fn set_aside(
         &self,
         part: &SortedPart,
         slots: Range<u16>,
+        catalogs: Vec<Catalog>,
         dir: PathBuf,
     ) -> Result<SortedPart> {
-        let (mut this, part) = (self.clone(), part.clone());
-        spawn_blocking(move || {
-            let files = this.objects.outbox.new_parcel(&dir)?;
-            this.objects.parcel = Some(files.clone());
-            let (name, summary) = (name_of(slots, part.previous, part.epoch), part.summary());
-            let document = write(&this, &name, &part, summary.clone())?;
-            let on_disk = Some(Arc::new(OnDisk { summary, document, files }));
-            let (results, keys, delta) = (Vec::new(), Vec::new(), Arc::new(Delta::new([])));
-            Ok(SortedPart { results, keys, delta, on_disk, ..part })
+        let (mut this, part, outbox) = (self.clone(), part.clone(), self.objects.outbox.clone());
+        let files = spawn_blocking(move || outbox.new_parcel(&dir)).await?;
+        this.objects.parcel = Some(files.clone());
+        let (writer, whole) = (this.clone(), part.clone());
+        let record = spawn_blocking(move || {
+            write(&writer, &name_of(slots, whole.previous, whole.epoch), &whole, whole.summary())
+        });
+        let topics = part.topics.clone().unwrap_or_default();
+        let (record, catalogs) =
+            try_join(record, this.shelve(catalogs, part.epoch, topics)).await?;
+        let document = document::encode(&record);
+        let without_records =
+            |it: Arc<TopicsPart>| Arc::new(TopicsPart { shown: Vec::new(), ..(*it).clone() });
+        Ok(SortedPart {
+            results: Vec::new(),
+            keys: Vec::new(),
+            topics: part.topics.map(without_records),
+            delta: Arc::new(Delta::new([])),
+            on_disk: Some(Arc::new(OnDisk { summary: record.summary, document, files, catalogs })),
+            ..part
         })
-        .await
     }
 
     /// Why this process's last [upload of a part](Self::upload_part) failed, if it did.
@@ -175,6 +201,11 @@ impl CheckpointStore {
 
     async fn try_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let newest = self.newest_manifest().await?;
+        // Whichever replica's part wins, this node's later catalogs link to its own segments.
+        if let Some(on_disk) = part.on_disk.clone() {
+            let objects = self.objects.clone();
+            spawn_blocking(move || on_disk.files.upload(&objects, TOPICS)).await?;
+        }
         let is_complete = newest.epoch() >= part.epoch;
         if !is_complete && newest.epoch() != part.previous {
             return Err(self.objects.missing(&manifest_path(part.previous)));
@@ -198,9 +229,17 @@ impl CheckpointStore {
             _ if is_complete => return Ok(true),
             found => {
                 self.save_marks().await?;
+                let ahead = part.on_disk.as_ref().map(|it| &it.catalogs[..]);
+                let topics = part
+                    .topics
+                    .clone()
+                    .map(|it| self.save_topics((&newest, shard), &name, it, ahead));
+                let topics = OptionFuture::from(topics).map(Option::transpose);
                 let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
                 let name = name.clone();
-                let own = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
+                let record = spawn_blocking(move || write(&this, &name, &part, summary));
+                let (record, topics) = try_join(record, topics).await?;
+                let own = document::encode(&PartRecord { topics, ..record });
                 if let Err(error) = found {
                     tracing::warn!("replacing a part of an unfinished checkpoint: {error}");
                     self.objects.put(&path, own.clone()).await?;
@@ -273,6 +312,7 @@ impl CheckpointStore {
         };
         let summaries: Vec<_> = records.iter().map(|part| &part.summary).collect();
         previous.lineage.extend(epoch, &document::encode(&summaries));
+        previous.topics = records.iter().filter_map(|part| part.topics.clone()).collect();
         let mut lanes: Vec<_> = records.into_iter().flat_map(|part| part.summary.lanes).collect();
         lanes.sort_by_key(|state| state.lane);
         if !lanes.iter().map(|state| state.lane).eq(previous.layout.all_lanes()) {
@@ -324,14 +364,10 @@ fn write(
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
-) -> Result<Bytes> {
+) -> Result<PartRecord> {
     if let Some(OnDisk { document, files, .. }) = part.on_disk.as_deref() {
-        let mut uploads = Uploads::new(objects);
-        files
-            .paths()
-            .into_iter()
-            .try_for_each(|path| uploads.send(path.clone(), files.read(&path)?))?;
-        return uploads.finish().map(|()| document.clone());
+        files.upload(objects, "")?;
+        return objects.decode(&name.index_path(), document);
     }
     let (ends_configuration, (files, results, keys)) =
         (Some(part.ends_configuration), Default::default());
@@ -342,7 +378,13 @@ fn write(
         files,
         results,
         keys,
+        topics: None,
     });
+    // Native topics keep their own results. Retries of posted requests still look for theirs here.
+    let is_shelved =
+        |it: &Results| part.topics.is_some() && PartitionId::of_output(it.partition).is_some();
+    let unshelved = part.results.iter().filter(|it| it.partition.is_posted() || !is_shelved(it));
+    let unshelved = Vec::from_iter(unshelved.cloned());
     // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
     let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
     background::share(*threads, 0..*threads, |_| {
@@ -355,7 +397,7 @@ fn write(
                         spares.lock().results.keep(part.epoch, path, file);
                     }
                 };
-                let results = write_results(&mut writer.uploads, name, &part.results, keep)?;
+                let results = write_results(&mut writer.uploads, name, &unshelved, keep)?;
                 let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
                 let record = &mut *record.lock();
                 (record.results, record.keys) = (results, keys);
@@ -374,5 +416,5 @@ fn write(
     if let Some(parcel) = &objects.parcel {
         parcel.results.get_or_init(|| record.results.clone());
     }
-    Ok(document::encode(&record))
+    Ok(record)
 }

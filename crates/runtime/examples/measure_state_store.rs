@@ -113,6 +113,7 @@ async fn fill(
                 ends_configuration: false,
                 lanes,
                 results: Vec::new(),
+                topics: None,
                 keys: Vec::new(),
                 delta,
             };

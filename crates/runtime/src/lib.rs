@@ -9,6 +9,7 @@ extern crate ledgerline_planted;
 pub mod checkpoint;
 mod driver;
 pub mod gateway;
+pub mod listener;
 pub mod log;
 mod memory;
 pub mod metrics;
@@ -20,6 +21,7 @@ mod spill;
 mod state_stores;
 pub mod status;
 pub mod stored_rows;
+pub mod topics;
 
 pub use driver::SlowEpochs;
 pub use memory::MemoryGauge;

@@ -86,6 +86,7 @@ fn time_delta(checkpoint_store: &CheckpointStore, table: &TableSchema, one_in: u
     let part = SortedPart {
         on_disk: None,
         build: Some(Default::default()),
+        topics: None,
         keys: Vec::new(),
         epoch: previous.next(),
         previous,

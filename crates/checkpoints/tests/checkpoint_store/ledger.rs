@@ -169,6 +169,7 @@ impl Ledger {
                     ends_configuration,
                     lanes,
                     results,
+                    topics: None,
                     keys: Vec::new(),
                     delta,
                 },

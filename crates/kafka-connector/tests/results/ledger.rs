@@ -173,6 +173,7 @@ impl Ledger {
         let part = SortedPart {
             on_disk: None,
             build: Some(Default::default()),
+            topics: None,
             keys: Vec::new(),
             ends_configuration: false,
             epoch: Epoch(epoch),

@@ -15,6 +15,7 @@ use ledgerline_api::erased::LedgerTime;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_checkpoints::topics::{Catalog, Shelf, TopicLog};
 use ledgerline_config::CheckpointsConfig;
+use ledgerline_config::security::Grant;
 use ledgerline_kafka::{BatchWriter, Batches, Compression, Scratch};
 use ledgerline_kafka_server::*;
 use ledgerline_protocol::Epoch;
@@ -60,6 +61,8 @@ pub struct State {
     /// Every source record's value, by its offset.
     pub values: BTreeMap<PartitionId, Vec<String>>,
     pub groups: BTreeMap<String, GroupRecord>,
+    /// For each earlier history, where every partition ended in it.
+    pub earlier_ends: Vec<u64>,
     /// A node that lags, and where its partitions end.
     lagging: Option<(u16, BTreeMap<PartitionId, u64>)>,
     uncommitted: Vec<Step>,
@@ -89,10 +92,10 @@ impl MemoryLedger {
             stream: name.trim_end_matches(".results").into(),
             is_source: number % 2 == 0,
             replicas: (0..PARTITIONS as u16).map(|it| vec![it % NODES, (it + 1) % NODES]).collect(),
-            earlier_ends: Vec::new(),
         };
         let cluster = Arc::new(Cluster {
             ledger: 77,
+            own: 0,
             nodes: (0..).zip(ports).map(node).collect(),
             topics: (0..).zip(TOPICS).map(topic).collect(),
             history: 0,
@@ -193,8 +196,9 @@ impl State {
     }
 
     fn run(&mut self, batch: ProducedBatch, first: u64) {
-        let ProducedBatch { partition, stamp: Stamp { count, .. }, newest_timestamp_ms, bytes } =
-            batch;
+        let ProducedBatch {
+            partition, stamp: Stamp { count, .. }, newest_timestamp_ms, bytes, ..
+        } = batch;
         let (values, mut results) =
             (self.values.entry(partition).or_default(), BatchWriter::default());
         let events = Batches::new(&bytes).next().unwrap().unwrap();
@@ -222,7 +226,7 @@ struct NodeView {
 
 impl Ledger for NodeView {
     fn cluster(&self) -> Arc<Cluster> {
-        self.ledger.state.lock().cluster.clone()
+        Arc::new(Cluster { own: self.number, ..Cluster::clone(&self.ledger.state.lock().cluster) })
     }
 
     fn epoch(&self) -> Epoch {
@@ -236,8 +240,8 @@ impl Ledger for NodeView {
         })
     }
 
-    fn produce(&self, batch: ProducedBatch) -> Reply<Verdict> {
-        self.ledger.order(|state| state.produce(batch))
+    fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>> {
+        batches.into_iter().map(|batch| self.ledger.order(|state| state.produce(batch))).collect()
     }
 
     fn extent(&self, partition: PartitionId) -> Option<Extent> {
@@ -284,31 +288,37 @@ impl Ledger for NodeView {
         self.ledger.order(move |state| Ok(state.logs[&partition].extent().end))
     }
 
+    fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
+        self.ledger.order(move |state| {
+            let earlier = state.earlier_ends.iter().skip(history as usize).min().copied();
+            Ok(earlier.unwrap_or(state.logs[&partition].extent().end))
+        })
+    }
+
     fn read_group(&self, group: &str) -> Reply<GroupRecord> {
         let group = group.to_owned();
         self.ledger.order(move |state| Ok(state.groups.get(&group).cloned().unwrap_or_default()))
     }
 
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<bool> {
+    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             let record = state.groups.entry(group).or_default();
-            let is_current = record.membership.generation == write.generation;
-            if is_current {
-                record.offsets.extend(write.offsets);
-                write.next.into_iter().for_each(|next| record.membership = next);
+            if record.membership.generation != write.generation {
+                return Ok(GroupVerdict::Fenced);
             }
-            Ok(is_current)
+            record.apply(write);
+            Ok(GroupVerdict::Written)
         })
     }
 
-    fn groups(&self) -> Reply<BTreeMap<String, Membership>> {
-        self.ledger.order(|state| {
-            Ok(state
-                .groups
-                .iter()
-                .map(|(name, it)| (name.clone(), it.membership.clone()))
-                .collect())
-        })
+    fn groups(&self) -> Reply<Vec<GroupSummary>> {
+        self.ledger
+            .order(|state| Ok(state.groups.iter().map(|(name, it)| it.summary(name)).collect()))
     }
+}
+
+/// Lets in the holders of these tokens.
+pub fn gatekeeper<const N: usize>(tokens: [(&'static str, Grant); N]) -> Option<Gatekeeper> {
+    Some(Arc::new(move |shown| Some(tokens.iter().find(|it| it.0.as_bytes() == shown)?.1.clone())))
 }

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::FutureExt;
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_checkpoints::topics::Catalog;
 use ledgerline_checkpoints::{
-    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp,
+    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp, patiently,
 };
 use ledgerline_engine::{Changes, Input, Part, SetAside};
 use ledgerline_protocol::{Epoch, Layout, NodeId};
@@ -47,6 +48,9 @@ const LEAST_SHARE_BYTES: usize = 12 << 20;
 /// A node that must stop does not wait out an outage first.
 const HALT_WITHIN: Duration = Duration::from_secs(10);
 
+/// Takes the catalogs of a shard's topics as of a checkpoint.
+pub type AdoptCatalogs = Box<dyn Fn(Epoch, Vec<Catalog>) + Send + Sync>;
+
 /// What a [`Checkpointer`] works with.
 pub struct Setup {
     /// The state store, just restored.
@@ -59,6 +63,10 @@ pub struct Setup {
     pub node: NodeId,
     /// Where parts wait during a long outage of the checkpoint store.
     pub outage_dir: PathBuf,
+    /// Those of the shard's topics, as of the state store's checkpoint.
+    pub catalogs: Vec<Catalog>,
+    /// Is told where the records of topics are, once a part is set aside there.
+    pub adopt_catalogs: AdoptCatalogs,
     /// How much the checkpoint store keeps.
     pub retention: Retention,
     /// Gets [`Input::CheckpointComplete`], [`Input::CheckpointStored`] and fatal errors.
@@ -90,6 +98,8 @@ impl Checkpointer {
             layout,
             node,
             outage_dir,
+            catalogs,
+            adopt_catalogs,
             retention,
             inputs,
             retire,
@@ -112,10 +122,12 @@ impl Checkpointer {
             cores: state_store.resources().cores,
             completions,
             to_ingest,
+            adopt_catalogs,
             inputs: inputs.clone(),
         };
         let (wish, wishes) = watch::channel(SetAside::default());
-        let upload = uploader.run(unsaved, Outage { dir: outage_dir, wishes });
+        let upload =
+            uploader.run(unsaved, Outage { dir: outage_dir, catalogs: Some(catalogs), wishes });
         tasks.spawn(supervise(upload, checkpoint_store.clone(), inputs.clone()));
         let ingest = ingest_all(writer, uploaded, stored, inputs.clone());
         tasks.spawn(supervise(ingest, checkpoint_store.clone(), inputs.clone()));
@@ -246,6 +258,7 @@ type Waiting = (SortedPart, u32, LedgerTime);
 struct Uploader {
     writer: Writer,
     to_ingest: mpsc::UnboundedSender<Ingestion>,
+    adopt_catalogs: AdoptCatalogs,
     checkpoint_store: CheckpointStore,
     node: NodeId,
     replicas: u8,
@@ -297,14 +310,25 @@ impl Uploader {
             let place = self.place(&part);
             let upload = async {
                 let _ = count.subscribe().wait_for(|&count| count == 0).await;
-                self.complete(&sorted, place, threads).await
+                let stamp = self.complete(&sorted, place, threads).await?;
+                let catalogs = match sorted.topics {
+                    Some(_) => self.catalogs_at(sorted.epoch).await,
+                    None => Some(Vec::new()),
+                };
+                Ok::<_, Failure>((stamp, catalogs))
             };
             let store = self.checkpoint_store.with_threads(threads);
-            let (stamp, on_disk) = tokio::select! {
+            let (uploaded, on_disk) = tokio::select! {
                 biased;
-                stamp = upload => (Some(stamp?), None),
+                uploaded = upload => (Some(uploaded?), None),
                 on_disk = outage.set_aside(&store, &sorted, self.writer.store().slots()) => (None, Some(on_disk)),
             };
+            let (stamp, catalogs) = uploaded.unzip();
+            outage.catalogs = catalogs.flatten();
+            if let Some(files) = on_disk.as_ref().and_then(|it| it.on_disk.as_ref()) {
+                outage.catalogs = Some(files.catalogs.clone());
+                (self.adopt_catalogs)(part.epoch, files.catalogs.clone());
+            }
             // Free the results now. They are saved, and ingesting the rows can take seconds.
             let (results, keys) =
                 (std::mem::take(&mut part.results), std::mem::take(&mut part.keys));
@@ -364,6 +388,14 @@ impl Uploader {
         self.inputs.send(Input::CheckpointComplete(part.epoch));
         let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
         Ok(newest.lineage.stamp(part.epoch))
+    }
+
+    /// It waits out an outage.
+    async fn catalogs_at(&self, epoch: Epoch) -> Option<Vec<Catalog>> {
+        let (store, shard) = (&self.checkpoint_store, self.node.shard);
+        patiently(|| async { store.catalogs_at(&store.manifest(epoch).await?, shard).await })
+            .await
+            .ok()
     }
 
     /// How many live replicas get to upload before this one. The order rotates, and most parts are

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use ledgerline_checkpoints::topics::Catalog;
 use ledgerline_checkpoints::{CheckpointStore, SortedPart};
 use ledgerline_engine::SetAside;
 use tokio::sync::watch;
@@ -19,6 +20,8 @@ const TRY_DISK_AGAIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Outage {
     pub dir: PathBuf,
+    /// The topics' catalogs as of the last part. They are unknown if that checkpoint is no longer kept.
+    pub catalogs: Option<Vec<Catalog>>,
     pub wishes: watch::Receiver<SetAside>,
 }
 
@@ -30,14 +33,16 @@ impl Outage {
         part: &SortedPart,
         slots: Range<u16>,
     ) -> SortedPart {
-        if self.wishes.wait_for(|wish| wish.up_to >= part.epoch).await.is_err() {
+        let is_wanted = self.wishes.wait_for(|wish| wish.up_to >= part.epoch).await.is_ok();
+        let catalogs = if part.topics.is_some() { self.catalogs.clone() } else { Some(Vec::new()) };
+        let Some(catalogs) = catalogs.filter(|_| is_wanted) else {
             return std::future::pending().await;
-        }
+        };
         while !self.is_known() && !is_down(store).await {
             sleep(LOOK_AGAIN).await;
         }
         loop {
-            match store.set_aside(part, slots.clone(), self.dir.clone()).await {
+            match store.set_aside(part, slots.clone(), catalogs.clone(), self.dir.clone()).await {
                 Ok(part) => return part,
                 Err(error) => tracing::warn!("{error}"),
             }

@@ -1,7 +1,6 @@
 //! Connecting a new replica to its log, mesh, checkpointer and workers. They last until its next
 //! state sync.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,6 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
+use ledgerline_checkpoints::topics::Catalog;
+use ledgerline_checkpoints::topics::TopicRetention;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
@@ -20,7 +21,6 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
-use crate::checkpoint;
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -29,6 +29,7 @@ use crate::log::order::HaltedLog;
 use crate::log::{Log, cluster};
 use crate::poison::{Sentry, Tenure};
 use crate::spill::Spiller;
+use crate::{checkpoint, topics};
 
 /// How many requests for a report may wait for the engine's thread.
 const MAX_QUESTIONS: usize = 256;
@@ -83,11 +84,23 @@ impl Node {
         }
 
         let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
+        let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
+        let place = (checkpoint.epoch, node.shard);
+        let sequences = topics::restore(logs, checkpoint_store, place, issuer.losses, topics_bytes);
+        let Some((sequences, catalogs)) = sequences.await? else { return Ok(None) };
+        let upkeep = topics::Upkeep {
+            logs: logs.clone(),
+            store: checkpoint_store.clone(),
+            configuration,
+            shard: node.shard,
+            retention: TopicRetention::of(&self.config),
+            room_bytes: topics_bytes,
+        };
         let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);
         let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
-        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins, &inputs)?;
+        let mesh = self.start_mesh(role, (sentry.cases, pedigree), bulletins.clone(), &inputs)?;
         let spiller = Arc::new(Spiller::new(
             self.own.dir.join(KEPT_PAYLOADS_FOLDER),
             self.budget(role).spill_bytes(),
@@ -103,13 +116,8 @@ impl Node {
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
-            checkpointer: start_checkpointer(
-                role,
-                checkpoint_store,
-                self.own.dir.join(KEPT_PAYLOADS_FOLDER),
-                &log,
-                &inputs,
-            ),
+            checkpointer: self.start_checkpointer(role, checkpoint_store, catalogs, &log, &inputs),
+            _topics_upkeep: upkeep.start(self.gateway.completions()),
             workers: Workers::start(
                 self.config.cores(),
                 self.budget(role).executors_at_once(),
@@ -153,6 +161,8 @@ impl Node {
             configuration,
             node,
             members,
+            identity: Arc::new(identity.clone()),
+            bulletins,
             application,
             inputs,
             questions,
@@ -162,7 +172,8 @@ impl Node {
             checkpoint_store: checkpoint_store.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
+        let replica =
+            Replica::resume(setup, &checkpoint, keys, Duration::ZERO).with_sequences(sequences);
         Ok(Some((
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,
@@ -241,7 +252,14 @@ async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Resu
     let verdicts = rejected.map(|case| case.call.epoch).collect();
     let is_fenced = cases.last().is_some_and(|case| case.finding.is_none());
     let build = Build(crate::poison::build().await?);
-    Ok(Issuer { build, has_regrouped, waivers: changes + losses, verdicts, is_fenced })
+    Ok(Issuer {
+        build,
+        has_regrouped,
+        waivers: changes + losses,
+        losses: losses as u32,
+        verdicts,
+        is_fenced,
+    })
 }
 
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.
@@ -251,29 +269,32 @@ fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
             checkpoint_store.release_results(Partition::posted(stream, lane), u64::MAX);
         }
     }
-}
 
-fn start_checkpointer(
-    role: &Role,
-    checkpoint_store: &CheckpointStore,
-    outage_dir: PathBuf,
-    log: &Arc<Log>,
-    inputs: &Inputs,
-) -> Checkpointer {
-    // The checkpointer's tasks end a moment after the replica, and the log must not linger.
-    let log = Arc::downgrade(log);
-    Checkpointer::start(checkpoint::Setup {
-        state_store: role.state_store.clone(),
-        checkpoint_store: checkpoint_store.clone(),
-        layout: role.identity.layout.clone(),
-        node: role.id,
-        outage_dir,
-        retention: Retention::default(),
-        inputs: inputs.clone(),
-        retire: Box::new(move |oldest_kept| {
-            if let Some(log) = log.upgrade() {
-                log.order.retire(oldest_kept);
-            }
-        }),
-    })
+    fn start_checkpointer(
+        &self,
+        role: &Role,
+        checkpoint_store: &CheckpointStore,
+        catalogs: Vec<Catalog>,
+        log: &Arc<Log>,
+        inputs: &Inputs,
+    ) -> Checkpointer {
+        // The checkpointer's tasks end a moment after the replica, and the log must not linger.
+        let log = Arc::downgrade(log);
+        let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());
+        Checkpointer::start(checkpoint::Setup {
+            state_store: role.state_store.clone(),
+            checkpoint_store: checkpoint_store.clone(),
+            layout: role.identity.layout.clone(),
+            node: role.id,
+            outage_dir: self.own.dir.join(KEPT_PAYLOADS_FOLDER),
+            adopt_catalogs: Box::new(move |epoch, all| topics.adopt(epoch, true, all, room_bytes)),
+            retention: Retention::default(),
+            inputs: inputs.clone(),
+            retire: Box::new(move |oldest_kept| {
+                if let Some(log) = log.upgrade() {
+                    log.order.retire(oldest_kept);
+                }
+            }),
+        })
+    }
 }

@@ -22,6 +22,7 @@ const NUMBERS: u64 = 4000;
 /// A part of the checkpoint at `epoch` that has no lanes and no rows.
 pub fn empty_part(epoch: u64) -> Part {
     Part {
+        topics: None,
         build: Some(Default::default()),
         epoch: Epoch(epoch),
         previous: Epoch(epoch - 1),
@@ -133,6 +134,8 @@ impl Ledger {
             layout: self.identity.layout.clone(),
             node: NodeId { shard: ShardId(0), replica },
             outage_dir: self.folder.join("kept"),
+            catalogs: Vec::new(),
+            adopt_catalogs: Box::new(|_, _| {}),
             retention: Retention::default(),
             inputs,
             retire: Box::new(move |oldest| retire.send(oldest.epoch.0).unwrap_or(())),

@@ -36,6 +36,9 @@ struct Arguments {
     /// As --expiry, and sends events again to streams that run each id once.
     #[arg(long, conflicts_with = "failover")]
     resends: bool,
+    /// Keeps one table in order, and has clients read pages of it.
+    #[arg(long, conflicts_with = "failover")]
+    pages: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -48,6 +51,9 @@ struct Arguments {
     /// Rolls a second build out under steady traffic, on 1 to 4 shards, in one of three orders.
     #[arg(long, conflicts_with_all = ["failover", "builds"])]
     rollout: bool,
+    /// Has clients produce to the ledger itself, and checks what its topics show.
+    #[arg(long)]
+    native: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -105,6 +111,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     if arguments.change_lanes {
         scenario = scenario.with_lane_changes();
     }
+    if arguments.pages {
+        scenario = scenario.with_pages();
+    }
     if arguments.expiry {
         scenario = scenario.with_expiry();
     }
@@ -116,6 +125,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.wrong_clock {
         scenario = scenario.with_wrong_clock();
+    }
+    if arguments.native {
+        scenario = scenario.with_native_topics();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

@@ -220,6 +220,35 @@ impl Node {
         Ok(Arc::new(Log::of(spawn_blocking(start).await??)))
     }
 
+    fn start_checkpointer(
+        &self,
+        role: &Role,
+        checkpoint_store: &CheckpointStore,
+        catalogs: Vec<Catalog>,
+        log: &Arc<Log>,
+        inputs: &Inputs,
+    ) -> Checkpointer {
+        // The checkpointer's tasks end a moment after the replica, and the log must not linger.
+        let log = Arc::downgrade(log);
+        let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());
+        Checkpointer::start(checkpoint::Setup {
+            state_store: role.state_store.clone(),
+            checkpoint_store: checkpoint_store.clone(),
+            layout: role.identity.layout.clone(),
+            node: role.id,
+            outage_dir: self.own.dir.join(KEPT_PAYLOADS_FOLDER),
+            catalogs,
+            adopt_catalogs: Box::new(move |epoch, all| topics.adopt(epoch, true, all, room_bytes)),
+            retention: Retention::default(),
+            inputs: inputs.clone(),
+            retire: Box::new(move |oldest_kept| {
+                if let Some(log) = log.upgrade() {
+                    log.order.retire(oldest_kept);
+                }
+            }),
+        })
+    }
+
     fn start_mesh(
         &self,
         role: &Role,
@@ -268,33 +297,5 @@ fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
         for lane in (0..layout.lanes_ever()).map(LaneId) {
             checkpoint_store.release_results(Partition::posted(stream, lane), u64::MAX);
         }
-    }
-
-    fn start_checkpointer(
-        &self,
-        role: &Role,
-        checkpoint_store: &CheckpointStore,
-        catalogs: Vec<Catalog>,
-        log: &Arc<Log>,
-        inputs: &Inputs,
-    ) -> Checkpointer {
-        // The checkpointer's tasks end a moment after the replica, and the log must not linger.
-        let log = Arc::downgrade(log);
-        let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());
-        Checkpointer::start(checkpoint::Setup {
-            state_store: role.state_store.clone(),
-            checkpoint_store: checkpoint_store.clone(),
-            layout: role.identity.layout.clone(),
-            node: role.id,
-            outage_dir: self.own.dir.join(KEPT_PAYLOADS_FOLDER),
-            adopt_catalogs: Box::new(move |epoch, all| topics.adopt(epoch, true, all, room_bytes)),
-            retention: Retention::default(),
-            inputs: inputs.clone(),
-            retire: Box::new(move |oldest_kept| {
-                if let Some(log) = log.upgrade() {
-                    log.order.retire(oldest_kept);
-                }
-            }),
-        })
     }
 }

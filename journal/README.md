@@ -30,6 +30,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
 - [strands](strands.md): an executor's groups ran on several cores, until a shard got several executors.
+- [decoded-rows](decoded-rows.md): the next epoch waits only while events are applied, with no rerun and no change to applications. It ends tracks.
+- [planning-and-pacing](planning-and-pacing.md): forwarding with expiry and relays, packing, full epochs, and why a batch names its planning rules.
 - [tracks](tracks.md): a large conflict group runs on several cores, and what could be split off its longest chain.
 - [fast-paths](fast-paths.md): which special paths pay their rent, why the planner stays, and how lanes share an epoch.
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.
@@ -61,6 +63,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
+- [unsynced-results](unsynced-results.md): fsyncing results every 5,000 records, and the tails that keep as many.
+- [own-topics](own-topics.md): the user's topic names, headers and dead letters, claims without labels, and managed services.
 - [naming-a-slow-broker](naming-a-slow-broker.md): three nodes time requests that write nothing, and two must agree.
 - [deleting-sidelining](deleting-sidelining.md): the nodes only name a slow broker, and an operator stops it.
 - [slow-brokers](slow-brokers.md): a slow broker is held out of sync by Kafka's throttles, and fed one fetch at a time; a reassignment lost. `kafka lost-disk` keeps Kafka from electing an empty broker.
@@ -112,6 +116,9 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 ## Applications and operating
 
+- [outputs](outputs.md): emitted records and changes are merged in lane order, after the receipts.
+- [expiries-in-the-feed](expiries-in-the-feed.md): the shard that publishes a row's changes also keeps its deadline.
+- [postgresql-sink](postgresql-sink.md): a command of the application's binary, which reads over HTTP and commits whole epochs.
 - [application-api](application-api.md): serde types outside, and bytes inside.
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [key-order](key-order.md): keys declared from a `HashMap` reached each other's rows; they are now sorted, and found by value.
@@ -206,6 +213,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A cancelled resize left half-loaded folders](bug-cancelled-resize-leaves-folders.md)
 - [The order log drowned in copies of its own batches](bug-copies-choke-the-order-log.md)
 - [Clients saw two histories while the only witness was down](bug-dead-witness-allows-two-histories.md)
+- [Old folders passed for whole on the machines that a move had left](bug-moved-log-servers-leave-their-proofs.md)
 - [A file that was edited for a resize kept the nodes down](bug-edited-file-keeps-nodes-down.md)
 - [A node on an empty disk erased the only proof that the order log had lost answered events](bug-empty-disk-erases-its-deposition.md)
 - [A full order log stopped the ledger for good](bug-full-order-log-stays-full.md)

@@ -82,6 +82,13 @@ groups:
           summary: "Kafka has lost the last records of {{ $labels.subject }}."
           runbook: docs/operations.md#ledgerlinesourcelosttail
 
+      - alert: LedgerlineProducerGap
+        expr: max by (job, subject) (ledgerline_alert{kind="producer_gap"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.subject }} lacks records that a producer has numbered."
+          runbook: docs/operations.md#ledgerlineproducergap
+
       - alert: LedgerlineUnsafeTopic
         expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1
         labels: { severity: critical }
@@ -185,6 +192,13 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.subject }} is more than 5 s off."
           runbook: docs/operations.md#ledgerlinewrongclock
+
+      - alert: LedgerlineTimeHeldBack
+        expr: max by (job, subject) (ledgerline_alert{kind="time_held_back"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
+          runbook: docs/operations.md#ledgerlinetimeheldback
 
       - alert: LedgerlineClientClock
         expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1

@@ -47,31 +47,38 @@
 extern crate ledgerline_planted;
 
 mod application;
+mod captured;
 mod columns;
 mod decimal;
+mod decoded;
 pub mod erased;
 mod event;
 mod harness;
 mod key_set;
 mod keys;
 mod outcome;
+mod output;
 mod overflow;
 mod panics;
 mod rejection;
 mod source_record;
 mod stored;
 mod table;
+mod timers;
 mod timestamp;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
+pub use captured::{Change, Emitted};
 pub use decimal::{Decimal, ParseDecimalError};
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;
+pub use output::Output;
 pub use rejection::Rejection;
 pub use source_record::SourceRecord;
 pub use table::{Placement, Record, Table};
+pub use timers::Timers;
 pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;
 #[doc(no_inline)]

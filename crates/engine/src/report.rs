@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId, SourceState, Standing, Step};
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +55,6 @@ pub struct Report {
     pub lacks_keys: bool,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
     pub unpublished_posted: u64,
-    /// Why it never forwards rows from one epoch's executors to the next's, if it doesn't.
-    pub forwarding_is_off: Option<String>,
     /// What the oldest unfinished epoch waits for; empty if there is none.
     pub waiting_for: Vec<Wait>,
     /// How long that epoch has been open here.
@@ -120,12 +118,12 @@ pub struct Trace {
     pub epoch: Epoch,
     /// The ledger's time in it.
     pub time: LedgerTime,
-    /// Its calendar time, in milliseconds since 1970.
-    pub calendar: u64,
+    /// The calendar time in it.
+    pub calendar: CalendarTime,
     /// Events of this shard's lanes.
     pub events: u32,
-    /// How many of them were rejected, by reason.
-    pub rejections: BTreeMap<Vec<u8>, u32>,
+    /// The same by stream, with their rejections.
+    pub streams: BTreeMap<String, StreamCounts>,
     /// How far the partitions of this shard's lanes have results.
     pub sources: Vec<SourceState>,
     /// If this shard planned the epoch, a few of its transactions: the keys that each writes.
@@ -142,8 +140,8 @@ pub struct Trace {
     pub later_slices: u32,
     /// How many of this shard's executors had work.
     pub executors: u8,
-    /// Whether any of them ran on several cores.
-    pub used_tracks: bool,
+    /// Whether any of them forwarded rows before it had encoded the others.
+    pub forwarded_ahead: bool,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// The longest time in which nothing came for it, and what came then.
@@ -170,4 +168,22 @@ pub struct Trace {
     pub returned: Option<Duration>,
     /// When its lanes' results had their receipts, and left.
     pub answered: Option<Duration>,
+}
+
+/// Some events of one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StreamCounts {
+    /// How many there were.
+    pub events: u32,
+    /// How many of them were rejected, by reason.
+    pub rejections: BTreeMap<String, u32>,
+}
+
+impl StreamCounts {
+    pub(crate) fn count_rejections(&mut self, reason: &str, count: u32) {
+        match self.rejections.get_mut(reason) {
+            Some(known) => *known += count,
+            None => _ = self.rejections.insert(reason.into(), count),
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::{LedgerTime, StreamId};
+use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
@@ -36,6 +36,11 @@ impl Checkpoint {
     /// The ledger's time in its last epoch. Rows that have expired by then are absent for good.
     pub fn time(&self) -> LedgerTime {
         self.lanes.first().map_or(LedgerTime::START, |lane| lane.time)
+    }
+
+    /// The calendar time in its last epoch.
+    pub fn calendar(&self) -> CalendarTime {
+        self.lanes.iter().map(|lane| lane.calendar).max().unwrap_or_default()
     }
 
     /// Says where the partitions of streams that are new at this checkpoint begin.
@@ -85,6 +90,9 @@ pub struct LaneState {
     pub claim: Claim,
     /// That batch's time. Lane 0's is the ledger's.
     pub time: LedgerTime,
+    /// The latest calendar time in the lane up to that batch.
+    #[serde(default, skip_serializing_if = "CalendarTime::is_unknown")]
+    pub calendar: CalendarTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.
     pub sources: Vec<SourceState>,
     /// What operators have decided about those partitions, oldest first and without repeats.
@@ -99,7 +107,10 @@ pub struct LaneState {
     /// How many events have been posted to each stream through this lane.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub posted: BTreeMap<StreamId, u64>,
-    /// Which of their requests' keys it remembers.
+    /// How many records those of its [outputs'](crate::outputs) partitions have that have any, sorted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub emitted: Vec<(Partition, u64)>,
+    /// Which of the posted requests' keys it remembers.
     #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
     pub keys: KeyWindow,
     /// Once it serves native topics, how many losses of the order log came before that batch.
@@ -133,14 +144,16 @@ impl LaneState {
         self.replacements.iter().find(|it| it.topic == topic).map_or(0, |it| it.after + 1)
     }
 
-    /// How many results each of the lane's partitions has, those of posted events included.
+    /// How many results each of the lane's partitions has, those of posted events and outputs included.
     pub fn result_counts(&self) -> impl Iterator<Item = (Partition, u64)> + Clone {
         let sources = self.sources.iter().map(|source| (source.partition, source.results));
         let retired = self.retired.iter().map(|it| (it.lane, &it.posted));
         let posted = [(self.lane, &self.posted)].into_iter().chain(retired);
-        sources.chain(posted.flat_map(|(lane, counts)| {
-            counts.iter().map(move |(&stream, &count)| (Partition::posted(stream, lane), count))
-        }))
+        sources
+            .chain(posted.flat_map(|(lane, counts)| {
+                counts.iter().map(move |(&stream, &count)| (Partition::posted(stream, lane), count))
+            }))
+            .chain(self.emitted.iter().copied())
     }
 
     /// A partition's state, which is added if it is missing.

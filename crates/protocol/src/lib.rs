@@ -22,10 +22,12 @@ pub mod limits;
 pub mod mark;
 pub mod message;
 pub mod metadata;
+pub mod outputs;
 pub mod posted;
 pub mod receipt;
 pub mod replacement;
 pub mod results;
+pub mod routes;
 pub mod scan;
 pub mod settings;
 pub mod source;
@@ -42,8 +44,11 @@ pub use ids::{Epoch, ExecutorId, LaneId, NodeId, OutputKind, Partition, RangeId,
 pub use layout::{LEAST_EXECUTORS, Layout};
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Published, Sequence, TopicOffset};
-pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
+pub use message::{
+    Bundle, DueTimers, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
+};
 pub use metadata::Metadata;
+pub use outputs::{OutputId, OutputTopic};
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,
@@ -51,6 +56,7 @@ pub use posted::{
 pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::{OutputRecord, Results};
+pub use routes::StreamRoute;
 pub use scan::{Page, Scan};
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};

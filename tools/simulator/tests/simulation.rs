@@ -73,7 +73,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "searches for receipts",
         "source records lost",
         "sources paused",
-        "a group on tracks",
+        "rows forwarded ahead",
         "executors side by side",
         "executors side by side in slices",
         "twins",
@@ -146,6 +146,26 @@ fn an_id_keeps_its_outcome_though_the_engine_rejects_it_as_poison_or_too_large()
 }
 
 #[test]
+fn timers_fire_once_and_never_early_under_faults_and_every_kind_of_change() {
+    let coverage = run_all((0..240).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_timers();
+        scenario.has_verdicts = seed % 5 == 0;
+        match seed % 6 {
+            0 => scenario.with_reconfigurations(),
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_resends(),
+            3 => scenario.with_builds(),
+            4 => scenario.with_lone_survivors(),
+            _ => scenario,
+        }
+    }));
+    for what in ["timers fired", "timers withdrawn", "enqueued events", "searches for timers"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn each_id_runs_once_while_builds_are_deployed() {
     let scenarios = (0..200).map(|seed| Scenario::from_seed(seed).with_builds().with_resends());
     let coverage = run_all(scenarios);
@@ -201,6 +221,40 @@ fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
         if seed % 3 == 0 { scenario.with_reconfigurations() } else { scenario }
     }));
     for what in ["clock leaps", "expired rows dropped", "expired rows fetched", "rows expired"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn emits_and_changes_are_those_of_the_serial_run_under_all_faults() {
+    let coverage = run_all((0..900).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_outputs();
+        scenario.has_verdicts = seed % 5 == 0;
+        if seed % 7 < 3 {
+            scenario = scenario.with_native_topics();
+        }
+        match seed % 6 {
+            0 if seed % 4 == 0 => scenario.with_timers(),
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_reconfigurations().with_expiry(),
+            3 => scenario.with_resends(),
+            4 => scenario.with_lone_survivors(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    let rare_paths = [
+        "records emitted",
+        "inserts in the feed",
+        "updates in the feed",
+        "deletes in the feed",
+        "expiries in the feed",
+        "feeds changed",
+        "result backlogs",
+        "results recalled",
+    ];
+    for what in rare_paths {
         let count = coverage.0.get(what).copied().unwrap_or(0);
         assert!(count >= 200, "the seeds show `{what}` only {count} times");
     }

@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, StreamId, StreamSchema,
-    TableId, TableSchema,
+    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, OutputSchema, Rows, StreamId,
+    StreamSchema, TableId, TableSchema,
 };
 use crate::{SourceRecord, Table};
 
@@ -20,6 +20,8 @@ pub struct Application {
     version: u32,
     tables: Vec<TableSchema>,
     streams: Vec<StreamSchema>,
+    outputs: Vec<OutputSchema>,
+    has_timers: bool,
     earlier: Option<Arc<Application>>,
 }
 
@@ -44,8 +46,8 @@ impl Application {
         self.earlier.as_deref()
     }
 
-    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes,
-    /// placements and orders.
+    /// A hash of the name, the version, the streams, the outputs, and the tables with their columns,
+    /// lifetimes, placements and orders.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
@@ -56,6 +58,9 @@ impl Application {
         for table in &self.tables {
             definition
                 .extend(table.parent_columns().iter().flat_map(|&it| [table.id().0, it as u8]));
+        }
+        for output in &self.outputs {
+            definition.extend(postcard::to_stdvec(output).expect("it is a name and a number"));
         }
         xxh3_64(&definition)
     }
@@ -71,6 +76,22 @@ impl Application {
         self.tables.iter().filter(|table| table.lifetime().is_some()).map(TableSchema::id)
     }
 
+    /// Whether any stream has [timers](ApplicationBuilder::timers).
+    #[inline]
+    pub fn has_timers(&self) -> bool {
+        self.has_timers
+    }
+
+    /// The tables that hold them.
+    pub fn timer_tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.iter().filter(|table| table.timers.is_some()).map(TableSchema::id)
+    }
+
+    /// The stream that a timer's event belongs to, if this is a timer's stored key.
+    pub fn stream_of_timer(&self, key: &[u8]) -> Option<StreamId> {
+        Some(self.tables.get(usize::from(*key.first()?))?.timers.as_ref()?.stream)
+    }
+
     /// The tables, indexed by [`TableId`].
     pub fn tables(&self) -> &[TableSchema] {
         &self.tables
@@ -79,6 +100,11 @@ impl Application {
     /// The streams, indexed by [`StreamId`].
     pub fn streams(&self) -> &[StreamSchema] {
         &self.streams
+    }
+
+    /// The outputs, in the order in which they were added.
+    pub fn outputs(&self) -> &[OutputSchema] {
+        &self.outputs
     }
 
     /// The table with this name.
@@ -140,7 +166,21 @@ impl Application {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, row, out);
+        self.apply_decoded(stream, packed, keys, (&|index| row(index), None), out);
+    }
+
+    /// As [`apply`](Self::apply), but if it is given decoded rows, it leaves those that it puts decoded
+    /// too. `out` is then for [`Applied`](crate::erased::Applied), or for [`Effects::encode`].
+    #[inline]
+    pub fn apply_decoded<'r>(
+        &self,
+        stream: StreamId,
+        packed: &[u8],
+        keys: usize,
+        rows: Rows<'r>,
+        out: &mut Effects,
+    ) {
+        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, rows, out);
     }
 
     /// As [`apply`](Self::apply), for an event that the engine rejects without calling the
@@ -158,6 +198,8 @@ impl Application {
 
     /// Whether a stored key is that of an id's outcome.
     pub fn is_outcome(&self, key: &[u8]) -> bool {
-        key.first().and_then(|&id| self.tables.get(usize::from(id))).is_some_and(|it| it.is_system)
+        key.first()
+            .and_then(|&id| self.tables.get(usize::from(id)))
+            .is_some_and(|it| it.is_system && it.timers.is_none())
     }
 }

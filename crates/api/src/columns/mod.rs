@@ -19,6 +19,7 @@ pub(crate) mod convert;
 mod form;
 mod read;
 mod sample;
+mod skipped;
 mod trace;
 mod write;
 
@@ -30,6 +31,7 @@ pub(crate) use self::added::{columns_after, lacks_defaults, read_first_columns, 
 pub use self::cell::{Cell, OwnedCell};
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
+pub(crate) use self::skipped::check_fields;
 pub(crate) use self::trace::trace;
 pub(crate) use self::write::{Purpose, append_row, write};
 use crate::Timestamp;
@@ -64,6 +66,11 @@ impl Column {
             && Self { kind: earlier.kind, variants: earlier.variants, ..*self } == *earlier
             && self.variants.starts_with(earlier.variants)
             && self.variants.is_empty() == earlier.variants.is_empty()
+    }
+
+    /// Whether it holds integers, all of which fit a signed 64-bit one.
+    pub fn fits_i64(&self) -> bool {
+        self.kind == ColumnKind::I64 || self.kind == ColumnKind::U64 && self.bits < 64
     }
 
     /// Whether a cell is of its kind.

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use hashbrown::HashTable;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
+use ledgerline_protocol::batch::Planning;
 use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Scan};
@@ -20,15 +21,17 @@ const SAMPLED_KEYS: usize = 16;
 /// Which transaction declares which row. Both are numbered in order of appearance.
 #[derive(Default)]
 pub(crate) struct Conflicts<'a> {
+    pub planning: Planning,
     pub boundary: Boundary,
     pub time: LedgerTime,
+    pub calendar: CalendarTime,
     /// Whether some lane had no room for all of its keys.
     pub is_incomplete: bool,
     pub scans: Vec<(LaneId, Scan)>,
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
-    /// Every declared key, as twice its row's number, and one more if it may be written.
+    /// Every declared key, as its row's number.
     declared: Vec<u32>,
     /// Where in `declared` each transaction's keys start, and where the last one's end.
     starts: Vec<u32>,
@@ -42,7 +45,7 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a boundary, a time, scans, whether keys are left out, and the keys.
+    /// Reads each lane's declaration: a boundary, two times, scans, whether keys are left out, and the keys.
     pub fn read(declarations: &[&'a [u8]], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(|it| it.len()).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -54,8 +57,13 @@ impl<'a> Conflicts<'a> {
         let mut index = HashTable::with_capacity(expected_keys);
         for declaration in declarations {
             let mut reader = Reader(declaration);
+            let planning = reader.one_of([Planning::First, Planning::Second])?;
+            if this.lanes.is_empty() {
+                this.planning = planning;
+            }
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             this.time = this.time.max(LedgerTime(reader.number()?));
+            this.calendar = this.calendar.max(CalendarTime(reader.number()?));
             let lane = LaneId(this.lanes.len() as u16);
             this.scans.extend(reader.list(|it| Ok((lane, Scan::read(it)?)))?);
             this.is_incomplete |= reader.flag()?;
@@ -87,18 +95,18 @@ impl<'a> Conflicts<'a> {
             Some(known) => known.written |= key.writes,
             None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
         }
-        self.declared.push(row << 1 | u32::from(key.writes));
+        self.declared.push(row);
     }
 
     pub fn transactions(&self) -> usize {
         self.starts.len() - 1
     }
 
-    /// Each of a transaction's rows, and whether it may write it.
+    /// A transaction's rows.
     #[inline]
-    pub fn keys_of(&self, transaction: usize) -> impl ExactSizeIterator<Item = (usize, bool)> {
+    pub fn keys_of(&self, transaction: usize) -> impl ExactSizeIterator<Item = usize> {
         let keys = self.starts[transaction] as usize..self.starts[transaction + 1] as usize;
-        self.declared[keys].iter().map(|&bits| (bits as usize >> 1, bits & 1 == 1))
+        self.declared[keys].iter().map(|&row| row as usize)
     }
 
     /// The written keys of a few evenly spaced transactions, from which a shell finds hot keys.
@@ -106,7 +114,7 @@ impl<'a> Conflicts<'a> {
         let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
         let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
         let written_keys = |transaction| {
-            let rows = self.keys_of(transaction).map(|(row, _)| &self.rows[row]);
+            let rows = self.keys_of(transaction).map(|row| &self.rows[row]);
             rows.filter(|row| row.written).take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
         };
         (first..self.transactions()).step_by(step).map(written_keys).collect()
@@ -116,7 +124,7 @@ impl<'a> Conflicts<'a> {
     pub fn groups(&self) -> Groups {
         let mut groups = Groups::new(self.transactions());
         for transaction in 0..self.transactions() {
-            for (row, _) in self.keys_of(transaction) {
+            for row in self.keys_of(transaction) {
                 let Row { written, first_user, .. } = self.rows[row];
                 if written && first_user as usize != transaction {
                     groups.join(transaction as u32, first_user);

@@ -3,7 +3,6 @@
 use ledgerline_protocol::{Candidacy, Epoch};
 
 use super::Replica;
-use crate::executor::forwarding;
 use crate::shard::Shard;
 use crate::{Report, Wait};
 
@@ -43,7 +42,7 @@ impl Replica {
                 .iter()
                 .map(|l| l.sequencer.intakes.posts.unpublished(context))
                 .sum(),
-            forwarding_is_off: forwarding::obstacle(&context.setup).map(String::from),
+
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }
@@ -59,7 +58,7 @@ impl Replica {
     pub fn is_caught_up(&self) -> bool {
         let Shard { context, exchange, .. } = &self.shard;
         let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
-        context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
+        context.begun <= context.done.plus(2 * context.epochs_in_flight())
             && self.lanes.iter().all(|lane| lane.reached_end)
             && others.all(|shard| exchange.peers.has_heard_from(shard))
             && context.builds.is_settled(context.now)

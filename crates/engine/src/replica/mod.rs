@@ -8,6 +8,7 @@ mod naming;
 mod posting;
 mod producing;
 mod route;
+mod timing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::builds::Builds;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
 use crate::groups::Groups;
+use crate::outputs::{ExpiringRows, Outputs};
 use crate::owner::rows::Rows;
 use crate::owner::rows::packed::PackedRows;
 use crate::posted::gateway::Courier;
@@ -28,6 +30,7 @@ use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
+use crate::timers::Timers;
 use crate::topics::courier::ProduceCourier;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
 
@@ -45,6 +48,8 @@ pub struct Replica {
     gateway: Courier,
     producers: ProduceCourier,
     groups: Groups,
+    /// `None` unless the shard holds a partition of an output.
+    outputs: Option<Outputs>,
     saving: Saving,
     cadence: Cadence,
     /// A client, or a node that is out of room, wants a checkpoint at or after this epoch.
@@ -76,13 +81,14 @@ impl Replica {
         now: Duration,
     ) -> Replica {
         assert!(keys.is_complete(), "a forgotten key could run a request twice");
-        assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
+        assert!(setup.settings.window_epochs > setup.settings.most_epochs_in_flight());
         let done = checkpoint.epoch;
         let claim = checkpoint.lanes.iter().map(|lane| lane.claim).max().unwrap_or_default();
         let context = Context {
             builds: Builds::new(&setup, done, claim, now),
             setup: Arc::new(setup),
             now,
+            calendar: None,
             done,
             begun: done,
             begun_at: now,
@@ -102,6 +108,7 @@ impl Replica {
             gateway: Courier::default(),
             producers: ProduceCourier::default(),
             groups: Groups::new(done),
+            outputs: None,
             cadence: Cadence::default(),
             saving: Saving::new(done),
             checkpoint_wanted: done,
@@ -118,12 +125,25 @@ impl Replica {
             shard: Shard {
                 exchange: Exchange::new(&context),
                 rows: Rows::new(&context.setup),
+                timers: Timers::new(checkpoint.calendar(), &context),
                 batches: Batches::new(&context),
                 context,
             },
         };
+        replica.outputs = Outputs::new(checkpoint, &replica.shard);
         replica.review_build();
         replica
+    }
+
+    /// Gives a new replica its checkpoint's rows of any [tables](ExpiringRows::tables) whose expiries
+    /// it publishes.
+    #[must_use]
+    pub fn with_expiring(mut self, rows: ExpiringRows) -> Replica {
+        if let Some(outputs) = &mut self.outputs {
+            let forgets = planted!("a-restart-forgets-the-feeds-deadlines");
+            outputs.expiring = Some(if forgets { ExpiringRows::default() } else { rows });
+        }
+        self
     }
 
     /// Takes in something that happened.
@@ -186,6 +206,7 @@ impl Replica {
             [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes
             .chain(others)
+            .chain(self.shard.timers.as_ref().map(Timers::deadline))
             .chain([self.gateway.deadline(), self.stands_still_at, self.beat_at()])
             .chain([self.producers.deadline()])
             .fold(self.tell_progress_at, Duration::min)
@@ -204,6 +225,9 @@ impl Replica {
         self.lanes.iter().for_each(|lane| batches.declare(lane.id(), context));
         if let Some(epoch) = self.shard.exchange.next_news() {
             self.groups.handle_payloads(epoch, &mut self.shard)?;
+            self.outputs
+                .iter_mut()
+                .try_for_each(|it| it.handle_payloads(epoch, &mut self.shard))?;
             return Ok(true);
         }
         if self.close_epoch() {
@@ -216,7 +240,7 @@ impl Replica {
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
         }
-        if self.groups.step(&mut self.shard)? {
+        if self.groups.step(&mut self.shard)? || self.offer_timers() {
             return Ok(true);
         }
         let bid = self.shard.context.builds.bid;
@@ -245,6 +269,7 @@ impl Replica {
                 OpenEpoch { trace, running_jobs: 0, moved_at: context.now, shown: Vec::new() },
             );
             self.groups.open(epoch, shard);
+            self.outputs.iter_mut().for_each(|outputs| outputs.open(epoch, shard));
         }
     }
 
@@ -259,6 +284,7 @@ impl Replica {
         let epoch = *oldest.key();
         if oldest.get().running_jobs > 0
             || !batches.is_done_with(epoch)
+            || self.outputs.as_ref().is_some_and(|outputs| !outputs.is_done_with(epoch))
             || !self.groups.close(epoch)
         {
             return false;
@@ -267,7 +293,10 @@ impl Replica {
         self.saving.keep_shown(shown);
         let (time, calendar) = (trace.time, trace.calendar);
         trace.held_back = std::mem::take(&mut self.held_back);
-        let (lanes, results) = batches.close(epoch);
+        let (mut lanes, mut results) = batches.close(epoch);
+        if let Some(outputs) = &mut self.outputs {
+            results.extend(outputs.close(epoch, &mut lanes, context.layout()));
+        }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);
@@ -282,7 +311,7 @@ impl Replica {
             // Every shard's part waits to hear of this.
             self.tell_everyone_of_progress();
         }
-        self.close_topics(epoch, calendar);
+        self.close_topics(epoch, calendar.0);
         self.saving.hand_over(self.vouched(), &mut self.shard.context);
         // The sequencer that names checkpoints may have more memory, and see no need for one yet.
         if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {

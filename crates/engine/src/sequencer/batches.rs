@@ -44,6 +44,7 @@ struct Cursors {
 struct Stay {
     /// Whether this replica appended the batch.
     ours: bool,
+    is_checkpoint: bool,
     /// For each run, how many results its partition had before it.
     first_results: Vec<u64>,
     state_after: LaneState,
@@ -85,6 +86,7 @@ impl Batches {
         self.cursors(batch.header.lane).waiting_bytes += batch.bytes;
         let stay = self.batches.entry((batch.header.epoch, batch.header.lane)).or_default();
         (stay.first_results, stay.state_after) = (first_results, state_after);
+        stay.is_checkpoint = batch.header.boundary.is_checkpoint();
         stay.stage = Stage::Waiting(batch);
     }
 
@@ -205,8 +207,11 @@ impl Batches {
         mut answers: Answers,
         context: &mut Context,
     ) {
-        for (reason, count) in std::mem::take(&mut answers.rejections) {
-            *context.trace(epoch).rejections.entry(reason).or_default() += count;
+        for (stream, own) in std::mem::take(&mut answers.streams) {
+            let name = context.setup.application.streams()[usize::from(stream.0)].name.clone();
+            let all = context.trace(epoch).streams.entry(name).or_default();
+            all.events += own.events;
+            own.rejections.iter().for_each(|(reason, &count)| all.count_rejections(reason, count));
         }
         self.stay(epoch, lane).stage = Stage::Answered(answers);
     }
@@ -216,6 +221,7 @@ impl Batches {
         &mut self,
         lane: LaneId,
         receipts: &mut ReceiptBook,
+        exchange: &mut Exchange,
         context: &mut Context,
     ) -> Result<(), Stop> {
         let released =
@@ -226,13 +232,19 @@ impl Batches {
             && !context.is_beyond_configuration(epoch)
         {
             let covered = answers.digest.map(|digest| receipts.cover(epoch, digest, context));
+            if planted!("emits-leave-before-their-receipt") {
+                exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
+            }
             if covered.unwrap_or(Ok(true))? && epoch == released.next() {
                 *released = epoch;
                 context.trace(epoch).answered = Some(context.now);
+                exchange.spread(epoch, std::mem::take(&mut answers.parcels), context)?;
                 let posted = std::mem::take(&mut answers.posted);
                 self.posted_answers.extend((!posted.is_empty()).then_some((epoch, lane, posted)));
-                context.show_results(&answers.results, stay.state_after.topics_history);
-                stay.stage = Stage::Released(send(std::mem::take(answers), stay.ours, context));
+                let Answers { replies, results, .. } = std::mem::take(answers);
+                replies.into_iter().for_each(|(node, replies)| context.reply(node, replies));
+                stay.publish(&results, context);
+                stay.stage = Stage::Released(results);
             }
             epoch = epoch.next();
         }
@@ -241,6 +253,16 @@ impl Batches {
 
     pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {
         self.lanes.iter().map(|(&lane, cursors)| (lane, cursors.released))
+    }
+
+    /// Hands the records of a lane's outputs to their topics, along with its batch of an open epoch.
+    pub fn publish(&self, batch: (Epoch, LaneId), records: &[Results], context: &mut Context) {
+        self.batches[&batch].publish(records, context);
+    }
+
+    /// Whether an open epoch ends in a checkpoint. Only lane 0's sequencer may ask.
+    pub fn ends_in_checkpoint(&self, epoch: Epoch) -> bool {
+        self.batches[&(epoch, LaneId(0))].is_checkpoint
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {
@@ -269,13 +291,12 @@ impl Batches {
     }
 }
 
-/// Sends answers on their way, and returns the results for the next checkpoint.
-fn send(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
-    for (node, replies) in answers.replies {
-        context.reply(node, replies);
+impl Stay {
+    /// Hands records of its lane and epoch to their topics, on the nodes or in Kafka.
+    fn publish(&self, results: &[Results], context: &mut Context) {
+        context.show_results(results, self.state_after.topics_history);
+        if context.settings().publishes && !results.is_empty() {
+            context.log(LogCommand::Publish { results: results.to_vec(), leading: self.ours });
+        }
     }
-    if context.settings().publishes && !answers.results.is_empty() {
-        context.log(LogCommand::Publish { results: answers.results.clone(), leading });
-    }
-    answers.results
 }

@@ -11,7 +11,7 @@ mod run;
 mod sections;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{CalendarTime, LedgerTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::run::{Run, Scratch};
@@ -23,7 +23,9 @@ use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+/// It has the same bytes as the version before, and names [`Planning::Second`].
+const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
@@ -51,6 +53,17 @@ pub struct Header {
     pub time: LedgerTime,
 }
 
+/// The rules by which an epoch is planned. They decide which large reads wait for a later epoch, and
+/// receipts hash that. So a replay uses the rules that lane 0's batch names, and not its own release's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Planning {
+    /// No row is forwarded through relays, or if any table expires. A large group leaves executors idle.
+    First,
+    /// What new batches name.
+    #[default]
+    Second,
+}
+
 /// A batch's events come first, run by run, and then its reads.
 #[derive(Default)]
 pub struct Batch {
@@ -58,6 +71,8 @@ pub struct Batch {
     pub header: Header,
     /// Its checksum, which the next batch must name.
     pub digest: u64,
+    /// The rules that its format names.
+    pub planning: Planning,
     /// The size of its record.
     pub bytes: usize,
     /// Its events, partition by partition.
@@ -72,6 +87,8 @@ pub struct Batch {
     pub posted: Pieces,
     /// What was produced to the ledger itself. The lane adds a run for each partition that takes any.
     pub topics: Option<TopicsSection>,
+    /// The calendar time when it was cut. An epoch has the latest of its batches'.
+    pub calendar: CalendarTime,
 }
 
 impl Batch {
@@ -122,6 +139,9 @@ impl Batch {
             time: LedgerTime(reader.number()?),
         };
         let mut batch = Batch { header, digest, bytes: bytes.len(), ..Batch::default() };
+        if version < FIRST_VERSION_OF_SECOND_PLANNING {
+            batch.planning = Planning::First;
+        }
         batch.read_sections(version, reader, bytes)?;
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));

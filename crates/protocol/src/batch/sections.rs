@@ -9,6 +9,7 @@
 //! passed over one would compute other tables than those that ran it.
 
 use bytes::Bytes;
+use ledgerline_api::erased::CalendarTime;
 
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
@@ -25,6 +26,7 @@ mod tag {
     /// The scans of some of the reads, each after its read's index.
     pub const SCANS: u8 = 8;
     pub const GROUP_CALLS: u8 = 12;
+    pub const CALENDAR: u8 = 20;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -46,6 +48,8 @@ pub struct Sections<'a> {
     pub posted: Option<&'a Pieces>,
     /// What was produced to the ledger itself, if it serves topics.
     pub topics: Option<&'a TopicsSection>,
+    /// The calendar time.
+    pub calendar: CalendarTime,
 }
 
 impl Sections<'_> {
@@ -74,6 +78,9 @@ impl Sections<'_> {
             scan.write(out);
         });
         put_list(out, tag::GROUP_CALLS, self.group_calls, |out, call| call.write(out));
+        if !self.calendar.is_unknown() {
+            put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
+        }
     }
 }
 
@@ -131,6 +138,7 @@ impl Batch {
                     read.scan = Some(Scan::read(reader)?.into());
                 }
             }
+            tag::CALENDAR => self.calendar = CalendarTime(reader.number()?),
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }
         Ok(())

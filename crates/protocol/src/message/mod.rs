@@ -9,6 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_api::erased::CalendarTime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -43,6 +44,10 @@ pub enum Step {
     Outcomes,
     /// Owner to lane: the pages that its batch's scans found.
     Pages,
+    /// Lane to shard, after the lane's receipt: the batch's records for that shard's outputs.
+    Emit,
+    /// That shard to lane 0's sequencer: how many changes each of its partitions got.
+    Count,
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
@@ -65,10 +70,10 @@ impl Name {
     /// The shard whose replicas send it.
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
+            Step::Declare | Step::Events | Step::Emit => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
             Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
-            Step::Plan | Step::Pages => ShardId(self.from),
+            Step::Plan | Step::Pages | Step::Count => ShardId(self.from),
         }
     }
 
@@ -77,7 +82,7 @@ impl Name {
         match self.step {
             Step::Outcomes | Step::Pages => layout.sequencer_of(LaneId(self.to)),
             Step::Return => layout.owner_of_range(RangeId(self.to)),
-            Step::Declare | Step::Plan => ShardId(self.to),
+            Step::Declare | Step::Plan | Step::Emit | Step::Count => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
                 layout.shard_of(ExecutorId(self.to))
             }
@@ -237,6 +242,16 @@ impl ReadAnswer {
     }
 }
 
+/// The first of a shard's timers that are due. It replaces the shard's earlier lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DueTimers {
+    /// They are set as of the end of this epoch. Later batches may hold their firings already.
+    pub after: Epoch,
+    /// Each [`Firing`](ledgerline_api::erased::Firing) as a byte string, earliest first.
+    #[serde(with = "copied")]
+    pub firings: Bytes,
+}
+
 /// Everything that crosses the mesh. Its encoding is derived, so any change needs a new version of
 /// the mesh protocol.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,6 +288,10 @@ pub enum Message {
     Seal(Seal),
     /// To a sequencer: order this decision.
     Propose(Proposal),
+    /// To a sequencer: order these firings.
+    DueTimers(DueTimers),
+    /// To lane 0's sequencer: the sender needs an epoch at or after this time.
+    Alarm(CalendarTime),
     /// To lane 0's sequencer: a checkpoint at or after this epoch is wanted.
     WantCheckpoint(Epoch),
     /// To lane 0's sequencer: the next configuration is approved.

@@ -6,6 +6,7 @@
 mod allowance;
 mod clocks;
 mod listening;
+mod outputs;
 mod posting;
 mod posts;
 mod stored;
@@ -122,6 +123,7 @@ pub struct Gateway {
     pub(crate) disk: Arc<DiskTroubles>,
     stored: StoredAnswers,
     clocks: Clocks,
+    pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
     /// The newest epoch that every lane is known to have logged.
     logged: AtomicU64,
     /// Whether the running replica has caught up since its start.
@@ -155,6 +157,7 @@ impl Gateway {
         idempotency_window: Duration,
     ) -> Gateway {
         Gateway {
+            metrics: Metrics::new(&application),
             samples: Arc::new(Samples::new(name, application.streams().len())),
             application,
             tickets: Tickets::new(),
@@ -165,9 +168,9 @@ impl Gateway {
             disk: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
+            calendar: Arc::default(),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
-            metrics: Metrics::new(),
             quarantine: Arc::default(),
             ledger: Arc::default(),
             broker: OnceLock::new(),
@@ -425,6 +428,7 @@ impl Gateway {
                 *error = error.take().or_else(|| checkpoint_store.upload_failure());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
+                self.calendar.lock().report(&self.name, &mut status);
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

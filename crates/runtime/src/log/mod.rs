@@ -14,12 +14,14 @@ pub mod order;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use ledgerline_engine::LogCommand;
+use ledgerline_order_log::ClockReadings;
 use ledgerline_protocol::{
     Checkpoint, Decision, Epoch, LaneId, Partition, Position, Published, Receipts, Results,
     SourceState,
 };
-use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
+use ledgerline_support::{Alert, HeldResults, KafkaTimes, OutputPage, PageWanted, SourceLag};
 
 use crate::status::Status;
 
@@ -45,6 +47,11 @@ pub trait Order: Send + Sync {
 
     /// If there are log servers, those that answer, with their clocks in milliseconds since 1970.
     fn clocks(&self) -> Option<Vec<(String, u64)>> {
+        None
+    }
+
+    /// What the log servers' clocks have shown just now, if there are any and timers depend on them.
+    fn clock_readings(&self) -> Option<ClockReadings> {
         None
     }
 
@@ -116,6 +123,9 @@ pub trait Sink: Send + Sync {
 
     /// The partitions that wait for an operator's release.
     fn held_results(&self) -> Vec<HeldResults>;
+
+    /// Reads back some of what any shard has published to an output.
+    fn read(&self, wanted: PageWanted) -> BoxFuture<'static, anyhow::Result<OutputPage>>;
 }
 
 /// One replica's order log, with its sources and its sink if it has them.

@@ -20,7 +20,8 @@ use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
+use crate::calendar::{Duty, Timekeeper};
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
@@ -54,6 +55,14 @@ impl Node {
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
+        if self.config.layout(application).after(&identity.layout).outputs
+            != identity.layout.outputs
+        {
+            tracing::warn!(
+                "the ledger has other outputs than the file that this node started with. If you have \
+                 edited [change_feed] and not applied it, run `layout apply`"
+            );
+        }
         let place = (&identity.layout, node.shard);
         let (key_bytes, result_bytes) = self.budget(role).spare_bytes();
         checkpoint_store.keep_spares(key_bytes, result_bytes);
@@ -63,6 +72,8 @@ impl Node {
         let versions = (&self.application, application.version());
         placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
             .await?;
+        let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch);
+        let Some(expiring) = expiring.await? else { return Ok(None) };
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {
@@ -107,7 +118,11 @@ impl Node {
             self.memory(),
             inputs.clone(),
         ));
+        // A replay is told no time, so that it fires no timer.
+        let first_lane = identity.layout.lanes_of(node.shard).find(|_| !self.only_replays);
+        let duty = Duty::of(first_lane, application.has_timers());
         let shell = Shell {
+            timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty),
             gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),
@@ -138,7 +153,6 @@ impl Node {
             threads: start_threads(
                 self.config.cores(),
                 identity.layout.ranges_of(node.shard).count(),
-                self.budget(role).executors_at_once(),
             )?,
             filter: state_store.key_filter(),
             issuer,
@@ -172,8 +186,9 @@ impl Node {
             checkpoint_store: checkpoint_store.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        let replica =
-            Replica::resume(setup, &checkpoint, keys, Duration::ZERO).with_sequences(sequences);
+        let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO)
+            .with_sequences(sequences)
+            .with_expiring(expiring);
         Ok(Some((
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,

@@ -16,9 +16,11 @@ mod idempotency;
 mod metadata;
 mod operations;
 mod outcomes;
+mod outputs;
 mod pages;
 mod pauses;
 pub(crate) mod probe;
+mod relay;
 mod rows;
 mod understood;
 mod web_pages;
@@ -47,6 +49,7 @@ use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
 use self::probe::Probed;
+use self::relay::Relay;
 use self::understood::Parameters;
 use self::web_pages::Hosts;
 
@@ -63,6 +66,7 @@ struct Api {
     gateway: Arc<Gateway>,
     admission: Admission,
     reads: Admission,
+    relay: Relay,
     survey: Survey,
     /// As the configuration file has it.
     zone: Option<HeaderValue>,
@@ -81,9 +85,10 @@ pub(crate) fn serve(
     let reads = admission.for_reads();
     let ledger = gateway.ledger.clone();
     let survey = Survey::new(config, ledger.clone());
+    let relay = Relay::new(config, ledger.clone());
     let zone = config.nodes.iter().find(|node| node.name == name).and_then(|it| it.zone.as_ref());
     let zone = zone.and_then(|zone| HeaderValue::from_str(zone).ok());
-    let api = Arc::new(Api { gateway, admission, reads, survey, zone });
+    let api = Arc::new(Api { gateway, admission, reads, relay, survey, zone });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     let places = ConnectionSlots::of_node(config.memory_bytes(), config.security.http.is_some());
     accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)
@@ -150,6 +155,8 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(pages::read_page))
+        .routes(routes!(outputs::list_outputs))
+        .routes(routes!(outputs::read_records))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))

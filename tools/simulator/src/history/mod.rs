@@ -12,6 +12,7 @@ use ledgerline_protocol::{Digest, Epoch, LaneId, Page, Partition, ReadAnswer, Re
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::outputs::Emitted;
 use crate::pages::NoteScan;
 use crate::script::Content;
 use crate::times::Times;
@@ -33,6 +34,8 @@ pub struct Event {
     pub content: Content,
     /// Kafka lost it, or it was posted. It needs no result, but has one if it was ordered.
     lost: bool,
+    /// Whether it is a timer's, or was enqueued.
+    is_fired: bool,
     /// How far answers had come when it was sent.
     sent_at: Point,
     sent_time: Duration,
@@ -81,6 +84,7 @@ pub struct History {
     numbered: BTreeMap<(Partition, i64), usize>,
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
+    emitted: Emitted,
     answers: Vec<(Question, ReadAnswer)>,
     pages: Vec<(NoteScan, Page)>,
     /// How far answers have come.
@@ -170,6 +174,7 @@ impl History {
             rival: None,
             content,
             lost: false,
+            is_fired: false,
             sent_at,
             sent_time,
             result: None,
@@ -240,6 +245,9 @@ impl History {
 
     fn take_results(&mut self, results: &Results, publishes: bool) -> Verdict {
         let partition = results.partition;
+        if partition.output_id().is_some() {
+            return self.emitted.note(results);
+        }
         for (count, (key, record)) in (results.first as usize..).zip(results.iter()) {
             let (event, json) = match partition.is_posted() && publishes {
                 true => unwrap_posted(record).map(|(event, json)| (Some(event), json))?,
@@ -252,7 +260,11 @@ impl History {
                 None => self.append(partition, json)?,
             };
             self.resulted(id, json)?;
-            let is_its = |event: String| value_of(&self.events[id].content) == Some(event.into());
+            let Event { content, is_fired, .. } = &self.events[id];
+            let is_its = |event: String| match content.id().filter(|_| *is_fired) {
+                Some(id) => event.starts_with(&format!("{{\"id\":{id},")),
+                None => value_of(content) == Some(event.into()),
+            };
             check!(event.is_none_or(is_its), Serial, "{} is not event {id}", text(record));
             let (_, fields) = self.events[id].result.as_ref().expect("it has just had a result");
             let labelled = !publishes || key == fields.id.as_deref().map(str::as_bytes);
@@ -273,7 +285,9 @@ impl History {
         let found =
             fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied());
         let found = found.filter(|&index| self.events[index].content.id() == named);
-        let id = found.or(named.map(|id| id as usize));
+        let fired = named.filter(|&id| partition.is_posted() && crate::timers::is_scheduled(id));
+        let id =
+            fired.map(|id| self.fired(partition, id)).or(found).or(named.map(|id| id as usize));
         let is_here = |id: &usize| {
             self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
                 let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();
@@ -293,13 +307,25 @@ impl History {
         Ok(id)
     }
 
+    /// Adds an event that no client has sent. Only the serial run knows its steps.
+    fn fired(&mut self, partition: Partition, id: u64) -> usize {
+        let script = crate::script::Script { id, declared: Vec::new(), steps: Vec::new() };
+        let event = self.add(partition, None, Content::Script(script), Duration::ZERO);
+        (event.lost, event.is_fired, event.sent_at) = (true, true, Point::default());
+        self.events.len() - 1
+    }
+
     /// How many results of a partition have been given for publishing.
     pub fn result_count(&self, partition: Partition) -> u64 {
         self.published.get(&partition).map_or(0, |known| known.len() as u64)
+            + self.emitted.count(partition)
     }
 
     /// Whether a record belongs at an offset of a results partition.
     pub fn belongs_at(&self, partition: Partition, offset: u64, record: &[u8]) -> bool {
+        if partition.output_id().is_some() {
+            return self.emitted.has_at(partition, offset, record);
+        }
         let id = self.published.get(&partition).and_then(|ids| ids.get(offset as usize));
         let result = id.and_then(|&id| self.events[id].result.as_ref());
         result.is_some_and(|(json, _)| match partition.is_posted() {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::{Fetch, Input, LogCommand, Output};
+use ledgerline_api::erased::table_of;
+use ledgerline_engine::{ExpiringRows, Fetch, Input, LogCommand, Output};
 use ledgerline_engine::{Issuer, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_protocol::{Checkpoint, Decision, Epoch, NodeId, Partition, Pedigree};
 use ledgerline_publisher::{self as publisher, Publisher};
@@ -42,6 +43,7 @@ pub struct Process {
     pub clock_lead: Duration,
     /// How much further its replica's clock has leapt.
     pub clock_leap: Duration,
+    pub started_at: Duration,
     wakes_at: Duration,
     spins: u32,
     /// What came due while it was paused.
@@ -68,7 +70,6 @@ fn threads_of(seed: u64, id: ProcessId) -> Threads {
     Threads::new(count, least_rows, move |tasks, run| {
         (0..tasks).rev().for_each(|task| run((first + task) % tasks));
     })
-    .with_tracks(dice.pick(&[1, 2, 3, 4]), dice.pick(&[0, 0, 1]))
 }
 
 /// In some runs later processes find no receipt that counts, as after `results accept-changes`.
@@ -143,6 +144,12 @@ impl World<'_> {
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
+        let (mut expiring, of) = (ExpiringRows::default(), (&*application, &layout));
+        let tables = ExpiringRows::tables(of, node.shard);
+        let rows = self.checkpoint_store.tables(checkpoint.epoch).iter();
+        for (key, row) in rows.filter(|(key, _)| tables.contains(&table_of(key))) {
+            expiring.restore(of, (node.shard, checkpoint.time()), key, row);
+        }
         let filter = Filter::new(scenario.seed, id);
         filter.add(self.checkpoint_store.tables(checkpoint.epoch).keys());
         let pedigree =
@@ -170,11 +177,13 @@ impl World<'_> {
             configuration,
             pedigree,
             replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead)
-                .with_sequences(sequences),
+                .with_sequences(sequences)
+                .with_expiring(expiring),
             publisher,
             holds: BTreeMap::new(),
             clock_lead,
             clock_leap: Duration::ZERO,
+            started_at: self.now,
             wakes_at: Duration::MAX,
             spins: 0,
             overdue: Vec::new(),
@@ -252,6 +261,7 @@ impl World<'_> {
     }
 
     pub(super) fn poll(&mut self, id: ProcessId) -> Verdict {
+        self.tell_calendar(id);
         let (machine, lead) = (self.process(id).machine, self.process(id).clock_lead);
         let (clock, leap) = (self.now + lead, self.process(id).clock_leap);
         while let Some(output) = self.process(id).replica.poll(clock + leap) {
@@ -319,10 +329,14 @@ impl World<'_> {
                 let delay = self.delay(self.scenario.latencies.fetch);
                 self.later(id, delay, move |world| world.fetch(id, &fetch));
             }
+            Output::FindTimers(search) => {
+                let delay = self.delay(self.scenario.latencies.fetch);
+                self.later(id, delay, move |world| world.find_timers(id, search));
+            }
             Output::Done(trace) => {
                 (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
-                if trace.used_tracks {
-                    self.coverage.note("a group on tracks");
+                if trace.forwarded_ahead {
+                    self.coverage.note("rows forwarded ahead");
                 }
                 if trace.executors > 1 {
                     self.coverage.note("executors side by side");
@@ -337,6 +351,7 @@ impl World<'_> {
                     self.coverage.note("epochs without a plan");
                 }
                 self.history.times.note(trace.epoch, trace.time, self.now)?;
+                self.history.times.note_calendar(trace.epoch, trace.calendar, self.now)?;
                 self.posting.done_at.entry(trace.epoch).or_insert(self.now);
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
                 let configuration = self.configuration_after(last);

@@ -67,12 +67,17 @@ impl World<'_> {
     }
 
     fn create_ledger(&mut self) {
+        self.create_topics_for_firings();
         for (stream, &count) in (0..).map(StreamId).zip(&self.scenario.partitions) {
             for index in 0..count {
                 let trimmed = Position::new(3, 1 << 40);
                 let start = self.dice.pick(&[Position::START, Position::START, trimmed]);
                 self.create_partition(Partition::of_source(stream, index), start);
             }
+        }
+        let outputs = &self.configurations[self.configurations.len() - 1].layout.outputs;
+        for partition in outputs.iter().flat_map(|output| output.all_partitions()) {
+            self.results.create(partition, &mut self.dice);
         }
         let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));
         let starts = starts.filter(|(_, start)| *start != Position::START);
@@ -134,6 +139,7 @@ impl World<'_> {
         self.reach("catching up", World::catching_up_left)?;
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));
         self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
+        self.let_timers_fire()?;
         self.want_snapshot();
         self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;
         // Operators repeat a release for as long as any replica holds its partition.
@@ -150,10 +156,18 @@ impl World<'_> {
         self.check_producers_order()?;
         let (model, checkpoints) = (self.starting_model(), self.checkpoint_store.all_tables());
         let version_of = |epoch: Epoch| {
-            self.configurations[self.configuration_after(epoch.minus(1))].application.clone()
+            let it = &self.configurations[self.configuration_after(epoch.minus(1))];
+            (it.application.clone(), &it.layout)
         };
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
+        // A shard's timers may move to another lane while their firings are in the first.
+        let fires_twice = outcomes.0.contains_key("second firings");
+        check!(
+            !fires_twice || self.configurations.len() > 1,
+            Conduct,
+            "a firing was ordered twice"
+        );
         self.coverage.add(&outcomes);
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod export;
 mod narrower;
 mod order;
+mod show;
 mod upgrade;
 
 use std::any::{Any, TypeId};
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::narrower::KnownTypes;
 use self::order::KeyOrder;
+use super::timers::TimerTable;
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
@@ -42,6 +44,7 @@ pub struct TableSchema {
     typed: Box<dyn TypedTable>,
     /// Whether Ledgerline keeps it for itself, so that no handler may use it.
     pub(crate) is_system: bool,
+    pub(crate) timers: Option<TimerTable>,
     pub(crate) generator: Option<Generator>,
     /// Whether it has a placement of its own, and its [sample keys](Self::sample_keys). A function
     /// can't be compared, and a row that a changed one looks for in another slot seems absent.
@@ -73,6 +76,7 @@ impl TableSchema {
             order: None,
             typed: Box::new(table),
             is_system: false,
+            timers: None,
             generator: None,
             placement: Default::default(),
         };
@@ -247,7 +251,7 @@ impl TableSchema {
         Ok(key)
     }
 
-    fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
+    pub(crate) fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
         let key = match key {
             [table, _, _, key @ ..] if *table == self.id.0 => match &self.order {
                 Some(order) => order.compact(key).and_then(|key| stored::read(&key)),

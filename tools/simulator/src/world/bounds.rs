@@ -167,7 +167,12 @@ fn lent_rows(mut body: &[u8]) -> (usize, Vec<usize>) {
     let _ = (0..holders).try_for_each(|_| number(&mut body).map(drop));
     let (mut rows, mut sizes) = (0, Vec::new());
     while let Some(bits) = number(&mut body) {
-        let row_bytes = if bits % 2 == 0 { (bits / 2).saturating_sub(1) } else { 0 };
+        let row_bytes = match bits {
+            // A deadline comes before the row's length.
+            3 => number(&mut body).and_then(|_| number(&mut body)).unwrap_or(0),
+            _ if bits % 2 == 0 => (bits / 2).saturating_sub(1),
+            _ => 0,
+        };
         (rows, body) = (rows + 1, &body[row_bytes..]);
         sizes.extend((row_bytes > 0).then_some(row_bytes));
     }

@@ -27,7 +27,7 @@ after about a minute of an outage at 250,000 events/s. Outages of object stores 
 **A wrong guess.** Checkpoints first came in pairs, 0.1 s apart. The largest size that a peer had reported was lowered only at the next tick, so the second one looked due.
 
 **Results.** On 2 shards × 2 with 1 GiB each, at 20,000 posted events/s with 200,000 wallets, the S3 server was frozen for 140 s. 28 parts were set aside. The rate was held with a p99 of 91 ms and
-a highest latency of 184, and `verify` passed. That was one run, with a lightly optimised build on a busy machine. The simulator set 733 parts aside in seeds 0 to 599, which all passed.
+a highest latency of 184, and `verify` passed. On native topics it was 23 parts, 110 ms and 279, also verified. Each was one run, with a lightly optimised build on a busy machine. The simulator set 733 parts aside in seeds 0 to 599, which all passed.
 Ten minutes at 250,000 events/s have not been run.
 
 ```sh

@@ -7,6 +7,9 @@ use ledgerline_config::{Config, LogServerConfig};
 
 use crate::shutdown_signal;
 
+/// An append is many short steps. With threads to spare, each step would wake another one.
+const LANES_PER_THREAD: usize = 4;
+
 /// Which log server to run.
 #[derive(Debug, clap::Args)]
 pub struct LogServer {
@@ -30,7 +33,17 @@ impl LogServer {
         }
         let own = config.log_server(&self.name)?;
         let listener = ledgerline_server::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
-        ledgerline_server::log_server::run(&config, &self.name, listener, shutdown_signal()).await
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = usize::from(config.lanes()).div_ceil(LANES_PER_THREAD).clamp(1, cores);
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(threads).thread_name("lanes").enable_all().build()?;
+        let serve = async move {
+            ledgerline_server::log_server::run(&config, &self.name, listener, shutdown_signal())
+                .await
+        };
+        let outcome = runtime.spawn(serve).await;
+        runtime.shutdown_background();
+        outcome?
     }
 }
 

@@ -12,10 +12,10 @@ use crate::store::files::{set_aside, sync_dir};
 use crate::{Error, Lane};
 
 /// Covers every file in the folder.
-const FORMAT: u32 = 5;
-/// Later formats only add to these: 4 the lanes' labels, and 5 the records' salts. Earlier releases
-/// would take those for damage, and so must be kept out.
-const OLDER_FORMATS: [u32; 2] = [3, 4];
+const FORMAT: u32 = 6;
+/// Later formats only add to these: 4 the lanes' labels, 5 the records' salts, and 6 the shared log.
+/// Earlier releases would overlook those or take them for damage, and so must be kept out.
+const OLDER_FORMATS: [u32; 3] = [3, 4, 5];
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
 /// A file that reserves disk space. It is deleted when something else has filled the disk, because
@@ -118,6 +118,10 @@ impl Folder {
 
     pub fn lane(&self, lane: Lane) -> PathBuf {
         self.path.join(format!("lane-{lane}"))
+    }
+
+    pub fn shared_log(&self) -> PathBuf {
+        self.path.join("shared")
     }
 
     pub fn lanes(&self) -> io::Result<Vec<Lane>> {

@@ -36,7 +36,9 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
     let dir = shared.folder.lane(lane);
     while !shared.stopped.is_cancelled() {
         let (path, segment_bytes) = (dir.clone(), shared.config.tuning.segment_bytes);
-        let ended = match blocking(move || Store::open(&path, segment_bytes)).await {
+        let shared_log = Some((shared.log.clone(), lane));
+        let ended = match blocking(move || Store::open_with(&path, segment_bytes, shared_log)).await
+        {
             Ok(store) => run(&shared, Arc::new(LaneCopy::new(&shared, lane, store))).await,
             Err(error) => Err(error),
         };
@@ -72,7 +74,7 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
     }
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
+pub(super) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 

@@ -148,7 +148,7 @@ impl LaneCopy {
         if shared.folder.room() < Room::Plenty || shared.is_leaving.load(Relaxed) {
             return UNFIT_DELAY_MS;
         }
-        let delay = self.store.delay() + shared.heartbeats.round_trip();
+        let delay = self.store.delay().max(shared.log.delay()) + shared.heartbeats.round_trip();
         delay.as_millis().min(u128::from(UNFIT_DELAY_MS)) as u32
     }
 

@@ -45,7 +45,8 @@ impl Shared {
                  space, and check that checkpoints complete, since they let the log be trimmed"
             ));
         }
-        let (mut lanes, mut disk_bytes, mut reasons) = (Vec::new(), 0, BTreeSet::new());
+        let (mut lanes, mut disk_bytes, mut reasons) =
+            (Vec::new(), self.log.disk_bytes(), BTreeSet::new());
         let slots: Vec<_> = self.lanes.read().values().map(|slot| slot.copy.clone()).collect();
         let opening = slots.iter().any(Option::is_none);
         for copy in slots.into_iter().flatten() {

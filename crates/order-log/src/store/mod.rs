@@ -3,8 +3,9 @@
 //! raft-log blocks its caller when it starts a segment, reads an old record or has much queued.
 //! So Raft only ever touches memory. Every change is also queued, in order, for a thread that
 //! writes all that waits and then fsyncs once. The server bounds that queue by holding back
-//! appends while [`Store::unsynced_bytes`] is high.
+//! appends while [`Store::unsynced_bytes`] is high. A busy server's lanes also have a [`shared`] log.
 
+mod append;
 pub(crate) mod files;
 mod memory;
 mod proof;
@@ -13,6 +14,9 @@ mod proof_tests;
 mod raft_storage;
 #[cfg(test)]
 mod replaced_tail_tests;
+mod shared;
+#[cfg(test)]
+mod shared_tests;
 #[cfg(test)]
 mod tests;
 
@@ -29,10 +33,13 @@ use raft_log::api::raft_log_writer::RaftLogWriter;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use self::append::{Acknowledgements, Deferred};
 use self::files::{Stored, Summary, Wal};
 use self::memory::Memory;
 use self::proof::Pen;
 pub(crate) use self::raft_storage::RaftStorage;
+pub(crate) use self::shared::SharedLog;
+use crate::Lane;
 use crate::raft::{Command, Entry, LogId, Snapshot, Vote, end_of, record_bytes};
 use crate::wire::frame::{BATCH_BYTES, invalid};
 
@@ -43,12 +50,12 @@ const SYNC_TIME_LIFE: Duration = Duration::from_secs(2);
 type Then = Box<dyn FnOnce() + Send>;
 
 enum Change {
-    Append(Vec<Entry>, Then),
+    Append(Vec<Entry>),
     Vote(Vote),
     /// Keeps the entries up to this one.
     Truncate(Option<LogId>),
     Purge(LogId),
-    Snapshot(Snapshot, Option<LogId>),
+    Snapshot(Box<Snapshot>, Option<LogId>),
     Then(Then),
 }
 
@@ -62,6 +69,9 @@ pub(crate) struct Store {
     /// While this is set, trims also free the last segment, without waiting for it to fill.
     pub is_short_of_room: AtomicBool,
     appended: Notify,
+    shared: Option<(Arc<SharedLog>, Lane)>,
+    acknowledgements: Mutex<Acknowledgements>,
+    acknowledging: Mutex<()>,
     pen: Mutex<Option<Pen>>,
     state: Mutex<State>,
     wal: RwLock<Option<Wal>>,
@@ -71,9 +81,13 @@ struct State {
     memory: Memory,
     vote: Option<Vote>,
     voted_at: Instant,
-    queue: Option<mpsc::Sender<Change>>,
-    /// How many changes have been queued.
+    queue: Option<mpsc::Sender<Vec<Change>>>,
+    deferred: Option<Deferred>,
+    /// How many changes have been queued, and how many the lane's own log has fsynced.
     writes: u64,
+    synced: u64,
+    /// The last of them that later entries depend on, and that the shared log lacks.
+    last_unshared: u64,
     unsynced_bytes: usize,
     disk_bytes: u64,
     syncing_since: Option<Instant>,
@@ -85,20 +99,33 @@ struct State {
 
 impl State {
     fn queue(&mut self, change: Change) {
-        self.writes += 1;
-        if let Some(queue) = &self.queue {
-            _ = queue.send(change);
-        }
+        self.queue_aside(change);
+        self.last_unshared = self.writes;
     }
 
-    fn queue_snapshot(&mut self) {
-        self.queue(Change::Snapshot(self.memory.snapshot.clone(), self.memory.committed));
+    /// For a change that no later entry depends on.
+    fn queue_aside(&mut self, change: Change) {
+        self.defer(change, 0);
+        self.send_deferred();
+    }
+
+    fn summary(&self) -> Change {
+        Change::Snapshot(Box::new(self.memory.snapshot.clone()), self.memory.committed)
     }
 }
 
 impl Store {
     /// Reads the whole copy, and so blocks. Of a damaged one it keeps what is sound.
     pub fn open(dir: &Path, segment_bytes: usize) -> io::Result<Arc<Store>> {
+        Store::open_with(dir, segment_bytes, None)
+    }
+
+    /// Like [`Store::open`], for a lane that may have its last entries in a shared log.
+    pub fn open_with(
+        dir: &Path,
+        segment_bytes: usize,
+        shared: Option<(Arc<SharedLog>, Lane)>,
+    ) -> io::Result<Arc<Store>> {
         let mut damage = None;
         let mut loaded = load(dir, segment_bytes);
         if let Some(error) = loaded.as_ref().err().filter(|error| files::is_damage(error)) {
@@ -111,8 +138,21 @@ impl Store {
             files::set_aside(dir)?;
             loaded = load(dir, segment_bytes);
         }
-        let (wal, memory) = loaded?;
-        let disk = files::disk_id(dir, memory.last().is_none())?;
+        let (mut wal, mut memory) = loaded?;
+        let mut disk = files::disk_id(dir, memory.last().is_none())?;
+        if let Some(((log, lane), last)) = shared.as_ref().zip(memory.last()) {
+            let (tail, shared_damage) = log.tail(*lane, disk, last)?;
+            if !tail.is_empty() {
+                tail.iter().for_each(|entry| memory.push(entry.clone(), 0));
+                let appended = apply(&mut wal, Change::Append(tail));
+                let synced = appended.and_then(|_| files::sync(&mut wal)?());
+                synced.map_err(|error| cause_of(&wal, error))?;
+            }
+            if shared_damage.is_some() {
+                (disk, damage) = (files::disk_id(dir, true)?, shared_damage);
+            }
+        }
+        shared.iter().for_each(|(log, lane)| log.release(*lane, 0));
         let leader = wal.log_state().vote().map(|vote| vote.0.leader_id);
         let leader = leader.max(memory.last().map(|last| last.leader_id));
         let (queue, changes) = mpsc::channel();
@@ -121,7 +161,10 @@ impl Store {
             vote: leader.map(|leader_id| Vote { leader_id, committed: false }),
             voted_at: Instant::now(),
             queue: Some(queue),
+            deferred: None,
             writes: 0,
+            synced: 0,
+            last_unshared: 0,
             unsynced_bytes: 0,
             disk_bytes: wal.on_disk_size(),
             syncing_since: None,
@@ -130,15 +173,27 @@ impl Store {
             failure: None,
         });
         let (closed, wal) = (CancellationToken::new(), RwLock::new(Some(wal)));
-        let (is_short_of_room, appended, pen) = Default::default();
-        let store =
-            Arc::new(Store { disk, damage, closed, is_short_of_room, appended, pen, state, wal });
+        let (is_short_of_room, appended, acknowledgements, acknowledging, pen) = Default::default();
+        let store = Arc::new(Store {
+            disk,
+            damage,
+            closed,
+            is_short_of_room,
+            appended,
+            shared,
+            acknowledgements,
+            acknowledging,
+            pen,
+            state,
+            wal,
+        });
         let (writer, dir) = (store.clone(), dir.to_owned());
         std::thread::Builder::new().name("log-writer".to_owned()).spawn(move || {
             let _closed = writer.closed.clone().drop_guard();
             if let Err(error) = writer.write(&changes, &dir, segment_bytes) {
                 writer.fail(error);
             }
+            writer.stop_acknowledging();
             let wal = writer.wal.write().take();
             drop(wal);
         })?;
@@ -147,13 +202,13 @@ impl Store {
 
     fn write(
         &self,
-        changes: &mpsc::Receiver<Change>,
+        changes: &mpsc::Receiver<Vec<Change>>,
         dir: &Path,
         segment_bytes: usize,
     ) -> io::Result<()> {
         let mut written = 0;
         while let Ok(first) = changes.recv() {
-            let batch: Vec<_> = [first].into_iter().chain(changes.try_iter()).collect();
+            let batch: Vec<_> = first.into_iter().chain(changes.try_iter().flatten()).collect();
             let (started, mut bytes, mut waiting) = (Instant::now(), 0, Vec::new());
             self.state.lock().syncing_since = Some(started);
             written += batch.len() as u64;
@@ -162,7 +217,7 @@ impl Store {
             let mut guard = self.wal.write();
             let wal = guard.as_mut().expect("only this thread closes the log");
             for change in batch {
-                if let Change::Append(entries, _) = &change {
+                if let Change::Append(entries) = &change {
                     bytes += record_bytes(entries);
                 }
                 self.announce(&change)?;
@@ -173,7 +228,9 @@ impl Store {
             wait.and_then(|wait| wait()).map_err(|error| {
                 cause_of(self.wal.read().as_ref().expect("only this thread closes it"), error)
             })?;
-            self.note_durable(end)?;
+            self.state.lock().synced = written;
+            self.shared.iter().for_each(|(log, lane)| log.release(*lane, written));
+            self.acknowledge(written, end)?;
             waiting.into_iter().for_each(|then| then());
             if is_trim && self.is_short_of_room.load(Relaxed) {
                 let mut guard = self.wal.write();
@@ -195,7 +252,9 @@ impl Store {
 
     /// Writes what is queued, and closes the files.
     pub fn close(&self) {
-        self.state.lock().queue = None;
+        let mut state = self.state.lock();
+        state.send_deferred();
+        state.queue = None;
     }
 
     fn fail(&self, error: io::Error) {
@@ -206,17 +265,6 @@ impl Store {
 
     pub fn take_failure(&self) -> Option<io::Error> {
         self.state.lock().failure.take()
-    }
-
-    /// The entries can be read at once. `then` runs when they are durable.
-    pub fn append(&self, entries: Vec<Entry>, then: impl FnOnce() + Send + 'static) {
-        let mut state = self.state.lock();
-        let write = state.writes + 1;
-        entries.iter().for_each(|entry| state.memory.push(entry.clone(), write));
-        state.unsynced_bytes += record_bytes(&entries);
-        state.queue(Change::Append(entries, Box::new(then)));
-        drop(state);
-        self.appended.notify_waiters();
     }
 
     /// Returns once there is an entry after this one.
@@ -256,7 +304,8 @@ impl Store {
         let mut state = self.state.lock();
         if snapshot.end() > state.memory.snapshot.end() {
             state.memory.snapshot = snapshot;
-            state.queue_snapshot();
+            let summary = state.summary();
+            state.queue(summary);
         }
     }
 
@@ -267,7 +316,8 @@ impl Store {
         let is_news = committed > state.memory.committed;
         if is_news {
             state.memory.committed = committed;
-            state.queue_snapshot();
+            let summary = state.summary();
+            state.queue_aside(summary);
         }
         is_news
     }
@@ -401,9 +451,8 @@ fn is_evicted(entry: &Entry) -> bool {
 
 fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
     match change {
-        Change::Append(entries, then) => {
-            wal.append(entries.into_iter().map(|e| (Stored(e.log_id), Stored(e.payload))))?;
-            return Ok(Some(then));
+        Change::Append(entries) => {
+            wal.append(entries.into_iter().map(|e| (Stored(e.log_id), Stored(e.payload))))?
         }
         Change::Then(then) => return Ok(Some(then)),
         // An earlier process may have seen this leader elected, which counts as a greater vote.
@@ -412,7 +461,7 @@ fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
         Change::Truncate(kept) => wal.truncate(end_of(kept))?,
         Change::Purge(last) => return files::purge(wal, last).map(|()| None),
         Change::Snapshot(snapshot, committed) => {
-            wal.save_user_data(Some(Stored(Summary::new(snapshot, committed))))?
+            wal.save_user_data(Some(Stored(Summary::new(*snapshot, committed))))?
         }
     };
     Ok(None)

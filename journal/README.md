@@ -77,6 +77,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
 - [order-log-proofs](order-log-proofs.md): a disk that is proven whole keeps its Raft id, so that restarts need no person.
+- [dropping-a-dead-voter](dropping-a-dead-voter.md): a power cut of one log server while another's zone is down.
 - [changing-log-servers](changing-log-servers.md): what ready means, finding servers that have all been replaced, and going on without one.
 - [witnesses](witnesses.md): a majority of restored log disks went unnoticed; timelines, and checking a lane that resumes.
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.

@@ -87,6 +87,8 @@ They can return once a redeemed ticket begins a timeline that waits for no witne
 
 ## Not built: dropping a dead voter
 
+It was [built later](dropping-a-dead-voter.md), and differs from this sketch.
+
 A power cut of one server while another is dead still needs `order-log recover --without`. The two that are left cannot know that the restarted disk is whole, and the dead one may hold the only other copy of a committed batch.
 That stops being so once the lane has committed an entry without the dead server and both others hold it. A design:
 

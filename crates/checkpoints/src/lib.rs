@@ -34,6 +34,7 @@
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
 //! ended-timelines/ one per timeline that a lane of the order log has left
+//! foundings/     with which log server each lane went on, if it lost one of only two voters
 //! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack

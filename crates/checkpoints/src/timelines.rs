@@ -1,4 +1,5 @@
-//! The timelines of the order log that have ended. A lane that is found in one has gone back in time.
+//! What keeps a lane of the order log from going back in time: the timelines that have ended, and
+//! the foundings that were allowed.
 //!
 //! Each has an object of its own, which is never deleted, so no late write can take a fact back.
 
@@ -8,6 +9,7 @@ use super::objects::is_number;
 use super::{CheckpointStore, Result, document};
 
 const ENDED: &str = "ended-timelines";
+const FOUNDINGS: &str = "foundings";
 
 impl CheckpointStore {
     /// The ids of the timelines that a lane has left.
@@ -15,6 +17,12 @@ impl CheckpointStore {
         let listed = self.objects.list(ENDED).await?;
         let names = listed.iter().map(|it| it.stem()).filter(|stem| is_number(stem, 16, 16));
         Ok(names.filter_map(|stem| u64::from_str_radix(stem, 16).ok()).collect())
+    }
+
+    /// The first proposal that log servers have made for this founding of a lane's group.
+    pub async fn settle_founding(&self, name: &str, proposal: &str) -> Result<String> {
+        let path = format!("{FOUNDINGS}/{name}.json");
+        self.objects.decode(&path, &self.objects.create(&path, document::encode(&proposal)).await?)
     }
 
     /// Records that a lane has left this timeline. It comes before the next one takes a record.

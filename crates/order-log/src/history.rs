@@ -3,7 +3,7 @@
 //! Raft keeps one history for as long as a majority of a group's ids lives. Only a founding can
 //! fork it, by going on from disks that lack committed records. So each founding begins a new
 //! *timeline* under a random id, as a new leader epoch does in Kafka, and the lane keeps the list
-//! for ever.
+//! for ever. The exception is a founding on a copy that is known to have every commit.
 //!
 //! Those disks may also hold records that were never committed, at offsets where a later leader of
 //! the same timeline committed others. So a record is named by its offset, its timeline and the
@@ -73,6 +73,14 @@ impl History {
     pub(crate) fn resume(&mut self, id: u64) {
         self.timelines.pop_if(|last| last.start == self.end);
         self.timelines.push(Timeline { id, start: self.end, leaders: Vec::new() });
+    }
+
+    /// Undoes the resumption that has just begun.
+    pub(crate) fn stay_in(&mut self, id: u64) {
+        self.timelines.pop_if(|last| last.start == self.end);
+        if self.timelines.last().is_none_or(|last| last.id != id) {
+            self.resume(id);
+        }
     }
 
     /// One past the last record's offset.

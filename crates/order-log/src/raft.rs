@@ -48,6 +48,8 @@ pub(crate) enum Command {
         to: Label,
     },
     Record(#[serde(with = "record")] Bytes, Salt),
+    /// Follows a founder's membership, if it has every committed record. The lane stays in this timeline.
+    Continue(u64),
     /// Stands in memory for a record that is only on disk. It cannot be encoded.
     #[serde(skip)]
     Evicted(Salt),
@@ -105,6 +107,7 @@ impl Snapshot {
             &EntryPayload::Normal(Command::Relabel { from, to }) => {
                 self.label = if self.label == from { to } else { self.label };
             }
+            EntryPayload::Normal(Command::Continue(timeline)) => self.history.stay_in(*timeline),
             EntryPayload::Normal(_) => self.history.append(entry.log_id, salt_of(&entry.payload)),
             EntryPayload::Blank => {}
         }

@@ -68,6 +68,7 @@ fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_s
         "log servers called back",
         "log servers given up",
         "outages of all brokers",
+        "power cuts beside a dead log server",
         "reads of a trimmed order log",
         "sleepers",
     ];

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::placement::{next_step, place, place_next};
 use super::{Client, check_servers, no_leader, persist, unexpected};
-use crate::wire::{Request, Response};
+use crate::wire::{Report, Request, Response};
 use crate::{Error, Lane, LogStatus, Member, ServerStatus};
 
 /// The shape of a new log.
@@ -264,8 +264,8 @@ impl Client {
             }
             _ => false,
         };
-        if report.settled
-            && report.assigned == members
+        if report.assigned == members
+            && (report.settled || self.lacks_only_a_dead_voter(lane, &report).await)
             && !join_all(members.iter().map(is_filling)).await.contains(&true)
         {
             return Ok(());
@@ -276,6 +276,21 @@ impl Client {
             self.shared.ask_leader(lane, Request::Assign { lane, members }).await?;
         }
         Err(format!("lane {lane} is still moving to {}", names.join(", ")))
+    }
+
+    /// Whether the voters are two of three assigned servers, and the third has long been silent.
+    async fn lacks_only_a_dead_voter(&self, lane: Lane, leader: &Report) -> bool {
+        let voters = leader.voters.concat();
+        let is_in_order = async |Member { name, .. }: &Member| {
+            let missed = Request::HasLongMissed { name: name.clone() };
+            self.shared.ask_leader(lane, missed).await.is_ok()
+                || matches!(
+                    self.shared.ask(name, Request::Report { lane, open: false }).await,
+                    Ok(Response::Report(Some(own))) if voters.contains(&own.id)
+                )
+        };
+        (voters.len(), leader.assigned.len()) == (2, 3)
+            && !join_all(leader.assigned.iter().map(is_in_order)).await.contains(&false)
     }
 
     /// Makes every lane that has no majority go on from its most up-to-date copy among the

@@ -1,8 +1,10 @@
 //! What a log server is told at its start.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use ledgerline_security::{Acceptor, Connector};
 
 use tokio::net::TcpListener;
@@ -27,7 +29,14 @@ pub struct ServerConfig {
     pub tuning: Tuning,
     /// A folder in tmpfs. Notes there let the server keep its place in the groups through a restart.
     pub tmpfs: Option<PathBuf>,
+    /// Without one, no group drops a dead voter. All of a log's servers must have the same.
+    pub arbiter: Option<Arbiter>,
 }
+
+/// Settles questions for good, apart from the servers' disks. It is given a question's name and a
+/// proposal, and answers with the first proposal that was ever made under that name.
+pub type Arbiter =
+    Arc<dyn Fn(String, String) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
 
 /// Both ends of a log server's connections. The default encrypts nothing.
 #[derive(Clone, Default)]
@@ -46,6 +55,8 @@ pub struct Tuning {
     /// How long a leader may miss heartbeats before an election. It lengthens by itself while
     /// elections follow one another.
     pub election_timeout: Duration,
+    /// How long a server must be silent before a group of three takes its vote.
+    pub drop_voter_after: Duration,
     /// New records wait while the disk has less free space than this, unless they may
     /// [use the reserve](crate::Client::use_reserve).
     pub reserve_bytes: u64,
@@ -61,6 +72,7 @@ impl Default for Tuning {
         Tuning {
             heartbeat: Duration::from_millis(10),
             election_timeout: Duration::from_millis(50),
+            drop_voter_after: Duration::from_secs(20),
             reserve_bytes: 256 << 20,
             max_bytes: None,
             segment_bytes: 16 << 20,
@@ -77,4 +89,5 @@ pub(super) struct Settings {
     pub tls: Tls,
     pub tuning: Tuning,
     pub tmpfs: Option<PathBuf>,
+    pub arbiter: Option<Arbiter>,
 }

@@ -100,6 +100,11 @@ impl Heartbeats {
         self.heard(name, lane).silence >= RECONNECT_AFTER
     }
 
+    /// For how long a peer that is being watched has not answered.
+    pub fn silence_of(&self, name: &str) -> Duration {
+        self.watched.lock().get(name).map_or(Duration::ZERO, |peer| peer.silence)
+    }
+
     /// The round trip to the nearest peer. It is long only if this server is the slow one.
     pub fn round_trip(&self) -> Duration {
         let watched = self.watched.lock();

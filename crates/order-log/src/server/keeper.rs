@@ -18,6 +18,7 @@ use super::folder::Room;
 use super::follower::Follower;
 use super::leader::Leader;
 use super::{Shared, membership, resume, start};
+use crate::notes::Note;
 use crate::raft::{LeaderId, StoredMembership, Types, is_majority};
 use crate::store::{Store, files};
 use crate::wire::Channel;
@@ -33,17 +34,20 @@ const NOTE_COMMITTED_EVERY: Duration = Duration::from_secs(1);
 
 /// Opens the lane's copy, and opens it again whenever it is retired or has failed.
 pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
-    let dir = shared.folder.lane(lane);
+    let (dir, mut bequest) = (shared.folder.lane(lane), None);
     while !shared.stopped.is_cancelled() {
         let (path, segment_bytes) = (dir.clone(), shared.config.tuning.segment_bytes);
         let shared_log = Some((shared.log.clone(), lane));
         let ended = match blocking(move || Store::open_with(&path, segment_bytes, shared_log)).await
         {
-            Ok(store) => run(&shared, Arc::new(LaneCopy::new(&shared, lane, store))).await,
+            Ok(store) => {
+                let copy = LaneCopy::new(&shared, lane, store, bequest.take());
+                run(&shared, Arc::new(copy), &mut bequest).await
+            }
             Err(error) => Err(error),
         };
         let outcome = match ended {
-            Ok(Fate::Continue | Fate::Reopen) => Ok(()),
+            Ok(Fate::Continue | Fate::Reopen | Fate::Bequeath) => Ok(()),
             Ok(Fate::SetAside) => {
                 tracing::warn!(
                     lane,
@@ -106,7 +110,11 @@ async fn blocking<T: Send + 'static>(
     spawn_blocking(work).await.map_err(io::Error::other)?
 }
 
-async fn run(shared: &Arc<Shared>, copy: Arc<LaneCopy>) -> io::Result<Fate> {
+async fn run(
+    shared: &Arc<Shared>,
+    copy: Arc<LaneCopy>,
+    bequest: &mut Option<Note>,
+) -> io::Result<Fate> {
     let lane = copy.lane;
     if let Some(damage) = &copy.store.damage {
         tracing::warn!(lane, "this copy is damaged ({damage}); the group will fill it again");
@@ -138,6 +146,7 @@ async fn run(shared: &Arc<Shared>, copy: Arc<LaneCopy>) -> io::Result<Fate> {
     };
     let is_sound = ended.as_ref().err().is_none_or(is_passing);
     if copy.is_awake() && !(fate == Fate::Continue && is_sound) {
+        *bequest = shared.notebook.get(lane).filter(|_| fate == Fate::Bequeath && is_sound);
         shared.notebook.set(lane, None)?;
     }
     ended.map(|()| fate)

@@ -13,7 +13,7 @@ use openraft::{ChangeMembers, RaftMetrics, ReadPolicy};
 
 use super::copy::LaneCopy;
 use super::keeper::CALM_TICK;
-use super::{CALL_TIMEOUT, Shared};
+use super::{CALL_TIMEOUT, Shared, pair};
 use crate::Member;
 use crate::raft::{Node, RaftId, Snapshot, TERMS_PER_HISTORY, Types, end_of, is_majority, voters};
 use crate::wire::{Report, Request, Response};
@@ -116,6 +116,10 @@ async fn next_change(
     }
     if next != *current && is_majority(&next, is_live) {
         return Some(Change::ReplaceAllVoters(next));
+    }
+
+    if let Some(dead) = pair::voter_to_drop(shared, copy, membership).await {
+        return Some(Change::RemoveVoters(BTreeSet::from([dead])));
     }
 
     for server in assigned.iter().filter(|server| server.name != shared.config.name) {

@@ -124,6 +124,7 @@ impl LaneCopy {
         let noted = self.store.noted_committed();
         Report {
             id: self.id,
+            heir_of: self.heir_of,
             disk: self.store.disk,
             creation: latest.meta.last_log_id.map(|_| latest.history.creation),
             leads,

@@ -6,6 +6,8 @@
 //! both answers show the same dormant ids, there was a moment when no Raft ran for this lane, and
 //! no earlier id can ever vote or acknowledge again. The founder then appends a membership of the
 //! new ids to its own log, in a new term. From there on it is an ordinary Raft election.
+//!
+//! A group that has dropped a dead voter needs less; see [`pair`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,7 +17,7 @@ use openraft::{EntryPayload, Instant as _};
 
 use super::copy::{Fate, LEASE, LaneCopy};
 use super::keeper::CALM_TICK;
-use super::{CALL_TIMEOUT, Shared};
+use super::{CALL_TIMEOUT, Shared, pair};
 use crate::Lane;
 use crate::raft::{
     Command, Entry, LeaderId, LogId, Membership, Node, Snapshot, SnapshotMeta, StoredMembership,
@@ -29,7 +31,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
 /// not cure, and its new timeline would make the ledger wait for Kafka and for every dead node.
 const SLOW_ELECTION_PATIENCE: Duration = Duration::from_secs(60);
 
-type Reports = BTreeMap<String, Report>;
+pub(super) type Reports = BTreeMap<String, Report>;
 
 /// What the founder does about members that are absent or have lost their disks.
 #[derive(Clone, Copy, PartialEq)]
@@ -188,22 +190,39 @@ async fn found_again(
     }
     let latest = copy.latest();
     let membership = latest.meta.last_membership.membership();
-    let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
+    let mut names = BTreeSet::from_iter(voters(membership).map(|(_, it)| it.member.name.clone()));
     choose_creation(shared, copy, &reports).await?;
     let last = |r: &Report| {
         r.last
             .map(|last| Some(last).filter(|_| !planted!("the-founder-need-not-be-most-up-to-date")))
     };
-    let best = reports.iter().max_by_key(|(name, r)| (last(r), names.contains(name), *name));
+    let best = reports.iter().max_by_key(|(name, r)| (last(r), names.contains(*name), *name));
     if let Some((name, _)) = best.filter(|(name, _)| *name != me) {
         return passing(format!("{name} has the most up-to-date copy of lane {lane}"));
     }
-    if !is_overdue && reports.values().any(|report| could_be_elected(report, &reports)) {
+    // A server that was dropped still takes itself for a voter.
+    let is_pair = pair::is_pair(&latest);
+    let mut candidates = reports.iter().filter(|(name, _)| !is_pair || names.contains(*name));
+    if !is_overdue && candidates.any(|(_, report)| could_be_elected(report, &reports)) {
         return passing(format!("lane {lane} is electing a leader"));
+    }
+    let mut is_whole = false;
+    match terms {
+        Terms::LoseNothing if is_pair => {
+            let founding = pair::founding(shared, lane, &latest, &reports).await?;
+            (names, is_whole) = (founding.servers, founding.is_whole);
+        }
+        // One voter alone would commit on one disk.
+        Terms::Without { names: gone, .. }
+            if is_pair && gone.iter().any(|it| names.contains(it)) =>
+        {
+            names.extend(latest.assigned.iter().map(|server| server.name.clone()));
+        }
+        _ => {}
     }
 
     let given_up = if let Terms::Without { names, .. } = terms { names } else { &[] };
-    let absent = names.iter().filter(|it| !reports.contains_key(**it) && !given_up.contains(it));
+    let absent = names.iter().filter(|it| !reports.contains_key(*it) && !given_up.contains(it));
     let absent: Vec<String> = absent.map(|name| name.to_string()).collect();
     let spared = if planted!("a-group-resumes-without-all-members") { names.len() / 2 } else { 0 };
     if terms != Terms::AcceptDataLoss && absent.len() > spared {
@@ -256,8 +275,9 @@ async fn found_again(
     let kept = latest.assigned.iter().filter(|server| !given_up.contains(&server.name)).cloned();
     let assign =
         (!given_up.is_empty()).then(|| EntryPayload::Normal(Command::Assign(kept.collect())));
-    let payloads =
-        assign.into_iter().chain([EntryPayload::Membership(membership_of(shared, &reports))]);
+    let stay = is_whole.then(|| EntryPayload::Normal(Command::Continue(latest.history.timeline())));
+    let voters = EntryPayload::Membership(membership_of(shared, &reports));
+    let payloads = assign.into_iter().chain([voters]).chain(stay);
     found(shared, copy, term, |leader_id| {
         let entry = |(index, payload)| Entry { log_id: LogId::new(leader_id, index), payload };
         copy.store.append((end_of(last)..).zip(payloads).map(entry).collect(), || {});
@@ -266,6 +286,7 @@ async fn found_again(
     match terms {
         Terms::AcceptDataLoss => tracing::warn!(lane, ?absent, "going on, accepting data loss"),
         Terms::Without { names, .. } => tracing::warn!(lane, ?names, "going on without servers"),
+        _ if is_whole => tracing::info!(lane, "going on from a voter that has every commit"),
         _ => tracing::info!(lane, "all members run, and this copy is the most up to date"),
     }
     Ok(absent)
@@ -371,12 +392,11 @@ async fn quiesce(shared: &Shared, copy: &LaneCopy, reports: &Reports) -> Result<
     let awake: Vec<_> = reports.iter().filter(|(_, report)| report.awake).collect();
     let others = awake.iter().filter(|(_, report)| report.id != copy.id);
     let retirements = others.map(|(name, report)| {
-        let retire = Request::Retire { lane, id: report.id, set_aside: false };
-        shared.peers.call(name, retire, CALL_TIMEOUT)
+        shared.peers.call(name, Request::StandDown { lane, id: report.id }, CALL_TIMEOUT)
     });
     join_all(retirements.collect::<Vec<_>>()).await;
     if awake.iter().any(|(_, report)| report.id == copy.id) {
-        copy.retire(Fate::Reopen);
+        copy.retire(Fate::Bequeath);
     }
     if !awake.is_empty() {
         return passing(format!("the copies of lane {lane} are being reopened"));

@@ -197,6 +197,12 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             }
             Ok(Response::Done)
         }
+        Request::StandDown { lane, id } => {
+            shared.copy(lane).filter(|copy| copy.id == id).inspect(|it| it.retire(Fate::Bequeath));
+            Ok(Response::Done)
+        }
+        Request::HasLongMissed { name } if shared.has_long_missed(&name) => Ok(Response::Done),
+        Request::HasLongMissed { name } => Err(format!("log server {name} was heard from lately")),
         Request::Append { lane, record, terms } => {
             let copy = held(lane)?;
             let timeline = copy.leads_in().ok_or(NOT_LEADING)?;

@@ -42,6 +42,15 @@ pub(crate) enum Request {
         id: RaftId,
         set_aside: bool,
     },
+    /// Ends this id for a founding. Unlike after [`Request::Retire`], the next is its heir.
+    StandDown {
+        lane: Lane,
+        id: RaftId,
+    },
+    /// Refused unless that server has been silent for so long that it may lose its vote.
+    HasLongMissed {
+        name: String,
+    },
     /// Answered once the record is committed.
     Append {
         lane: Lane,
@@ -217,6 +226,8 @@ pub(crate) struct Beat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub id: RaftId,
+    /// The id that stood down for this one, if the copy then held all that it had acknowledged.
+    pub heir_of: Option<RaftId>,
     pub disk: u64,
     /// Which creation of the lane it holds, if any.
     pub creation: Option<u64>,

@@ -11,6 +11,7 @@ mod harness;
 mod membership;
 mod mistakes;
 mod old_disks;
+mod pairs;
 mod proofs;
 mod restarts;
 mod seeded;

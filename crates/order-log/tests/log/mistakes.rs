@@ -28,7 +28,7 @@ async fn config(dir: &Path, servers: &[Member], server: usize) -> ServerConfig {
     let tuning = Tuning { reserve_bytes: 16 << 20, ..Tuning::default() };
     let (dir, servers) = (dir.join(&name), servers.to_vec());
     let (tls, tmpfs) = Default::default();
-    ServerConfig { ledger: LEDGER, name, dir, listener, servers, tls, tuning, tmpfs }
+    ServerConfig { ledger: LEDGER, name, dir, listener, servers, tls, tuning, tmpfs, arbiter: None }
 }
 
 fn client(ledger: u64, servers: &[Member], connector: Connector) -> Client {

@@ -19,28 +19,40 @@ const FAULTS_PER_ROUND: usize = 14;
 
 #[test]
 fn no_committed_record_is_lost_or_changed_and_progress_resumes() {
-    run_seeds(false);
+    run_seeds(Settings::default());
 }
 
 /// Here servers keep their ids through most restarts, and some of those are clean stops.
 #[test]
 fn no_proof_lets_a_committed_record_be_lost_or_changed() {
-    run_seeds(true);
+    run_seeds(Settings { has_proofs: true, ..Settings::default() });
 }
 
-fn run_seeds(has_proofs: bool) {
+/// Here a group drops a voter almost as soon as it falls silent.
+#[test]
+fn no_dropped_voter_lets_a_committed_record_be_lost_or_changed() {
+    let drop_voter_after = Some(Duration::from_millis(100));
+    run_seeds(Settings { has_proofs: true, drop_voter_after, ..Settings::default() });
+}
+
+fn run_seeds(settings: Settings) {
     let seeds = std::env::var("ORDER_LOG_SEEDS").unwrap_or("0..4".to_owned());
     let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(2).enable_all().build().unwrap().block_on(run(seed, has_proofs));
+        runtime
+            .worker_threads(2)
+            .enable_all()
+            .build()
+            .unwrap()
+            .block_on(run(seed, settings.clone()));
     }
 }
 
-async fn run(seed: u64, has_proofs: bool) {
+async fn run(seed: u64, settings: Settings) {
     let (servers, group_size) = [(3, 3), (4, 3), (3, 3), (6, 5)][seed as usize % 4];
     println!("seed {seed}: {servers} servers in groups of {group_size}");
-    let settings = Settings { has_proofs, ..Settings::default() };
+    let has_proofs = settings.has_proofs;
     let mut cluster = Cluster::created(servers, group_size, 2, settings).await;
     cluster.configured = (0..servers).collect();
     cluster.client = cluster.new_client();

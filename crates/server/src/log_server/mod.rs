@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Config, LogServerConfig};
 use ledgerline_mesh as mesh;
-use ledgerline_order_log::{Server, ServerConfig, Tls};
+use ledgerline_order_log::{Arbiter, Server, ServerConfig, Tls};
 use ledgerline_runtime::log::order::follow_servers;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
@@ -72,6 +72,7 @@ pub async fn run(
         tls: Tls { connector, acceptor },
         tuning: Default::default(),
         tmpfs: Some(config.order_log.tmpfs().to_owned()),
+        arbiter: Some(arbiter(checkpoint_store.clone())),
     });
     let server = server.await?;
     let _only_a_copy = std::fs::write(own.dir.join(LEDGER_ID_FILE), format!("{ledger}\n"));
@@ -90,6 +91,15 @@ pub async fn run(
             Ok(())
         }
     }
+}
+
+fn arbiter(store: CheckpointStore) -> Arbiter {
+    Arc::new(move |name, proposal| {
+        let store = store.clone();
+        Box::pin(async move {
+            store.settle_founding(&name, &proposal).await.map_err(|error| error.to_string())
+        })
+    })
 }
 
 /// Waits until `init` has created the ledger, and returns its id.

@@ -296,6 +296,13 @@ impl Cluster {
         })
     }
 
+    /// How many voters the first lane has, as this log server sees it.
+    pub fn voters(&self, name: &str) -> usize {
+        let http = self.listed(name)["http"].as_str().unwrap().to_owned();
+        let status = reqwest::blocking::get(format!("http://{http}/v1/status")).unwrap();
+        status.json::<Value>().unwrap()["lanes"][0]["members"].as_array().map_or(0, Vec::len)
+    }
+
     /// Posts events and takes checkpoints, until no log server keeps what the log holds now.
     pub fn trim(&self, node: &str) {
         let end = self.copies(0, "committed").into_iter().max().unwrap();

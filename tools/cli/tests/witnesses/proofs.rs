@@ -96,3 +96,18 @@ fn folders_that_a_move_left_behind_with_their_notes_wait_for_their_only_witness(
     cluster.assert_waits(wiped, &format!("--without {witness}"));
     assert_says(&cluster.start_and_halt(witness), "which node node-0-1 shows");
 }
+
+#[test]
+fn with_a_zone_down_the_other_log_servers_can_lose_power_in_turn() {
+    let (cluster, [node, dead]) = (Cluster::start(0), NODES);
+    cluster.lose_replica(dead);
+    cluster.cut_power(&LOGS[2..]);
+    eventually("the dead server has no vote", || {
+        LOGS[..2].iter().all(|it| cluster.voters(it) == 2)
+    });
+    for name in &LOGS[..2] {
+        cluster.reboot(&[name]);
+        cluster.transfer(node, &format!("after-{name}"));
+    }
+    assert_eq!(cluster.balance(node), 3);
+}

@@ -123,6 +123,10 @@ pub async fn survive(scenario: &'static Scenario) {
     giving_up.abort();
     let kafka = world(|world| if is_kafka_lost { world.lose_kafka() } else { Vec::new() });
     proofs::restart_log_servers(&log_servers.doomed, expect_answers).await;
+    let is_given_up = world(|world| world.witness.has_noted("log servers given up"));
+    if scenario.log_servers == 3 && !is_given_up && world(|world| world.dice.one_in(2)) {
+        proofs::cut_power_beside_a_dead_server(&log_servers.survivors, expect_answers).await;
+    }
     world(|world| world.apply_all(kafka));
 }
 

@@ -15,6 +15,8 @@ use super::{World, world};
 pub const RESUMED: &str = "order logs resumed";
 /// Longer than a log server's stop can take.
 const STOP_PATIENCE_MS: u64 = 15_000;
+/// Longer than the lanes take to drop a dead voter.
+const DROPPED_WITHIN_MS: u64 = 25_000;
 
 /// Restarts some of the log servers that run, at once, and then expects `progress`. Each is killed,
 /// or is stopped cleanly. No lane may be founded again for that.
@@ -35,6 +37,26 @@ pub async fn restart_log_servers(spared: &[usize], progress: impl AsyncFnOnce())
     world(|world| {
         if world.witness.count(RESUMED) > resumed {
             world.fail(Promise::Progress, "a restart with proofs founded a lane again".into());
+        }
+    });
+}
+
+/// Once a dead log server has lost its vote, cuts another's power, which may cost that one its disk
+/// too. It then expects `progress`, with no operator and in the same timelines.
+pub async fn cut_power_beside_a_dead_server(survivors: &[usize], progress: impl AsyncFnOnce()) {
+    sleep(millis(DROPPED_WITHIN_MS)).await;
+    say("a log server loses power while another is dead");
+    let (resumed, remedy) = world(|world| {
+        let index = world.dice.pick(survivors);
+        world.note("power cuts beside a dead log server");
+        (world.witness.count(RESUMED), world.crash(index, true))
+    });
+    sleep(world(|world| world.dice.any_scale_up_to(millis(3_000)))).await;
+    world(|world| world.apply_all(vec![remedy]));
+    progress().await;
+    world(|world| {
+        if world.witness.count(RESUMED) > resumed {
+            world.fail(Promise::Progress, "a timeline began, though one voter was whole".into());
         }
     });
 }

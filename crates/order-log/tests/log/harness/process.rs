@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ledgerline_order_log::{Member, Server, ServerConfig, Tls, Tuning};
+use ledgerline_order_log::{Arbiter, Member, Server, ServerConfig, Tls, Tuning};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -32,6 +32,8 @@ pub struct Settings {
     /// Whether servers have a tmpfs. Without them, each start is like
     /// one after a power cut.
     pub has_proofs: bool,
+    /// With this, servers have an arbiter, and drop a voter that has been silent for so long.
+    pub drop_voter_after: Option<Duration>,
 }
 
 impl Default for Settings {
@@ -46,6 +48,7 @@ impl Default for Settings {
             names_fsyncs: false,
             is_bare: false,
             has_proofs: false,
+            drop_voter_after: None,
         }
     }
 }
@@ -66,6 +69,16 @@ pub enum Order {
     SyncMillis(u64),
     Full(bool),
     Stop,
+}
+
+/// Each ruling is a symbolic link, as that is made together with its contents.
+fn arbiter(dir: PathBuf) -> Arbiter {
+    std::sync::Arc::new(move |name, proposal| {
+        _ = std::fs::create_dir(&dir);
+        _ = std::os::unix::fs::symlink(proposal, dir.join(&name));
+        let ruling = std::fs::read_link(dir.join(name)).map(|it| it.display().to_string());
+        Box::pin(std::future::ready(ruling.map_err(|error| error.to_string())))
+    })
 }
 
 #[test]
@@ -104,6 +117,7 @@ fn server() {
         election_timeout,
         max_bytes,
         segment_bytes,
+        drop_voter_after: settings.drop_voter_after.unwrap_or(Duration::MAX),
         reserve_bytes: 16 << 20,
         ..Tuning::default()
     };
@@ -111,7 +125,9 @@ fn server() {
     runtime.worker_threads(3).enable_all().build().unwrap().block_on(async {
         let (listener, tls) = (TcpListener::bind(listen).await.unwrap(), Tls::default());
         let (ledger, tmpfs) = (LEDGER, settings.has_proofs.then_some(tmpfs));
-        let config = ServerConfig { ledger, name, dir, listener, servers, tls, tuning, tmpfs };
+        let arbiter = settings.drop_voter_after.map(|_| arbiter(dir.with_file_name("rulings")));
+        let config =
+            ServerConfig { ledger, name, dir, listener, servers, tls, tuning, tmpfs, arbiter };
         let server = Server::start(config).await.unwrap();
         tokio::select! {
             failure = server.failed() => panic!("{failure}"),

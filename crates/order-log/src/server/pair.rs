@@ -1,0 +1,113 @@
+//! A group of three that has dropped a dead voter.
+//!
+//! With one server dead, another that comes back without a proof leaves no majority. Nor can the third
+//! found the group again, as the other two may have committed records without it. So once both others
+//! have long missed a server, the leader takes its vote. Every commit is then on both voters, and
+//! either one that has run without a break is *whole*: it has them all.
+//!
+//! A whole voter can found the group again, and no timeline need begin. It can do so with the other
+//! voter, whatever became of that disk, or else with the dropped server, should that return. Those two
+//! foundings share no server that can be trusted to remember, so the [arbiter](super::Arbiter) allows only one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::copy::LaneCopy;
+use super::resume::{Obstacle, Reports};
+use super::{CALL_TIMEOUT, Shared};
+use crate::Lane;
+use crate::raft::{Membership, RaftId, Snapshot, voters};
+use crate::wire::{Report, Request};
+
+const ARBITER_PATIENCE: Duration = Duration::from_secs(10);
+/// How a founding with both voters is named to the arbiter.
+const BOTH: &str = "both voters";
+
+/// The voter that a leader should drop, if any. Both others must have missed it, so that one bad link
+/// costs no vote, and all lanes drop the same server.
+pub(super) async fn voter_to_drop(
+    shared: &Shared,
+    copy: &LaneCopy,
+    membership: &Membership,
+) -> Option<RaftId> {
+    shared.config.arbiter.as_ref()?;
+    let assigned = copy.assigned();
+    let all = Vec::from_iter(voters(membership).map(|(id, node)| (id, &node.member.name)));
+    let is_assigned = |name: &String| assigned.iter().any(|server| server.name == *name);
+    if (all.len(), assigned.len()) != (3, 3) || !all.iter().all(|(_, name)| is_assigned(name)) {
+        return None;
+    }
+    let others = || all.iter().filter(|(id, _)| *id != copy.id);
+    let &(dead, name) = others().find(|(_, name)| shared.has_long_missed(name))?;
+    let &(_, witness) = others().find(|(id, name)| {
+        *id != dead && shared.heartbeats.live(name, copy.lane).is_some_and(|beat| beat.id == *id)
+    })?;
+    let request = Request::HasLongMissed { name: name.clone() };
+    shared.peers.call(witness, request, CALL_TIMEOUT).await.ok().map(|_| dead)
+}
+
+impl Shared {
+    pub fn has_long_missed(&self, name: &str) -> bool {
+        self.heartbeats.silence_of(name) >= self.config.tuning.drop_voter_after
+    }
+}
+
+/// Whether the group has two voters, and some further server is assigned to it.
+pub(super) fn is_pair(state: &Snapshot) -> bool {
+    let halves = state.meta.last_membership.membership().get_joint_config();
+    matches!(&halves[..], [voters] if voters.len() == 2) && state.assigned.len() > 2
+}
+
+/// How a pair is founded again.
+pub(super) struct Founding {
+    /// The servers that it needs.
+    pub servers: BTreeSet<String>,
+    /// Whether one of them has every committed record.
+    pub is_whole: bool,
+}
+
+/// The founding that these reports and the arbiter allow. One on all servers needs no permission.
+pub(super) async fn founding(
+    shared: &Shared,
+    lane: Lane,
+    latest: &Snapshot,
+    reports: &Reports,
+) -> Result<Founding, Obstacle> {
+    let stored = &latest.meta.last_membership;
+    let pair = || voters(stored.membership()).map(|(id, node)| (id, &node.member.name));
+    let both = BTreeSet::from_iter(pair().map(|(_, name)| name.clone()));
+    let Some(arbiter) = &shared.config.arbiter else {
+        return Ok(Founding { servers: both, is_whole: false });
+    };
+    let all = &both | &latest.assigned.iter().map(|server| server.name.clone()).collect();
+    let present = &all & &reports.keys().cloned().collect();
+    let whole = pair().find(|&(id, name)| reports.get(name).is_some_and(|it| it.speaks_for(id)));
+    let proposal = match (both.is_subset(&present), whole) {
+        (true, Some((id, _))) => format!("{BOTH}, of which {id} is whole"),
+        (true, None) => BOTH.to_owned(),
+        (false, Some((id, _))) if present.len() > 1 => format!("only voter {id}"),
+        (false, _) => return Ok(Founding { servers: both, is_whole: false }),
+    };
+    // The voters' logs may end in different memberships, as learners come and go, but of the same ids.
+    let question = pair().fold(format!("lane-{lane}"), |name, (id, _)| format!("{name}-{id:016x}"));
+    let ruling = timeout(ARBITER_PATIENCE, arbiter(question, proposal.clone())).await;
+    let ruling =
+        ruling.unwrap_or_else(|_| Err("it does not answer".to_owned())).map_err(|why| {
+            Obstacle::Stuck(format!(
+                "lane {lane} has no majority, and needs the checkpoint store to go on: {why}"
+            ))
+        })?;
+    // Another whole id than the first that was named may be one whose note was left on an old machine.
+    let is_whole = whole.is_some() && ruling == proposal;
+    let is_allowed = is_whole || (ruling.starts_with(BOTH) && proposal.starts_with(BOTH));
+    Ok(Founding { servers: if is_allowed { present } else { all }, is_whole })
+}
+
+impl Report {
+    /// Whether this copy holds all that the id has ever acknowledged.
+    fn speaks_for(&self, id: RaftId) -> bool {
+        self.id == id || (self.heir_of == Some(id) && !self.awake)
+    }
+}

@@ -1,0 +1,98 @@
+//! A group of three drops a voter that has long been dead, and then bears a second fault.
+
+use std::time::Duration;
+
+use ledgerline_order_log::LogStatus;
+
+use crate::harness::{Cluster, Load, PATIENCE, Settings};
+
+async fn timeline(cluster: &Cluster) -> u64 {
+    cluster.client.history(0).await.timeline()
+}
+
+/// Servers 0 and 1 are the voters of two lanes, and server 2 is dead. Server 1 has a backup from before that.
+async fn pair() -> (Cluster, Load, u64) {
+    let drop_voter_after = Some(Duration::from_secs(2));
+    let settings = Settings { has_proofs: true, drop_voter_after, ..Settings::default() };
+    let mut cluster = Cluster::created(3, 3, 2, settings).await;
+    let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
+    cluster.back_up(1).await;
+    cluster.lose_power(&[2]);
+    let has_two_voters = |status: &LogStatus| {
+        let servers = status.servers.iter().flat_map(|server| &server.status);
+        servers.flat_map(|it| &it.lanes).filter(|it| it.members.len() == 2).count() == 4
+    };
+    cluster.until("the dead server has no vote", has_two_voters).await;
+    load.progresses().await;
+    (cluster, load, first)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_server_dead_another_can_lose_power_or_its_disk() {
+    let (mut cluster, load, first) = pair().await;
+    for round in 0..5 {
+        cluster.lose_power(&[round % 2]);
+        match round {
+            3 => cluster.restore(1),
+            4 => cluster.wipe(0),
+            _ => {}
+        }
+        cluster.start(round % 2);
+        load.progresses().await;
+    }
+    cluster.client.set_servers(&cluster.members, 3, PATIENCE).await.unwrap();
+    cluster.start(2);
+    cluster.whole().await;
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_voter_commits_nothing_alone_and_goes_on_once_the_dropped_server_returns() {
+    let (mut cluster, load, first) = pair().await;
+    cluster.lose_power(&[0]);
+    load.stalls().await;
+    cluster.start(2);
+    load.progresses().await;
+    cluster.start(0);
+    cluster.whole().await;
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_that_was_gone_on_without_makes_no_majority_with_an_old_disk() {
+    let (mut cluster, load, _) = pair().await;
+    cluster.back_up(1).await;
+    cluster.kill(0);
+    cluster.start(2);
+    load.progresses().await;
+    // Only the third server now has what was committed last, and the first cannot know that.
+    cluster.kill(2);
+    cluster.restore(1);
+    [0, 1].into_iter().for_each(|server| cluster.start(server));
+    load.stalls().await;
+    cluster.until_problem("waits for log server log-2").await;
+    cluster.start(2);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn if_both_voters_lose_power_they_resume_in_a_new_timeline() {
+    let (mut cluster, load, first) = pair().await;
+    cluster.lose_power(&[0, 1]);
+    [0, 1].into_iter().for_each(|server| cluster.start(server));
+    load.check(&cluster).await;
+    assert_ne!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_without_a_proof_goes_on_with_the_dropped_server_only_on_an_operators_word() {
+    let (mut cluster, load, _) = pair().await;
+    cluster.lose_power(&[0, 1]);
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    load.stalls().await;
+    cluster.client.go_on_without(&["log-0".to_owned()], PATIENCE).await.unwrap();
+    assert_eq!(cluster.whole().await.lanes[0].counting, 2);
+    load.check(&cluster).await;
+}

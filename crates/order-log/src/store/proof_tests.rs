@@ -90,7 +90,9 @@ fn a_vote_that_never_reached_the_disk_is_kept() {
 #[test]
 fn a_kill_between_a_write_and_its_note_costs_no_proof() {
     let last = id(4, 8);
-    for change in [Change::Truncate(Some(id(1, 0))), Change::Snapshot(snapshot_at(last), None)] {
+    for change in
+        [Change::Truncate(Some(id(1, 0))), Change::Snapshot(snapshot_at(last).into(), None)]
+    {
         let copy = Copy::new();
         copy.store.announce(&change).unwrap();
         let announced = copy.note();

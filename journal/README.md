@@ -35,6 +35,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.
 - [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
 - [fixed-costs](fixed-costs.md): wake-ups, idle log servers, and why posted events stopped scaling with most cores idle.
+- [log-servers-fixed-costs](log-servers-fixed-costs.md): one writer of receipts, fewer threads, and one fsync for all lanes.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
 - [starvation](starvation.md): events waited behind abandoned reads, and a long source queue behind a short one.

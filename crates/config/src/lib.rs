@@ -6,6 +6,7 @@ mod file;
 pub mod identity;
 mod order_log;
 pub mod security;
+mod topics;
 mod tuning;
 mod zones;
 
@@ -20,6 +21,7 @@ use ledgerline_protocol::{Layout, NodeId, ShardId};
 use ledgerline_security::{SecretSource, TlsFiles};
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
 use serde::{Deserialize, Serialize};
+pub use topics::{TopicsAccess, TopicsConfig};
 pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
 pub use zones::zones_of;
 
@@ -32,11 +34,14 @@ use crate::security::SecurityConfig;
 pub struct Config {
     /// Where checkpoints go.
     pub checkpoints: CheckpointsConfig,
-    /// Left out for an embedded ledger, and for a cluster that only takes posted events.
+    /// An outside Kafka. Left out for a ledger that serves its own topics, or only takes posted events.
     pub kafka: Option<KafkaConfig>,
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
     pub order_log: OrderLogConfig,
+    /// The topics that the nodes serve themselves, if they have `kafka` addresses.
+    #[serde(default, skip_serializing_if = "TopicsConfig::is_default")]
+    pub topics: TopicsConfig,
     /// TLS and tokens for the nodes' ports.
     #[serde(default, skip_serializing_if = "SecurityConfig::is_default")]
     pub security: SecurityConfig,
@@ -183,6 +188,10 @@ pub struct NodeConfig {
     pub mesh: Option<String>,
     /// The `host:port` of its HTTP API.
     pub http: String,
+    /// The `host:port` at which Kafka clients reach it, if the ledger serves its own topics. Give it
+    /// to every node or to none, and leave out `[kafka]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kafka: Option<String>,
 }
 
 impl Config {

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 use crate::builds::Builds;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
-use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Trace};
+use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Shown, Trace};
 
 pub(crate) struct Context {
     pub setup: Arc<Setup>,
@@ -47,6 +47,8 @@ pub(crate) struct OpenEpoch {
     pub running_jobs: usize,
     /// When something last came for it.
     pub moved_at: Duration,
+    /// Its records of native topics.
+    pub shown: Vec<Shown>,
 }
 
 impl Context {
@@ -71,6 +73,18 @@ impl Context {
     /// The last epoch that this replica has room for.
     pub fn window_end(&self) -> Epoch {
         self.done.plus(self.settings().window_epochs)
+    }
+
+    /// Whether the last done epoch was at least half full.
+    pub fn is_busy(&self) -> bool {
+        let room = self.settings().batch_events * usize::from(self.layout().lanes);
+        2 * self.done_events as usize >= room
+    }
+
+    /// How many epochs may be begun and not yet done, at the present load.
+    pub fn epochs_in_flight(&self) -> u64 {
+        let settings = self.settings();
+        if self.is_busy() { settings.most_epochs_in_flight() } else { settings.epochs_in_flight }
     }
 
     /// Whether an epoch is known to belong to a later configuration. It is known for certain once
@@ -176,8 +190,7 @@ impl Context {
         self.open_epoch(epoch).running_jobs += 1;
         let setup = self.setup.clone();
         let urgent = urgency == Urgency::NextEpochWaits;
-        let work = Box::new(move |guard: &dyn Guard| work(&setup, guard));
-        self.output(Output::Job(Job { epoch, urgent, work }));
+        self.output(Output::Job(Job { epoch, urgent, setup, work: Box::new(work) }));
     }
 }
 

@@ -6,6 +6,7 @@ use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
+use crate::topics::ConsumerGroups;
 use crate::{
     Claim, Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement,
     StreamTopic,
@@ -97,6 +98,9 @@ pub struct LaneState {
     /// What operators have decided about those partitions, oldest first and without repeats.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub decisions: Vec<Decision>,
+    /// The consumer groups of the topics that the ledger serves. Only lane 0 has any.
+    #[serde(default, skip_serializing_if = "ConsumerGroups::is_empty")]
+    pub consumer_groups: ConsumerGroups,
     /// The topics that have been replaced, as far as that concerns this lane's partitions.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replacements: Vec<Replacement>,
@@ -106,6 +110,9 @@ pub struct LaneState {
     /// Which of their requests' keys it remembers.
     #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
     pub keys: KeyWindow,
+    /// Once it serves native topics, how many losses of the order log came before that batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topics_history: Option<u32>,
     /// The retired lanes whose results its sequencer publishes, and whose records it trims.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<RetiredLane>,

@@ -84,6 +84,8 @@ pub struct Scenario {
     pub has_verdicts: bool,
     /// Whether gateways seal some requests at any age, as one with a wrong clock would.
     pub has_seals: bool,
+    /// Whether clients produce to the ledger itself, and not to Kafka.
+    pub has_native_topics: bool,
     /// Whether to print every input and output.
     pub prints_trace: bool,
 
@@ -195,6 +197,7 @@ impl Scenario {
             wrong_clock: None,
             has_verdicts: false,
             has_seals: false,
+            has_native_topics: false,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
             course: Course::Storm,
@@ -334,6 +337,12 @@ impl Scenario {
         Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
     }
 
+    /// The same scenario with native topics in place of Kafka's, and no flaw.
+    pub fn with_native_topics(mut self) -> Scenario {
+        self.faults.retain(|fault| !Fault::OF_OTHER_WRITERS.contains(fault));
+        Scenario { has_native_topics: true, flaw: None, ..self }
+    }
+
     /// The same scenario with scripts that set timers and enqueue events, and no flaw.
     pub fn with_timers(mut self) -> Scenario {
         let dice = &mut Dice::new(self.seed.rotate_left(28) ^ 21);
@@ -427,7 +436,7 @@ pub fn draw_small_limits(dice: &mut Dice) -> Limits {
 fn draw_settings(dice: &mut Dice) -> Settings {
     let usual = Settings::default();
     let epochs_in_flight = dice.pick(&[1, 2, 5, 5, 16]);
-    Settings {
+    let drawn = Settings {
         epoch_interval: millis(dice.pick(&[2, 10, 10, 25])),
         epochs_in_flight,
         window_epochs: epochs_in_flight + dice.pick(&[1, 4, 27]),
@@ -443,7 +452,9 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
         ..usual
-    }
+    };
+    let extra_epochs_in_flight = (drawn.window_epochs - epochs_in_flight) / 3;
+    Settings { hurries_full_batches: extra_epochs_in_flight > 0, extra_epochs_in_flight, ..drawn }
 }
 
 /// A lane with room for few keys goes on only if it forgets them soon.

@@ -72,7 +72,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "searches for receipts",
         "source records lost",
         "sources paused",
-        "a group on tracks",
+        "rows forwarded ahead",
         "executors side by side",
         "executors side by side in slices",
         "twins",
@@ -96,6 +96,23 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
     for what in rare_paths {
         let count = coverage.0.get(what).copied().unwrap_or(0);
         assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn native_topics_keep_every_promise_through_faults_new_lanes_deploys_and_lone_survivors() {
+    let coverage = run_all((0..1200).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_native_topics();
+        match seed % 4 {
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            2 => scenario.with_builds(),
+            _ => scenario.with_lane_changes().with_expiry().with_lone_survivors(),
+        }
+    }));
+    for what in ["produced batches repeated", "lanes retired", "partitions moved", "state syncs"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 100, "the seeds show `{what}` only {count} times");
     }
 }
 

@@ -1,12 +1,9 @@
 //! What executors and owners say to each other about rows: the request for a slice's rows, and the
 //! rows that are lent.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
-use ledgerline_protocol::spilled::Opened;
-use ledgerline_protocol::{ExecutorId, RangeId};
 
 /// What an executor wants of the rows that it names.
 #[derive(Clone, Copy)]
@@ -51,6 +48,8 @@ impl Request {
 #[derive(Clone, Copy)]
 pub(crate) enum Lent<'a> {
     Row(Option<&'a [u8]>),
+    /// A row that may be forwarded to a later epoch, and its deadline.
+    Expiring(&'a [u8], LedgerTime),
     /// There was no room for it. Its owner lends it with a later slice.
     Withheld,
 }
@@ -58,56 +57,31 @@ pub(crate) enum Lent<'a> {
 impl<'a> Lent<'a> {
     #[inline]
     pub fn write(self, body: &mut Vec<u8>) {
-        let Lent::Row(row) = self else { return body.put_count(1) };
+        let row = match self {
+            Lent::Row(row) => row,
+            Lent::Withheld => return body.put_count(1),
+            Lent::Expiring(row, deadline) => {
+                body.put_count(3);
+                body.put_number(deadline.0);
+                return body.put_bytes(row);
+            }
+        };
         body.put_count(row.map_or(0, |row| row.len() + 1) << 1);
         body.extend_from_slice(row.unwrap_or_default());
     }
 
     /// Reads one, or else the index of the holder that has it.
     #[inline(always)]
-    fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
+    pub fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
         Ok(match reader.number::<usize>()? {
             0 => Ok(Lent::Row(None)),
             1 => Ok(Lent::Withheld),
-            bits if bits & 1 == 0 => Ok(Lent::Row(Some(reader.take((bits >> 1) - 1)?))),
-            bits => Err((bits >> 1) - 1),
-        })
-    }
-}
-
-/// Reads one loan's rows in order, wherever they came from.
-pub(crate) struct LoanReader<'a> {
-    lent: Reader<'a>,
-    forwarded: Vec<Reader<'a>>,
-}
-
-impl<'a> LoanReader<'a> {
-    pub fn new(
-        owner: RangeId,
-        loan: &'a [u8],
-        forwards: &'a BTreeMap<ExecutorId, Opened>,
-    ) -> Result<LoanReader<'a>, Malformed> {
-        let mut lent = Reader(loan);
-        let forwarded = lent.list(|item| {
-            let body = forwards.get(&ExecutorId(item.number()?)).ok_or(NOT_FORWARDED)?;
-            let mut sections = Reader(body);
-            loop {
-                let (from, rows) = (RangeId(sections.number()?), sections.bytes()?);
-                if from == owner {
-                    return Ok(Reader(rows));
-                }
+            3 => {
+                let deadline = LedgerTime(reader.number()?);
+                Ok(Lent::Expiring(reader.bytes()?, deadline))
             }
-        })?;
-        Ok(LoanReader { lent, forwarded })
-    }
-
-    #[inline(always)]
-    pub fn next_row(&mut self) -> Result<Lent<'a>, Malformed> {
-        Lent::read(&mut self.lent)?.or_else(|holder| {
-            let forwarded = self.forwarded.get_mut(holder).ok_or(NOT_FORWARDED)?;
-            Lent::read(forwarded)?.map_err(|_| NOT_FORWARDED)
+            bits if bits & 1 == 0 => Ok(Lent::Row(Some(reader.take((bits >> 1) - 1)?))),
+            bits => Err((bits >> 1) - 2),
         })
     }
 }
-
-const NOT_FORWARDED: Malformed = Malformed("a row was redirected and not forwarded");

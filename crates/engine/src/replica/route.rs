@@ -2,6 +2,7 @@
 
 use ledgerline_api::erased::table_of;
 use ledgerline_protocol::codec::is_stored_key;
+use ledgerline_protocol::topics::GroupCall;
 use ledgerline_protocol::{Epoch, LaneId, Layout, Message, NodeId, Pedigree, Proposal, Read};
 
 use super::Replica;
@@ -62,6 +63,7 @@ impl Replica {
             }
             Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
             Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
+            Input::Produce(batches) => self.producers.handle_batches(batches, context),
             Input::Seal(seal) => {
                 let sequencer =
                     context.layout().sequencer_of(context.layout().lane_of_key(seal.key));
@@ -75,6 +77,11 @@ impl Replica {
                 self.queue_proposal(proposal);
             }
             Input::Propose(_) => {}
+            Input::Group(call) => {
+                let sequencer = context.layout().sequencer_of(LaneId(0));
+                context.tell(context.layout().nodes_of(sequencer), Message::Group(call.clone()));
+                self.queue_group_call(call);
+            }
             Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
             Input::EndConfiguration => {
                 let sequencer = context.layout().sequencer_of(LaneId(0));
@@ -152,8 +159,12 @@ impl Replica {
             Message::Post(post) => self.queue_post(post),
             Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
+            Message::Produce(_) | Message::ProduceInquiry(..) | Message::ProduceReplies(..) => {
+                self.handle_produce_message(from, message);
+            }
             Message::Seal(seal) => self.queue_seal(seal),
             Message::Propose(proposal) => self.queue_proposal(proposal),
+            Message::Group(call) => self.queue_group_call(call),
             Message::DueTimers(due) => self.queue_firings(from, &due),
             Message::Alarm(time) => self.set_alarm(from, time),
             Message::WantCheckpoint(epoch) => {
@@ -167,9 +178,12 @@ impl Replica {
         Ok(())
     }
 
-    fn handle_finished(&mut self, Finished { epoch, product }: Finished) -> Result<(), Stop> {
+    fn handle_finished(&mut self, mut finished: Finished) -> Result<(), Stop> {
         let shard = &mut self.shard;
-        shard.context.open_epoch(epoch).running_jobs -= 1;
+        shard.context.outputs.extend(finished.take_sequel().map(Output::Job));
+        let Finished { epoch, product, .. } = finished;
+        let has_sequel = matches!(product, Ok(Product::Forwarded(..)));
+        shard.context.open_epoch(epoch).running_jobs -= usize::from(!has_sequel);
         shard.context.note_arrival(epoch, Awaited::Job);
         match product? {
             Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
@@ -178,8 +192,11 @@ impl Replica {
                 shard.exchange.spread(epoch, planned.parts, &mut shard.context)
             }
             Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
-            Product::Scheduled | Product::Executed(None) => Ok(()),
-            Product::Executed(Some(it)) => self.groups.handle_executed(epoch, it, shard),
+            Product::Loaded(run) => self.groups.handle_loaded(epoch, run, shard),
+            Product::Forwarded(holder, forwards, _) => {
+                self.groups.handle_forwarded(epoch, holder, forwards, shard)
+            }
+            Product::Executed(it) => self.groups.handle_executed(epoch, it, shard),
             Product::Answers(lane, answers) => {
                 let lane = find(&mut self.lanes, lane).expect("only its own lanes are answered");
                 lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
@@ -219,6 +236,12 @@ impl Replica {
         }
     }
 
+    fn queue_group_call(&mut self, call: GroupCall) {
+        if let Some(lane) = find(&mut self.lanes, LaneId(0)) {
+            lane.sequencer.intakes.group_calls.push(call);
+        }
+    }
+
     fn queue_proposal(&mut self, proposal: Proposal) {
         let (layout, partition) = (self.shard.context.layout(), proposal.decision.partition());
         if layout.knows(partition)
@@ -243,7 +266,7 @@ impl Replica {
     }
 }
 
-fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
+pub(super) fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
     lanes.iter_mut().find(|lane| lane.id() == id)
 }
 

@@ -14,6 +14,7 @@ use ledgerline_api::erased::CalendarTime;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
+use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Chunk, Position, Proposal, Read, Scan, Trail};
 
 mod tag {
@@ -21,8 +22,10 @@ mod tag {
     pub const READS: u8 = 2;
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
+    pub const TOPICS: u8 = 5;
     /// The scans of some of the reads, each after its read's index.
     pub const SCANS: u8 = 8;
+    pub const GROUP_CALLS: u8 = 12;
     pub const CALENDAR: u8 = 20;
 }
 
@@ -37,10 +40,14 @@ pub struct Sections<'a> {
     pub runs: &'a [Vec<Chunk>],
     /// The reads that it orders.
     pub reads: &'a [Read],
+    /// The requests about consumer groups that it orders.
+    pub group_calls: &'a [GroupCall],
     /// The operators' decisions that it records.
     pub proposals: &'a [Proposal],
     /// Which requests its posted events belong to.
     pub posted: Option<&'a Pieces>,
+    /// What was produced to the ledger itself, if it serves topics.
+    pub topics: Option<&'a TopicsSection>,
     /// The calendar time.
     pub calendar: CalendarTime,
 }
@@ -50,7 +57,8 @@ impl Sections<'_> {
     pub(super) fn bytes(&self) -> usize {
         let record_bytes: usize = self.runs.iter().flatten().map(Chunk::bytes).sum();
         let pieces = self.posted.map_or(0, |it| it.pieces.len());
-        record_bytes + 32 + 56 * self.runs.len() + Piece::BYTES * pieces
+        let produced = self.topics.iter().flat_map(|it| &it.produced).map(Produced::sent_bytes);
+        record_bytes + produced.sum::<usize>() + 32 + 56 * self.runs.len() + Piece::BYTES * pieces
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -60,12 +68,16 @@ impl Sections<'_> {
         if let Some(posted) = self.posted.filter(|it| !it.is_empty()) {
             put_section(out, tag::POSTED, |out| posted.write(out));
         }
+        if let Some(topics) = self.topics {
+            put_section(out, tag::TOPICS, |out| topics.write(out));
+        }
         let scans = self.reads.iter().enumerate();
         let scans = Vec::from_iter(scans.filter_map(|(at, it)| Some((at, it.scan.as_ref()?))));
         put_list(out, tag::SCANS, &scans, |out, (index, scan)| {
             out.put_count(*index);
             scan.write(out);
         });
+        put_list(out, tag::GROUP_CALLS, self.group_calls, |out, call| call.write(out));
         if !self.calendar.is_unknown() {
             put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
         }
@@ -115,8 +127,10 @@ impl Batch {
         match tag {
             tag::RUNS => self.runs = reader.list(|reader| read_run(version, reader, record))?,
             tag::READS => self.reads = reader.list(Read::decode)?,
+            tag::GROUP_CALLS => self.group_calls = reader.list(GroupCall::read)?,
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
+            tag::TOPICS => self.topics = Some(TopicsSection::read(reader, record)?),
             tag::SCANS => {
                 for _ in 0..reader.count()? {
                     let read = self.reads.get_mut(reader.number::<usize>()?);
@@ -171,5 +185,11 @@ fn read_run(version: u8, reader: &mut Reader, record: &Bytes) -> Result<Run, Mal
         })?);
     }
     let count = reader.number()?;
-    Ok(Run { partition, to, count, records: record.slice_ref(reader.bytes()?) })
+    Ok(Run {
+        partition,
+        to,
+        count,
+        records: record.slice_ref(reader.bytes()?),
+        produced: Vec::new(),
+    })
 }

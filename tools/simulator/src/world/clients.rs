@@ -7,6 +7,7 @@ use ledgerline_engine::Input;
 use ledgerline_protocol::{Epoch, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket};
 
 use super::World;
+use super::consumer_groups::{Coordinators, GroupQuestion};
 use crate::dice::millis;
 use crate::history::{PageQuestion, Question};
 use crate::model::stored_key;
@@ -28,10 +29,12 @@ pub struct Clients {
     pub planned: u64,
     /// The newest epoch that somebody wants a snapshot of.
     pub wanted_checkpoint: Epoch,
+    pub coordinators: Coordinators,
 }
 
 pub(super) enum Purpose {
     Decision,
+    Group(GroupQuestion),
     /// The seal of the posted request with this index.
     Seal(usize),
     Read(u64, Question),
@@ -59,6 +62,9 @@ impl World<'_> {
         for _ in 0..self.dice.within(1..=events / 12 + 1) {
             self.plan(span, |world| world.start_reader());
         }
+        if self.scenario.has_native_topics {
+            self.plan_commits((events / 8).clamp(1, 40), span);
+        }
         for _ in 0..if self.scenario.workload.has_pages { events / 8 + 1 } else { 0 } {
             self.plan(span, |world| world.start_scanners());
         }
@@ -80,6 +86,10 @@ impl World<'_> {
         });
     }
 
+    fn has_sources(&self) -> bool {
+        self.publishes() || self.scenario.has_native_topics
+    }
+
     fn add_partition(&mut self) {
         self.coverage.note("late partitions");
         let stream = self.any_partition().stream;
@@ -90,10 +100,10 @@ impl World<'_> {
 
     /// Some bursts come with a posted batch. An embedded ledger has no sources, and only those.
     pub(super) fn send_burst(&mut self, count: u64) {
-        if count > 0 && (!self.publishes() || self.dice.one_in(4)) {
-            self.post_request(count.min(if self.publishes() { 30 } else { 1_000 }));
+        if count > 0 && (!self.has_sources() || self.dice.one_in(4)) {
+            self.post_request(count.min(if self.has_sources() { 30 } else { 1_000 }));
         }
-        if !self.publishes() {
+        if !self.has_sources() {
             return;
         }
         let only = self.dice.one_in(3).then(|| self.any_partition());
@@ -104,7 +114,7 @@ impl World<'_> {
     }
 
     fn send_event(&mut self, partition: Partition) {
-        if !self.publishes() {
+        if !self.has_sources() {
             return self.post_request(1);
         }
         let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));
@@ -186,6 +196,10 @@ impl World<'_> {
             check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
             match purpose {
                 Purpose::Decision => {}
+                &Purpose::Group(question) => {
+                    self.clients.answered_reads.insert(number);
+                    self.take_group_answer(question, &body.open())?;
+                }
                 &Purpose::Seal(request) => self.take_seal(request),
                 Purpose::Page(reader, question) => {
                     self.clients.answered_reads.insert(number);

@@ -10,6 +10,7 @@ mod checkpoint_store;
 mod clients;
 mod clocks;
 mod configurations;
+mod consumer_groups;
 mod expiry;
 mod fan_out;
 mod faults;
@@ -17,6 +18,7 @@ mod filter;
 mod forgery;
 mod liveness;
 mod machine;
+mod native_topics;
 mod network;
 mod order_log;
 mod other_writers;
@@ -45,6 +47,7 @@ use self::clients::Clients;
 use self::configurations::{Configuration, all_configurations};
 use self::fan_out::Tally;
 use self::machine::{Machine, MachineId};
+use self::native_topics::NativeTopics;
 use self::network::Network;
 use self::order_log::Lane;
 use self::posting::Posting;
@@ -98,6 +101,7 @@ pub struct World<'a> {
     checkpoint_store: CheckpointStore,
     clients: Clients,
     posting: Posting,
+    topics: NativeTopics,
 
     history: History,
     sizes: Sizes,
@@ -136,6 +140,7 @@ impl<'a> World<'a> {
             checkpoint_store: CheckpointStore::default(),
             clients: Clients::default(),
             posting: Posting::default(),
+            topics: NativeTopics::default(),
             history,
             sizes: Sizes::new(scenario.timed_streams),
             coverage: Coverage::default(),
@@ -157,9 +162,9 @@ impl<'a> World<'a> {
         model
     }
 
-    /// Whether results go to results partitions. An embedded ledger has none.
+    /// Whether results go to results partitions in Kafka. An embedded ledger has none.
     fn publishes(&self) -> bool {
-        !self.scenario.is_embedded()
+        !self.scenario.is_embedded() && !self.scenario.has_native_topics
     }
 
     fn after(&mut self, delay: Duration, action: impl FnOnce(&mut World) -> Verdict + 'static) {

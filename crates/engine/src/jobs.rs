@@ -11,6 +11,7 @@ use crate::Setup;
 use crate::executor::run::Run;
 use crate::executor::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
+use crate::outputs::Merged;
 use crate::planner::Planned;
 use crate::sequencer::answer::Answers;
 use crate::sequencer::declare::{Declared, Split};
@@ -41,6 +42,7 @@ pub(crate) enum Product {
     Forwarded(ExecutorId, Vec<Payload>, Option<Box<Run>>),
     Executed(Executed),
     Answers(LaneId, Answers),
+    Merged(Merged),
 }
 
 impl Finished {
@@ -60,6 +62,7 @@ impl Finished {
             Ok(Product::Forwarded(..)) => "apply",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
+            Ok(Product::Merged(_)) => "merge",
             Err(_) => "failed",
         }
     }

@@ -87,6 +87,7 @@ impl Publisher {
     ) -> Publisher {
         let lanes = checkpoint.lanes.iter().filter(|lane| layout.sequencer_of(lane.lane) == shard);
         let counts = lanes.clone().flat_map(LaneState::result_counts);
+        let counts = counts.filter(|(partition, _)| layout.publishes(*partition));
         let mut publisher = Publisher {
             outlets: counts.map(|(partition, count)| (partition, Outlet::new(count))).collect(),
             settings,
@@ -125,7 +126,7 @@ impl Publisher {
                 for results in results {
                     match results.partition.output {
                         OutputKind::Posted => self.lingering.push((results, leading)),
-                        OutputKind::Results => {
+                        OutputKind::Results | OutputKind::Emitted => {
                             self.outlet(results.partition).keep(results, leading, now)
                         }
                     }

@@ -17,6 +17,7 @@ use crate::executor::call::{Caller, Event};
 use crate::executor::loading::{Loaded, next_rows};
 use crate::executor::worked::Worked;
 use crate::guard::Unfinished;
+use crate::outputs::capture::Capture;
 use crate::transaction::{Transaction, put_read_outcome};
 
 /// Some consecutive transactions of one lane.
@@ -49,6 +50,7 @@ pub(crate) struct Executor<'a> {
     /// Those of the later transactions.
     uses: &'a [u32],
     effects: Effects,
+    capture: Capture,
     /// The slice is over once its rows and outcomes take more than this.
     most_bytes: usize,
     outcome_bytes: usize,
@@ -68,6 +70,7 @@ impl<'a> Executor<'a> {
             declared: &[],
             uses: &loaded.uses,
             effects: Effects::default(),
+            capture: Capture::default(),
             most_bytes: loaded.lent_bytes + caller.setup.layout.limits.slice_bytes,
             outcome_bytes: 0,
             has_withheld_rows: loaded.has_withheld_rows,
@@ -163,7 +166,8 @@ impl<'a> Executor<'a> {
 
     #[inline]
     fn commit(&mut self, event: &Event, ran: &mut Ran) {
-        let Executor { declared, effects, rows, .. } = self;
+        let Executor { caller, declared, effects, capture, rows, .. } = self;
+        capture.note(caller.setup, effects, |key| rows.get(declared[key] as usize));
         for (key, value) in effects.writes() {
             if rows.get(declared[key] as usize) != value {
                 let seed = event.id.position << 1 | u64::from(value.is_some());
@@ -174,6 +178,6 @@ impl<'a> Executor<'a> {
             }
             rows.set(declared[key] as usize, value);
         }
-        ran.outcomes.put_bytes(effects.outcome().0);
+        capture.put_outcome(effects.outcome().0, &mut ran.outcomes);
     }
 }

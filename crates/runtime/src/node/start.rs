@@ -19,7 +19,7 @@ use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, placements};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
 use crate::calendar::{Duty, Timekeeper};
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
@@ -54,6 +54,14 @@ impl Node {
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
+        if self.config.layout(application).after(&identity.layout).outputs
+            != identity.layout.outputs
+        {
+            tracing::warn!(
+                "the ledger has other outputs than the file that this node started with. If you have \
+                 edited [change_feed] and not applied it, run `layout apply`"
+            );
+        }
         let place = (&identity.layout, node.shard);
         let (key_bytes, result_bytes) = self.budget(role).spare_bytes();
         checkpoint_store.keep_spares(key_bytes, result_bytes);
@@ -63,6 +71,8 @@ impl Node {
         let versions = (&self.application, application.version());
         placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
             .await?;
+        let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch);
+        let Some(expiring) = expiring.await? else { return Ok(None) };
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {
@@ -175,8 +185,9 @@ impl Node {
             checkpoint_store: checkpoint_store.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        let replica =
-            Replica::resume(setup, &checkpoint, keys, Duration::ZERO).with_sequences(sequences);
+        let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO)
+            .with_sequences(sequences)
+            .with_expiring(expiring);
         Ok(Some((
             Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
             own_inputs,

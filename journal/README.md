@@ -37,6 +37,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.
 - [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
 - [fixed-costs](fixed-costs.md): wake-ups, idle log servers, and why posted events stopped scaling with most cores idle.
+- [log-servers-fixed-costs](log-servers-fixed-costs.md): one writer of receipts, fewer threads, and one fsync for all lanes.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
 - [starvation](starvation.md): events waited behind abandoned reads, and a long source queue behind a short one.
@@ -81,6 +82,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
 - [order-log-proofs](order-log-proofs.md): a disk that is proven whole keeps its Raft id, so that restarts need no person.
+- [dropping-a-dead-voter](dropping-a-dead-voter.md): a power cut of one log server while another's zone is down.
 - [changing-log-servers](changing-log-servers.md): what ready means, finding servers that have all been replaced, and going on without one.
 - [witnesses](witnesses.md): a majority of restored log disks went unnoticed; timelines, and checking a lane that resumes.
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.

@@ -85,6 +85,7 @@ pub struct Metadata {
     pub(crate) brokers: BTreeMap<BrokerId, String>,
     pub(crate) topics: BTreeMap<String, Result<Topic, ErrorCode>>,
     racks: BTreeMap<BrokerId, String>,
+    cluster_id: String,
     /// The topics of which the latest answers were all behind: since when, and how many.
     behind: BTreeMap<String, (Instant, usize)>,
     /// The broker that gave this view, or else some live one.
@@ -92,6 +93,11 @@ pub struct Metadata {
 }
 
 impl Metadata {
+    /// The cluster's id. It is empty until a broker has answered.
+    pub fn cluster_id(&self) -> &str {
+        &self.cluster_id
+    }
+
     /// The brokers that the cluster has not fenced, with their addresses.
     pub fn brokers(&self) -> impl ExactSizeIterator<Item = (BrokerId, &str)> {
         self.brokers.iter().map(|(id, address)| (*id, address.as_str()))
@@ -160,7 +166,8 @@ impl Metadata {
         }
         let asked = brokers.iter().find(|(_, address)| *address == asked);
         let answered_by = asked.or(brokers.first_key_value()).map(|(id, _)| *id);
-        Self { brokers, topics, racks, behind, answered_by }
+        let cluster_id = response.cluster_id.unwrap_or_default().to_string();
+        Self { brokers, topics, racks, cluster_id, behind, answered_by }
     }
 }
 

@@ -173,6 +173,17 @@ impl Group {
         Some(LedgerCall::Write(GroupWrite { generation: self.generation, offsets, next }))
     }
 
+    /// Whether the caller has a generation from a node that has coordinated the group meanwhile.
+    pub fn is_outdated_by(&self, request: &Request) -> bool {
+        let (Request::Sync(caller, ..)
+        | Request::Heartbeat(caller, _)
+        | Request::Commit(caller, ..)) = request
+        else {
+            return false;
+        };
+        self.state().is_some() && caller.generation > self.generation
+    }
+
     pub fn is_unused(&self, now: Duration) -> bool {
         matches!(self.phase, Phase::Empty) && self.call.is_none() && now - self.last_used >= LINGER
     }

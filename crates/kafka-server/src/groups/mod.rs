@@ -89,6 +89,9 @@ impl Groups {
         request: Request,
     ) -> Result<(), ResponseError> {
         let state = &mut *self.state.lock();
+        if state.groups.get(name).is_some_and(|(_, group)| group.is_outdated_by(&request)) {
+            state.groups.remove(name);
+        }
         // A group that is loaded answers heartbeats at once, so those need no room.
         let is_loaded = state.groups.get(name).is_some_and(|(_, group)| group.state().is_some());
         if !(is_loaded && matches!(request, Request::Heartbeat(..) | Request::Describe(_))) {

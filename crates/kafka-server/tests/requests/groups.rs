@@ -202,6 +202,15 @@ fn a_new_coordinator_does_not_fence_a_static_member_that_has_restarted() {
 }
 
 #[test]
+fn a_coordinator_that_missed_a_generation_does_not_throw_its_members_out() {
+    let rig = Rig::new();
+    let (mut first, _second) = pair(&rig);
+    rig.ledger.state.lock().groups.get_mut(GROUP).unwrap().membership.generation = 2;
+    first.joined.generation_id = 2;
+    assert_eq!([first.heartbeat(), first.commit(4)], [Ok(()); 2]);
+}
+
+#[test]
 fn a_coordinator_that_was_replaced_unawares_confirms_no_commit() {
     let rig = Rig::new();
     let (mut first, _second) = pair(&rig);

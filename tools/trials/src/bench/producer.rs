@@ -1,24 +1,28 @@
 //! An idempotent producer, which rides out broker faults without losing or doubling an event.
 //!
-//! Each connection has one request in flight, with one batch for each of its partitions. Events
-//! that fall due meanwhile make the next batch larger, so a stalled partition catches up quickly. A
-//! batch that fails is sent again byte for byte, and the broker knows it by its sequence number.
+//! A request has one batch for each of its connection's partitions. Kafka serves one at a time, so it
+//! gets no more; a ledger's own nodes get five, as from a stock client. Events that fall due
+//! meanwhile make the next batch larger, so a stalled partition catches up quickly.
+//! A batch that fails is sent again byte for byte, and the broker knows it by its sequence number.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use ledgerline_kafka::{
-    Acks, BatchWriter, BrokerId, Client, Compression, Connection, ErrorCode, ProducerSequence,
-    TopicPartition,
+    Acks, BatchWriter, BrokerId, Client, Compression, Connection, Error, ErrorCode,
+    ProducerSequence, TopicPartition,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 /// Keeps a batch of the longest events under the megabyte that brokers accept by default.
 pub(super) const MAX_BATCH_EVENTS: usize = 3_000;
+/// A broker remembers this many of a producer's batches for each partition.
+const MOST_IN_FLIGHT: usize = 5;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// The records that wait to be produced, by route.
@@ -45,23 +49,32 @@ struct Outlet {
     partition: TopicPartition,
     writer: BatchWriter,
     sequence: ProducerSequence,
-    /// The batch that no broker has acknowledged yet, and how many records it has.
-    unacknowledged: Option<(Bytes, usize)>,
+    /// The batches that no broker has acknowledged yet, oldest first, each with its number of records.
+    unacknowledged: VecDeque<(Bytes, usize)>,
+    /// How many batches came before those.
+    acknowledged: usize,
+    /// The number of the next batch to send. It goes back once nothing is in flight.
+    next: usize,
+    /// How many are in flight, all on one line, and whether one of them has failed.
+    in_flight: usize,
+    line: Line,
+    has_failed: bool,
 }
 
-/// One request, which owns its partitions and its connection until it is answered.
-struct Request {
-    line: Line,
-    connection: Option<Connection>,
-    outlets: Vec<Outlet>,
+/// What became of one batch of a request.
+struct Outcome {
+    outlet: usize,
+    batch: usize,
+    is_acknowledged: bool,
 }
 
 pub(super) struct Producer {
     client: Client,
     compression: Compression,
-    idle_outlets: Vec<Outlet>,
-    idle_connections: BTreeMap<Line, Connection>,
-    busy_lines: BTreeSet<Line>,
+    most_in_flight: usize,
+    outlets: Vec<Outlet>,
+    /// Each line's connection, and its number of requests in flight.
+    lines: BTreeMap<Line, (Option<Connection>, usize)>,
 }
 
 impl Producer {
@@ -78,14 +91,20 @@ impl Producer {
             partition,
             writer: BatchWriter::default(),
             sequence: ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 0 },
-            unacknowledged: None,
+            unacknowledged: VecDeque::new(),
+            acknowledged: 0,
+            next: 0,
+            in_flight: 0,
+            line: Line::default(),
+            has_failed: false,
         };
+        let is_ledger = client.metadata().cluster_id().starts_with("ledgerline-");
         Producer {
             client: client.clone(),
             compression,
-            idle_outlets: routes.map(outlet).collect(),
-            idle_connections: BTreeMap::new(),
-            busy_lines: BTreeSet::new(),
+            most_in_flight: if is_ledger { MOST_IN_FLIGHT } else { 1 },
+            outlets: routes.map(outlet).collect(),
+            lines: BTreeMap::new(),
         }
     }
 
@@ -93,95 +112,121 @@ impl Producer {
         let mut in_flight = JoinSet::new();
         let mut metadata = self.client.watch_metadata();
         loop {
-            for request in self.next_requests(&*feed) {
-                in_flight.spawn(request.send(feed.clone(), self.compression));
+            for (line, outlets) in self.ready_outlets(&*feed) {
+                in_flight.spawn(self.send(line, outlets, &*feed));
             }
             tokio::select! {
                 () = feed.filled().notified() => {}
                 changed = metadata.changed() => changed?,
                 Some(answered) = in_flight.join_next() => {
-                    let Request { line, connection, outlets } = answered??;
-                    self.busy_lines.remove(&line);
-                    self.idle_connections.extend(connection.map(|open| (line, open)));
-                    self.idle_outlets.extend(outlets);
+                    let (line, outcomes) = answered??;
+                    self.lines.entry(line).or_default().1 -= 1;
+                    outcomes.iter().for_each(|it| self.outlets[it.outlet].settle(it, &*feed));
                 }
             }
         }
     }
 
-    fn next_requests(&mut self, feed: &dyn Feed) -> Vec<Request> {
+    fn ready_outlets(&self, feed: &dyn Feed) -> BTreeMap<Line, Vec<usize>> {
         let metadata = self.client.metadata();
-        let mut by_line: BTreeMap<Line, Vec<Outlet>> = BTreeMap::new();
-        for outlet in std::mem::take(&mut self.idle_outlets) {
-            let ready = outlet.unacknowledged.is_some() || !feed.is_empty(outlet.route);
-            match metadata
-                .leader(&outlet.partition)
-                .map(|leader| (leader.broker, outlet.connection))
-            {
-                Some(line) if ready && !self.busy_lines.contains(&line) => {
-                    by_line.entry(line).or_default().push(outlet);
-                }
-                Some(_) => self.idle_outlets.push(outlet),
-                None => {
-                    self.client.refresh_soon();
-                    self.idle_outlets.push(outlet);
-                }
+        let mut by_line: BTreeMap<Line, Vec<usize>> = BTreeMap::new();
+        for (index, outlet) in self.outlets.iter().enumerate() {
+            let Some(leader) = metadata.leader(&outlet.partition) else {
+                self.client.refresh_soon();
+                continue;
+            };
+            let line = (leader.broker, outlet.connection);
+            let has_room = self.lines.get(&line).is_none_or(|it| it.1 < self.most_in_flight);
+            let keeps_order = outlet.in_flight == 0 || (outlet.line == line && !outlet.has_failed);
+            if has_room && keeps_order && (outlet.must_repeat() || !feed.is_empty(outlet.route)) {
+                by_line.entry(line).or_default().push(index);
             }
         }
-        self.busy_lines.extend(by_line.keys());
-        let requests = by_line.into_iter().map(|(line, outlets)| {
-            let open = self.idle_connections.remove(&line);
-            let connection = open.or_else(|| self.client.connect(line.0).ok());
-            Request { line, connection, outlets }
-        });
-        requests.collect()
+        by_line
     }
-}
 
-impl Request {
-    async fn send(mut self, feed: Arc<dyn Feed>, compression: Compression) -> Result<Request> {
-        let batches = self.outlets.iter_mut().map(|outlet| outlet.batch(&*feed, compression));
-        let answers = match &self.connection {
-            Some(connection) => connection.produce(Acks::All, batches.collect()).await,
-            None => Ok(Vec::new()),
-        };
-        let answers = answers.or_else(|error| {
-            self.connection = None;
-            if error.is_retriable() { Ok(Vec::new()) } else { Err(error) }
-        })?;
-        let mut acknowledged = 0;
-        for (outlet, answer) in self.outlets.iter_mut().zip(answers) {
-            match answer {
-                Err(error) if error.is_retriable() => continue,
-                Err(error) if error.code() != Some(ErrorCode::DuplicateSequenceNumber) => {
-                    return Err(error).context("Kafka refuses events, or lost some that it had");
+    /// The request leaves at once, so that requests keep their order.
+    fn send(
+        &mut self,
+        line: Line,
+        outlets: Vec<usize>,
+        feed: &dyn Feed,
+    ) -> impl Future<Output = Result<(Line, Vec<Outcome>)>> + use<> {
+        let (mut outcomes, mut batches) = (Vec::new(), Vec::new());
+        for outlet in outlets {
+            outcomes.push(Outcome {
+                outlet,
+                batch: self.outlets[outlet].next,
+                is_acknowledged: false,
+            });
+            batches.push(self.outlets[outlet].take_next(line, feed, self.compression));
+        }
+        let (connection, in_flight) = self.lines.entry(line).or_default();
+        let open = connection.take().filter(|it| !it.is_broken());
+        (*connection, *in_flight) =
+            (open.or_else(|| self.client.connect(line.0).ok()), *in_flight + 1);
+        let answers =
+            OptionFuture::from(connection.as_ref().map(|it| it.produce(Acks::All, batches)));
+        async move {
+            let answers = answers.await.filter(|it| !it.as_ref().is_err_and(Error::is_retriable));
+            for (outcome, answer) in
+                outcomes.iter_mut().zip(answers.transpose()?.unwrap_or_default())
+            {
+                match answer {
+                    Err(error) if error.is_retriable() => {}
+                    Err(error) if error.code() != Some(ErrorCode::DuplicateSequenceNumber) => {
+                        return Err(error)
+                            .context("Kafka refuses events, or lost some that it had");
+                    }
+                    _ => outcome.is_acknowledged = true,
                 }
-                _ => outlet.acknowledge(&*feed),
             }
-            acknowledged += 1;
+            if outcomes.iter().all(|it| !it.is_acknowledged) {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            Ok((line, outcomes))
         }
-        if acknowledged == 0 {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-        Ok(self)
     }
 }
 
 impl Outlet {
-    /// The unacknowledged batch, or else a new one of the records that wait.
-    fn batch(&mut self, feed: &dyn Feed, compression: Compression) -> (TopicPartition, Bytes) {
-        let (batch, _) = self.unacknowledged.get_or_insert_with(|| {
+    fn must_repeat(&self) -> bool {
+        self.next < self.acknowledged + self.unacknowledged.len()
+    }
+
+    /// The next batch to repeat, or else a new one of the records that wait.
+    fn take_next(
+        &mut self,
+        line: Line,
+        feed: &dyn Feed,
+        compression: Compression,
+    ) -> (TopicPartition, Bytes) {
+        if !self.must_repeat() {
             feed.write(self.route, &mut self.writer);
             let count = self.writer.count();
-            (self.writer.finish(Some(self.sequence), compression), count)
-        });
+            self.unacknowledged
+                .push_back((self.writer.finish(Some(self.sequence), compression), count));
+            let sequence = &mut self.sequence.base_sequence;
+            *sequence = sequence.wrapping_add(count as i32) & i32::MAX;
+        }
+        let (batch, _) = &self.unacknowledged[self.next - self.acknowledged];
+        (self.next, self.in_flight, self.line) = (self.next + 1, self.in_flight + 1, line);
         (self.partition.clone(), batch.clone())
     }
 
-    fn acknowledge(&mut self, feed: &dyn Feed) {
-        let count = self.unacknowledged.take().map_or(0, |(_, count)| count);
-        let sequence = &mut self.sequence.base_sequence;
-        *sequence = sequence.wrapping_add(count as i32) & i32::MAX;
-        feed.acknowledged(self.route, count);
+    /// A broker takes batches only in order, so an acknowledgement also covers the earlier ones.
+    fn settle(&mut self, outcome: &Outcome, feed: &dyn Feed) {
+        while outcome.is_acknowledged
+            && self.acknowledged <= outcome.batch
+            && let Some((_, count)) = self.unacknowledged.pop_front()
+        {
+            self.acknowledged += 1;
+            feed.acknowledged(self.route, count);
+        }
+        self.in_flight -= 1;
+        self.has_failed |= !outcome.is_acknowledged;
+        if self.in_flight == 0 {
+            (self.next, self.has_failed) = (self.acknowledged, false);
+        }
     }
 }

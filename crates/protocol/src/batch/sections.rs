@@ -14,7 +14,7 @@ use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
 use crate::topics::{GroupCall, Produced, TopicsSection};
-use crate::{Chunk, Position, Proposal, Read, Trail};
+use crate::{Chunk, Position, Proposal, Read, Scan, Trail};
 
 mod tag {
     pub const RUNS: u8 = 1;
@@ -22,6 +22,8 @@ mod tag {
     pub const PROPOSALS: u8 = 3;
     pub const POSTED: u8 = 4;
     pub const TOPICS: u8 = 5;
+    /// The scans of some of the reads, each after its read's index.
+    pub const SCANS: u8 = 8;
     pub const GROUP_CALLS: u8 = 12;
 }
 
@@ -65,11 +67,22 @@ impl Sections<'_> {
         if let Some(topics) = self.topics {
             put_section(out, tag::TOPICS, |out| topics.write(out));
         }
+        let scans = self.reads.iter().enumerate();
+        let scans = Vec::from_iter(scans.filter_map(|(at, it)| Some((at, it.scan.as_ref()?))));
+        put_list(out, tag::SCANS, &scans, |out, (index, scan)| {
+            out.put_count(*index);
+            scan.write(out);
+        });
         put_list(out, tag::GROUP_CALLS, self.group_calls, |out, call| call.write(out));
     }
 }
 
 impl Batch {
+    /// Those of its reads that are scans.
+    pub fn scans(&self) -> impl Iterator<Item = (crate::Ticket, &Scan)> {
+        self.reads.iter().filter_map(|read| Some((read.ticket, read.scan.as_deref()?)))
+    }
+
     /// Reads all that is left of `record`.
     pub(super) fn read_sections(
         &mut self,
@@ -111,6 +124,13 @@ impl Batch {
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
             tag::TOPICS => self.topics = Some(TopicsSection::read(reader, record)?),
+            tag::SCANS => {
+                for _ in 0..reader.count()? {
+                    let read = self.reads.get_mut(reader.number::<usize>()?);
+                    let read = read.ok_or(Malformed("a scan belongs to no read"))?;
+                    read.scan = Some(Scan::read(reader)?.into());
+                }
+            }
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }
         Ok(())

@@ -26,6 +26,9 @@ pub trait Ledger: Send + Sync {
     /// The nodes and topics as they are now. It is asked for every request.
     fn cluster(&self) -> Arc<Cluster>;
 
+    /// Ends once every node that counts as up has been heard since this call.
+    fn confirmed(&self) -> BoxFuture<'static, ()>;
+
     /// A recent epoch that is final. No batch that is produced from now on gets an earlier one.
     fn epoch(&self) -> Epoch;
 
@@ -64,11 +67,18 @@ pub trait Ledger: Send + Sync {
     /// The first offset that the partition took in a later history than this, or else its end.
     fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64>;
 
-    /// A consumer group, with every write that any node had confirmed before this call.
-    fn read_group(&self, group: &str) -> Reply<GroupRecord>;
+    /// A consumer group, with every write that any node had confirmed before this call, and the epoch
+    /// in which it was read.
+    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)>;
 
-    /// Changes a group in one transaction.
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict>;
+    /// Changes a group in one transaction, unless it was written after the epoch `after`. The verdict
+    /// comes with its own epoch.
+    fn write_group(
+        &self,
+        group: &str,
+        after: Epoch,
+        write: GroupWrite,
+    ) -> Reply<(Epoch, GroupVerdict)>;
 
     /// Every group that has been written.
     fn groups(&self) -> Reply<Vec<GroupSummary>>;

@@ -4,8 +4,8 @@
 //! Loading → Empty ⇄ Joining → Advancing → Syncing → Stable → Joining …
 //! ```
 //!
-//! Each generation is written to the ledger before any member hears of it, and every write names
-//! the generation before. So of two nodes that both think they coordinate a group, only one gets on.
+//! Each generation is written to the ledger before any member hears of it, and a write fails if
+//! another node has written since. So of two nodes that both think they coordinate a group, only one gets on.
 //! A node that takes a group over begins at Stable, so that its consumers need not stop.
 //! One write is under way at a time, and the commits that come meanwhile share the next.
 
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{Committed, GroupWrite, Membership, PartitionId};
 
 use super::member::{
@@ -32,7 +33,7 @@ pub(super) const OVERHEAD_BYTES: usize = 512;
 /// What the group wants of the ledger.
 pub(super) enum LedgerCall {
     Read,
-    Write(GroupWrite),
+    Write(Epoch, GroupWrite),
 }
 
 #[derive(Default)]
@@ -58,6 +59,8 @@ enum Phase {
 #[derive(Default)]
 pub(super) struct Group {
     phase: Phase,
+    /// When this node last read or wrote the ledger's record.
+    known_at: Epoch,
     generation: i32,
     protocol_type: String,
     protocol: String,
@@ -108,7 +111,8 @@ impl Group {
 
     /// If the earlier coordinator was in the middle of a rebalance, its members ask to join or to
     /// sync here, and that begins it again.
-    pub fn handle_loaded(&mut self, membership: Membership, now: Duration) {
+    pub fn handle_loaded(&mut self, epoch: Epoch, membership: Membership, now: Duration) {
+        self.known_at = epoch;
         let members = membership.members.into_iter();
         self.members = members.map(|(id, record)| (id, Member::inherited(record, now))).collect();
         (self.generation, self.protocol_type) = (membership.generation, membership.protocol_type);
@@ -117,7 +121,8 @@ impl Group {
         self.resume(now);
     }
 
-    pub fn handle_written(&mut self, now: Duration) {
+    pub fn handle_written(&mut self, epoch: Epoch, now: Duration) {
+        self.known_at = epoch;
         let call = self.call.take().expect("a write was under way");
         call.committers.into_iter().for_each(|answer| _ = answer.send(Ok(())));
         self.renew_at = now + RENEWAL_INTERVAL;
@@ -170,7 +175,10 @@ impl Group {
             members: self.members.iter().map(|(id, it)| (id.clone(), it.record.clone())).collect(),
         });
         let offsets = std::mem::take(&mut self.offsets);
-        Some(LedgerCall::Write(GroupWrite { generation: self.generation, offsets, next }))
+        Some(LedgerCall::Write(
+            self.known_at,
+            GroupWrite { generation: self.generation, offsets, next },
+        ))
     }
 
     /// Whether the caller has a generation from a node that has coordinated the group meanwhile.
@@ -207,6 +215,8 @@ impl Group {
     }
 
     fn resume(&mut self, now: Duration) {
+        // A client that has given up on a commit may have made a newer one at another node.
+        self.deferred.retain(|request| !request.is_abandoned());
         std::mem::take(&mut self.deferred).into_iter().for_each(|it| self.handle_request(it, now));
     }
 

@@ -17,6 +17,7 @@ use futures::future::{self, BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kafka_protocol::ResponseError;
+use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{GroupVerdict, Membership};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -48,8 +49,8 @@ struct State {
 }
 
 enum Replied {
-    Loaded(Membership),
-    Written,
+    Loaded(Epoch, Membership),
+    Written(Epoch),
     /// The ledger has no room for the write.
     Full,
     /// Another node has written the group, or the ledger cannot say.
@@ -126,13 +127,15 @@ impl State {
             let (number, group) = self.groups.get_mut(&name)?;
             let replied = match group.poll_call()? {
                 LedgerCall::Read => (broker.ledger.read_group(&name))
-                    .map(|it| it.map_or(Replied::Failed, |it| Replied::Loaded(it.membership)))
+                    .map(|it| {
+                        it.map_or(Replied::Failed, |(at, it)| Replied::Loaded(at, it.membership))
+                    })
                     .boxed(),
-                LedgerCall::Write(write) => (broker.ledger.write_group(&name, write))
+                LedgerCall::Write(after, write) => (broker.ledger.write_group(&name, after, write))
                     .map(|verdict| match verdict {
-                        Ok(GroupVerdict::Written) => Replied::Written,
-                        Ok(GroupVerdict::Full) => Replied::Full,
-                        Ok(GroupVerdict::Fenced) | Err(_) => Replied::Failed,
+                        Ok((at, GroupVerdict::Written)) => Replied::Written(at),
+                        Ok((_, GroupVerdict::Full)) => Replied::Full,
+                        Ok((_, GroupVerdict::Fenced)) | Err(_) => Replied::Failed,
                     })
                     .boxed(),
             };
@@ -147,8 +150,8 @@ impl State {
             return;
         };
         match replied {
-            Replied::Loaded(membership) => group.handle_loaded(membership, now),
-            Replied::Written => group.handle_written(now),
+            Replied::Loaded(epoch, membership) => group.handle_loaded(epoch, membership, now),
+            Replied::Written(epoch) => group.handle_written(epoch, now),
             Replied::Full => self.groups.remove(&name).into_iter().for_each(|it| it.1.turn_away()),
             Replied::Failed => _ = self.groups.remove(&name),
         }

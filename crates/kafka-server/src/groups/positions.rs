@@ -78,7 +78,7 @@ pub(crate) async fn fetch_offsets(
             .map_err(|_| ResponseError::CoordinatorLoadInProgress),
         Err(error) => Err(error),
     };
-    let (error, offsets) = (code(&record), record.unwrap_or_default().offsets);
+    let (error, offsets) = (code(&record), record.unwrap_or_default().1.offsets);
     let (cluster, mut asked) = (ledger.cluster(), BTreeMap::<TopicName, BTreeSet<i32>>::new());
     match request.topics {
         Some(topics) => topics

@@ -229,6 +229,10 @@ impl Ledger for NodeView {
         Arc::new(Cluster { own: self.number, ..Cluster::clone(&self.ledger.state.lock().cluster) })
     }
 
+    fn confirmed(&self) -> BoxFuture<'static, ()> {
+        async {}.boxed()
+    }
+
     fn epoch(&self) -> Epoch {
         self.ledger.state.lock().now.epoch
     }
@@ -295,20 +299,27 @@ impl Ledger for NodeView {
         })
     }
 
-    fn read_group(&self, group: &str) -> Reply<GroupRecord> {
+    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
         let group = group.to_owned();
-        self.ledger.order(move |state| Ok(state.groups.get(&group).cloned().unwrap_or_default()))
+        self.ledger.order(move |state| {
+            Ok((state.now.epoch, state.groups.get(&group).cloned().unwrap_or_default()))
+        })
     }
 
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict> {
+    fn write_group(
+        &self,
+        group: &str,
+        _: Epoch,
+        write: GroupWrite,
+    ) -> Reply<(Epoch, GroupVerdict)> {
         let group = group.to_owned();
         self.ledger.order(move |state| {
             let record = state.groups.entry(group).or_default();
             if record.membership.generation != write.generation {
-                return Ok(GroupVerdict::Fenced);
+                return Ok((state.now.epoch, GroupVerdict::Fenced));
             }
             record.apply(write);
-            Ok(GroupVerdict::Written)
+            Ok((state.now.epoch, GroupVerdict::Written))
         })
     }
 

@@ -119,8 +119,8 @@ pub enum GroupRequest {
         group: String,
         /// Random. A copy of the group's newest write is confirmed again.
         id: u64,
-        /// The newest epoch that the writer had heard from lane 0 when it first sent this. A group
-        /// that was written later refuses it, so a late copy cannot undo a newer commit.
+        /// The epoch in which the writer last read or wrote the group. A group that was written
+        /// later refuses this, so a late copy cannot undo a newer commit.
         after: Epoch,
         /// The change.
         write: GroupWrite,

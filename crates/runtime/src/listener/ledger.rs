@@ -1,10 +1,9 @@
 //! The ledger, as Kafka's protocol sees it from this node.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use ledgerline_kafka_server::{Cluster, Ledger, ProducedBatch, Reply, Unavailable};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{
@@ -12,22 +11,27 @@ use ledgerline_protocol::topics::{
     PartitionId, ProducerId, TopicBatch, Verdict,
 };
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
 use crate::gateway::Gateway;
 use crate::topics::Records;
 
 pub(super) struct NodeLedger {
     pub records: Records,
+    /// The count of ticks, and the last tick since which every peer that is up has been heard.
+    pub ticks: watch::Sender<(u64, u64)>,
     gateway: Arc<Gateway>,
     cluster: RwLock<Arc<Cluster>>,
-    /// The newest epoch in which lane 0 has answered this node about any group.
-    heard: Arc<AtomicU64>,
 }
 
 impl NodeLedger {
     pub fn new(gateway: Arc<Gateway>) -> NodeLedger {
-        let (cluster, heard) = Default::default();
-        NodeLedger { records: Records::new(gateway.clone()), gateway, cluster, heard }
+        NodeLedger {
+            records: Records::new(gateway.clone()),
+            gateway,
+            ticks: watch::Sender::default(),
+            cluster: RwLock::default(),
+        }
     }
 
     pub fn show(&self, cluster: Cluster) {
@@ -38,12 +42,11 @@ impl NodeLedger {
         &self,
         request: GroupRequest,
         take: fn(GroupAnswer) -> Option<T>,
-    ) -> Reply<T> {
-        let (gateway, heard) = (self.gateway.clone(), self.heard.clone());
+    ) -> Reply<(Epoch, T)> {
+        let gateway = self.gateway.clone();
         async move {
             let (epoch, answer) = gateway.ask_groups(request).await.ok_or(Unavailable)?;
-            heard.fetch_max(epoch.0, Relaxed);
-            take(answer).ok_or(Unavailable)
+            Ok((epoch, take(answer).ok_or(Unavailable)?))
         }
         .boxed()
     }
@@ -52,6 +55,13 @@ impl NodeLedger {
 impl Ledger for NodeLedger {
     fn cluster(&self) -> Arc<Cluster> {
         self.cluster.read().clone()
+    }
+
+    fn confirmed(&self) -> BoxFuture<'static, ()> {
+        let mut ticks = self.ticks.subscribe();
+        // A beat that the next tick finds may have come already.
+        let wanted = ticks.borrow().0 + 2;
+        async move { drop(ticks.wait_for(|&(_, heard)| heard >= wanted).await) }.boxed()
     }
 
     fn epoch(&self) -> Epoch {
@@ -95,15 +105,20 @@ impl Ledger for NodeLedger {
         self.records.end_of_history(partition, history)
     }
 
-    fn read_group(&self, group: &str) -> Reply<GroupRecord> {
+    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
         self.ask(GroupRequest::Read(group.into()), |answer| match answer {
             GroupAnswer::Read(record) => Some(Arc::unwrap_or_clone(record)),
             _ => None,
         })
     }
 
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict> {
-        let (id, after) = (rand::random(), Epoch(self.heard.load(Relaxed)));
+    fn write_group(
+        &self,
+        group: &str,
+        after: Epoch,
+        write: GroupWrite,
+    ) -> Reply<(Epoch, GroupVerdict)> {
+        let id = rand::random();
         self.ask(GroupRequest::Write { group: group.into(), id, after, write }, |answer| {
             match answer {
                 GroupAnswer::Write(verdict) => Some(verdict),
@@ -113,9 +128,10 @@ impl Ledger for NodeLedger {
     }
 
     fn groups(&self) -> Reply<Vec<GroupSummary>> {
-        self.ask(GroupRequest::List, |answer| match answer {
+        let listed = self.ask(GroupRequest::List, |answer| match answer {
             GroupAnswer::List(groups) => Some(groups),
             _ => None,
-        })
+        });
+        listed.map_ok(|(_, groups)| groups).boxed()
     }
 }

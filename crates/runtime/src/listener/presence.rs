@@ -18,6 +18,8 @@ const SILENT_TICKS: u32 = 5;
 /// A replica that is this far behind a sibling sends its clients there, until it is nearly level.
 const LAGGING_TICKS: usize = 15;
 const LEVEL_TICKS: usize = 3;
+/// Another shard cannot get this many epochs ahead, unless a sibling of this node does too.
+const BEYOND_ANY_WINDOW: u64 = 64;
 /// Clients sit out a restore that is shorter than this, as that of a reconfiguration is.
 const RESTORING_TICKS: u32 = 50;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
@@ -34,6 +36,7 @@ pub(super) fn tick(nodes: usize) -> Duration {
 pub(super) struct Sight {
     pub own: NodeId,
     pub nodes: usize,
+    pub replicas: usize,
     pub has_caught_up: bool,
     pub done: Epoch,
     /// The beats since the last tick.
@@ -90,22 +93,37 @@ impl Presence {
         self.peers.get(&peer).is_some_and(|(beat, _)| beat.is_fit)
     }
 
+    /// For how many ticks a peer that counts as up has been silent at most, if there is one.
+    pub fn longest_silence(&self) -> Option<u32> {
+        self.peers
+            .values()
+            .filter(|(beat, _)| beat.is_fit)
+            .map(|(_, silent_ticks)| *silent_ticks)
+            .max()
+    }
+
     /// Returns whether the node is cut off.
-    fn take_in(&mut self, Sight { own, nodes, done, beats, .. }: Sight) -> bool {
+    fn take_in(&mut self, Sight { own, nodes, replicas, done, beats, .. }: Sight) -> bool {
         self.peers.values_mut().for_each(|(_, silent_ticks)| *silent_ticks += 1);
         self.peers.extend(beats.into_iter().map(|(peer, beat)| (peer, (beat, 0))));
         self.peers.retain(|_, (_, silent_ticks)| *silent_ticks < SILENT_TICKS);
 
-        let siblings =
-            self.peers.iter().filter(|(it, (beat, _))| it.shard == own.shard && beat.is_fit);
-        let furthest = siblings.map(|(_, (beat, _))| beat.done).max();
+        let implied =
+            self.peers.iter().filter(|(_, (beat, _))| beat.is_fit).map(|(peer, (beat, _))| {
+                beat.done.minus(if peer.shard == own.shard { 0 } else { BEYOND_ANY_WINDOW })
+            });
+        let furthest = implied.max().unwrap_or_default();
         self.siblings_done.truncate(LAGGING_TICKS);
-        self.siblings_done.push_front(furthest.unwrap_or_default());
+        self.siblings_done.push_front(furthest);
         let then = self.siblings_done.get(if self.lags { LEVEL_TICKS } else { LAGGING_TICKS });
-        self.lags = furthest.is_some() && then.is_some_and(|&then| done < then);
+        self.lags = done < furthest && then.is_some_and(|&then| done < then);
 
         let heard = self.peers.len() + 1;
-        let is_sure = 2 * heard > nodes || done > self.done;
+        let mut shards = Vec::from_iter(self.peers.keys().chain([&own]).map(|node| node.shard));
+        shards.sort();
+        // The nodes that it does not hear cannot go on without a whole shard.
+        let has_whole_shard = shards.chunk_by(PartialEq::eq).any(|it| it.len() == replicas);
+        let is_sure = 2 * heard > nodes || has_whole_shard || done > self.done;
         self.doubtful_ticks = if is_sure { 0 } else { self.doubtful_ticks.saturating_add(1) };
         self.done = done;
         self.doubtful_ticks > if 2 * heard == nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
@@ -126,14 +144,21 @@ mod tests {
         for _ in 0..ticks {
             let beats = sibling.map(|done| (SIBLING, Beat { is_fit: true, done: Epoch(done) }));
             let (beats, done) = (BTreeMap::from_iter(beats), Epoch(done));
-            presence.handle_tick(Some(Sight { own: OWN, nodes, has_caught_up: true, done, beats }));
+            presence.handle_tick(Some(Sight {
+                own: OWN,
+                nodes,
+                replicas: 2,
+                has_caught_up: true,
+                done,
+                beats,
+            }));
         }
     }
 
     #[test]
     fn a_stalled_ledger_keeps_its_clients_and_a_silent_peer_is_no_longer_named() {
         let mut presence = Presence::default();
-        pass(&mut presence, 1000, 2, 1, Some(1));
+        pass(&mut presence, 1000, 6, 1, Some(1));
         assert!(presence.is_open() && presence.is_up(SIBLING));
         pass(&mut presence, SILENT_TICKS, 2, 1, None);
         assert!(presence.is_open() && !presence.is_up(SIBLING));
@@ -143,11 +168,11 @@ mod tests {
     fn a_node_that_hears_no_majority_stays_open_only_while_the_ledger_answers_it() {
         let mut presence = Presence::default();
         for _ in 0..100 {
-            pass(&mut presence, CUT_OFF_TICKS, 3, 1, None);
+            pass(&mut presence, CUT_OFF_TICKS, 4, 1, None);
             assert!(presence.is_open() && presence.wants_answer());
             presence.handle_answer();
         }
-        pass(&mut presence, CUT_OFF_TICKS + 1, 3, 1, None);
+        pass(&mut presence, CUT_OFF_TICKS + 1, 4, 1, None);
         assert!(!presence.is_open() && !presence.beat().is_fit);
     }
 

@@ -56,6 +56,11 @@ impl View {
                     shown = Some(facts);
                 }
             }
+            self.ledger.ticks.send_modify(|(now, heard)| {
+                *now += 1;
+                *heard =
+                    presence.longest_silence().map_or(u64::MAX, |it| now.saturating_sub(it.into()));
+            });
             if is_open != self.broker.usage().is_open {
                 tracing::info!("the Kafka port is {}", if is_open { "open" } else { "closed" });
                 self.broker.set_open(is_open);
@@ -138,6 +143,7 @@ fn sight(Standing { identity, bulletins, has_caught_up, done, .. }: &Standing) -
     Sight {
         own: bulletins.own,
         nodes: identity.configuration.members.len(),
+        replicas: identity.layout.replicas.into(),
         has_caught_up: *has_caught_up,
         done: *done,
         beats: bulletins.take_beats(),

@@ -9,6 +9,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::erased::timers::Trigger;
 use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema};
 use crate::{Record, Rejection, Table, stored};
 
@@ -37,6 +38,8 @@ pub(crate) struct KeySet {
     /// Indexes into `keys`. Empty until there are more than [`SCANNED_KEYS`].
     lookup: HashTable<usize>,
     sought: Vec<u8>,
+    /// That of the event that was unpacked last, if a timer has fired it.
+    pub trigger: Option<Trigger>,
 }
 
 impl KeySet {
@@ -150,7 +153,8 @@ impl KeySet {
     }
 
     /// Appends the keys as [`PackedKeys`] reads them.
-    pub fn pack(&self, out: &mut Vec<u8>) {
+    /// An event may take along the timer that has fired it, and some of its record's metadata.
+    pub fn pack(&self, trigger: Option<Trigger>, metadata: Option<Metadata>, out: &mut Vec<u8>) {
         for (key, Access { reads, writes }) in self.iter() {
             let head = u8::from(reads) << 1 | u8::from(writes);
             match u8::try_from(key.len()).ok().filter(|&bytes| bytes < LONG_KEY) {
@@ -162,13 +166,8 @@ impl KeySet {
             }
             out.extend_from_slice(key);
         }
-        out.push(END);
-    }
-
-    /// As [`pack`](Self::pack), for an event that takes some of its record's metadata along.
-    pub fn pack_with(&self, metadata: Metadata, out: &mut Vec<u8>) {
-        self.pack(out);
-        out.pop();
+        trigger.into_iter().for_each(|trigger| trigger.write(out));
+        let Some(metadata) = metadata else { return out.push(END) };
         out.push(END_WITH_METADATA);
         metadata.pack(out);
     }
@@ -190,7 +189,8 @@ impl KeySet {
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
-        keys.into_rest()
+        self.trigger = keys.take_trigger();
+        keys.into_rest().filter(|_| self.trigger.is_none_or(|it| it.index < self.keys.len()))
     }
 
     fn index_new_keys(&mut self) {
@@ -216,9 +216,22 @@ impl<'a> PackedKeys<'a> {
         Some(self.into_rest()?.1)
     }
 
+    /// If a timer has fired the event, that timer's place among all of its keys.
+    pub fn into_timer(mut self) -> Option<usize> {
+        Some(self.take_trigger()?.index)
+    }
+
+    #[inline]
+    fn take_trigger(&mut self) -> Option<Trigger> {
+        while self.next_with_access().is_some() {}
+        let trigger;
+        (trigger, self.0) = Trigger::read(self.0)?;
+        Some(trigger)
+    }
+
     #[inline]
     fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
-        while self.next_with_access().is_some() {}
+        self.take_trigger();
         match self.0 {
             [END, event @ ..] => Some((Metadata::NONE, event)),
             [END_WITH_METADATA, rest @ ..] => Metadata::unpack(rest),

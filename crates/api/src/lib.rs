@@ -49,6 +49,7 @@ extern crate ledgerline_planted;
 mod application;
 mod columns;
 mod decimal;
+mod decoded;
 pub mod erased;
 mod event;
 mod harness;
@@ -61,6 +62,7 @@ mod rejection;
 mod source_record;
 mod stored;
 mod table;
+mod timers;
 mod timestamp;
 mod transaction;
 
@@ -72,6 +74,7 @@ pub use keys::Keys;
 pub use rejection::Rejection;
 pub use source_record::SourceRecord;
 pub use table::{Placement, Record, Table};
+pub use timers::Timers;
 pub use timestamp::{ParseTimestampError, Timestamp};
 pub use transaction::Transaction;
 #[doc(no_inline)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::{
     Epoch, Layout, Malformed, Message, NodeId, PostOutcome, PostReply, Reply, Settings, ShardId,
     Ticket,
@@ -17,6 +18,8 @@ use crate::{Awaited, Job, LogCommand, MeshCommand, Output, Setup, Shown, Trace};
 pub(crate) struct Context {
     pub setup: Arc<Setup>,
     pub now: Duration,
+    /// The shell's last word on the calendar. Results depend only on what batches carry.
+    pub calendar: Option<CalendarTime>,
     /// This replica has done all its duties up to this epoch.
     pub done: Epoch,
     /// The newest epoch known to have begun anywhere. Every lane owes batches up to it.
@@ -70,6 +73,18 @@ impl Context {
     /// The last epoch that this replica has room for.
     pub fn window_end(&self) -> Epoch {
         self.done.plus(self.settings().window_epochs)
+    }
+
+    /// Whether the last done epoch was at least half full.
+    pub fn is_busy(&self) -> bool {
+        let room = self.settings().batch_events * usize::from(self.layout().lanes);
+        2 * self.done_events as usize >= room
+    }
+
+    /// How many epochs may be begun and not yet done, at the present load.
+    pub fn epochs_in_flight(&self) -> u64 {
+        let settings = self.settings();
+        if self.is_busy() { settings.most_epochs_in_flight() } else { settings.epochs_in_flight }
     }
 
     /// Whether an epoch is known to belong to a later configuration. It is known for certain once
@@ -175,8 +190,7 @@ impl Context {
         self.open_epoch(epoch).running_jobs += 1;
         let setup = self.setup.clone();
         let urgent = urgency == Urgency::NextEpochWaits;
-        let work = Box::new(move |guard: &dyn Guard| work(&setup, guard));
-        self.output(Output::Job(Job { epoch, urgent, work }));
+        self.output(Output::Job(Job { epoch, urgent, setup, work: Box::new(work) }));
     }
 }
 

@@ -182,6 +182,11 @@ impl Layout {
         share_of_slots(lane.0, self.lanes)
     }
 
+    /// The lane that orders a shard's timers when they are due: its own, if it has any.
+    pub fn lane_of_timers(&self, shard: ShardId) -> LaneId {
+        self.lanes_of(shard).next().unwrap_or(LaneId(shard.0 % self.lanes))
+    }
+
     /// The shard that fills a lane and publishes its results.
     pub fn sequencer_of(&self, lane: LaneId) -> ShardId {
         ShardId((u32::from(lane.0) * u32::from(self.shards) / u32::from(self.lanes)) as u16)
@@ -197,9 +202,9 @@ impl Layout {
         self.limits.declared_bytes / usize::from(self.lanes)
     }
 
-    /// A conflict group of this many transactions is worth running on several cores.
-    pub fn least_group_on_tracks(&self) -> u32 {
-        self.events_per_executor.saturating_mul(2)
+    /// Whether payloads for or from most shards go through relays.
+    pub fn has_relays(&self) -> bool {
+        self.shards > self.relay_above_shards
     }
 
     /// The most executors that an epoch can have. Each shard has the same number.

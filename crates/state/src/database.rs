@@ -129,7 +129,7 @@ impl Database {
         let is_late = |table: TableId| {
             let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
             filter.is_some_and(|it| it.is_mostly_inserted)
-                && !expiry.applies_to(table)
+                && !expiry.goes_by_time(table)
                 && !tables[usize::from(table.0)].is_ordered()
         };
         let table_options =

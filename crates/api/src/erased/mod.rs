@@ -3,21 +3,25 @@
 //! A stored key is `[table: u8][slot: u16, big-endian][the key's own bytes]`. The slot depends on
 //! the key's [`Placement`](crate::Placement) alone, and not on its table.
 
+mod applied;
 mod expiry;
 mod generated;
 mod metadata;
 mod once;
 mod stream;
 mod table;
+pub(crate) mod timers;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::applied::{Applied, DecodedRows, Written};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
+pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
@@ -41,6 +45,9 @@ pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The table and slot with which every stored key starts.
 pub const KEY_PREFIX_BYTES: usize = 3;
 
+/// An event's rows in their stored form, and those of them that are also at hand decoded.
+pub type Rows<'r> = (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>);
+
 /// An index into [`Application::tables`](crate::Application::tables).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u8);
@@ -63,6 +70,25 @@ pub enum EventPayload<'a> {
     },
     /// The record lies at or after a fault in its Kafka batch, so no consumer can read it.
     Unreadable,
+    /// The bytes of a [`Firing`]. Only the engine makes such records.
+    Firing(&'a [u8]),
+}
+
+impl<'a> EventPayload<'a> {
+    /// The bytes that its stream's codec is given, if any.
+    #[inline]
+    pub fn value(self) -> Option<&'a [u8]> {
+        match self {
+            EventPayload::Value(value) => Some(value),
+            _ => self.firing().map(|firing| firing.event),
+        }
+    }
+
+    /// The timer that has fired it, if one has.
+    #[inline]
+    pub fn firing(self) -> Option<Firing<'a>> {
+        if let EventPayload::Firing(bytes) = self { Firing::read(bytes) } else { None }
+    }
 }
 
 /// The table of a stored key, which has at least [`KEY_PREFIX_BYTES`].

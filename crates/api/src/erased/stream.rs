@@ -5,9 +5,11 @@
 
 use std::fmt::Write;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
+use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes, Rows,
     TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
@@ -22,10 +24,14 @@ const RUNNABLE: Access = Access { reads: true, writes: true };
 /// Likewise, if declaring it has failed. Its rejection is then packed in its place, and counts only
 /// if its id is new.
 const REJECTED: Access = Access { reads: false, writes: true };
+/// How an event declares the timer that has fired it.
+const FIRED: Access = Access { reads: false, writes: true };
 
 /// What a sequencer learns from an event.
 #[derive(Default)]
 pub struct Declaration {
+    /// The place of the event that is declared next. The caller sets it.
+    pub serial: Serial,
     keys: KeySet,
     packed: Vec<u8>,
     id: String,
@@ -61,10 +67,51 @@ impl Declaration {
         self.is_deferred.then(|| PackedKeys(&self.packed).into_event().map(OutcomeFrame))?
     }
 
-    /// Leaves only the key of the id's outcome, if there is an id and the stream keeps those.
+    /// Becomes that of a timer's event which the engine rejects without calling the application. It
+    /// must still be applied, to delete the timer.
+    pub fn reject_firing(&mut self, firing: Firing, rejection: Outcome) {
+        (self.has_id, self.rejection) = (false, rejection.to_frame());
+        self.defer_rejection(None, Some(firing));
+    }
+
+    /// Packs the rejection in the event's place, if there is an id to remember or a timer to delete.
+    fn defer_rejection(&mut self, outcomes: Option<Outcomes>, firing: Option<Firing>) {
+        self.packed.clear();
+        // An id that makes no key is not remembered.
+        _ = self.begin_keys((outcomes, firing), REJECTED);
+        if self.keys.len() > 0 {
+            self.keys.sort();
+            self.pack_keys(firing, true, None);
+            self.packed.append(&mut self.rejection);
+            self.is_deferred = true;
+        }
+    }
+
     #[inline]
-    fn begin_keys(&mut self, outcomes: Option<Outcomes>, access: Access) -> Result<(), Rejection> {
+    fn pack_keys(&mut self, firing: Option<Firing>, is_rejected: bool, seen: Option<Metadata>) {
+        let trigger = firing.map(|firing| {
+            let index = self.keys.iter().position(|(key, _)| key == firing.key);
+            let index = index.expect("a firing's keys begin with its timer");
+            Trigger { index, digest: firing.digest(), is_rejected }
+        });
+        self.keys.pack(trigger, seen, &mut self.packed);
+    }
+
+    /// Leaves only the key of the timer that has fired, if any, and that of the id's outcome, if
+    /// there is an id and the stream keeps those.
+    #[inline]
+    fn begin_keys(
+        &mut self,
+        (outcomes, firing): (Option<Outcomes>, Option<Firing>),
+        access: Access,
+    ) -> Result<(), Rejection> {
         self.keys.clear();
+        if let Some(Firing { key, .. }) = firing {
+            self.keys.push(super::table_of(key), FIRED, |bytes| {
+                bytes.extend_from_slice(key);
+                Ok(())
+            })?;
+        }
         let Some(outcomes) = outcomes.filter(|_| self.has_id) else { return Ok(()) };
         self.keys.push(outcomes.0, access, |key| outcomes.append_key(&self.id, key))
     }
@@ -73,15 +120,28 @@ impl Declaration {
 /// What applying an event did.
 #[derive(Default)]
 pub struct Effects {
-    keys: KeySet,
-    writes: Writes,
-    outcome: Vec<u8>,
+    /// The calendar time of the event that is applied next. The caller sets it.
+    pub now: CalendarTime,
+    pub(super) keys: KeySet,
+    pub(super) writes: Writes,
+    pub(super) outcome: Vec<u8>,
 }
 
 impl Effects {
     /// The index of each declared key that changed, rising, with its new row or `None` if deleted.
     pub fn writes(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.writes.iter()
+    }
+
+    /// Gives the rows that were left decoded their stored form.
+    pub fn encode(&mut self) {
+        (0..self.writes.changes.len()).for_each(|index| self.writes.encode(index));
+    }
+
+    /// The size of its outcome, and of the stored form of all that it put.
+    #[inline]
+    pub fn stored_bytes(&self) -> usize {
+        self.writes.stored_bytes() + self.outcome.len()
     }
 
     /// The declared key with this index, as it is stored.
@@ -106,18 +166,21 @@ pub struct StreamSchema {
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
     pub(crate) outcomes: Option<Outcomes>,
+    pub(crate) parser: Parser,
     logic: Box<dyn Logic>,
 }
 
 impl StreamSchema {
     pub(crate) fn new<E: Event>(name: &str, partitions: u32, codec: impl Codec<E>) -> Self {
-        let logic = Box::new(TypedLogic { codec, event: PhantomData });
+        let codec = Arc::new(codec);
+        let logic = Box::new(TypedLogic { codec: codec.clone(), event: PhantomData });
         Self {
             name: name.to_owned(),
             partitions,
             catches_overflow: overflow::is_caught::<E>(),
             can_have_ids: event::can_have_id(E::id),
             outcomes: None,
+            parser: Arc::new(move |value| codec.parse(value).map(drop)),
             logic,
         }
     }
@@ -137,27 +200,23 @@ impl StreamSchema {
         (out.has_id, out.is_deferred) = (false, false);
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
-        let declared = match event {
+        let firing = event.firing();
+        let declared = match firing.map_or(event, |it| EventPayload::Value(it.event)) {
             EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => panics::contain(|| {
-                self.logic.declare((tables, self.outcomes), (record, value), out)
+                self.logic.declare((tables, self.outcomes), (record, value, firing), out)
             })
             .flatten(),
             EventPayload::Value(value) => Err(too_large(value.len() as u64)),
             EventPayload::Oversized { bytes } => Err(too_large(bytes)),
             EventPayload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
                 .with_detail("the record cannot be decoded from its Kafka batch")),
-            EventPayload::Null => {
+            EventPayload::Null | EventPayload::Firing(_) => {
                 Err(Rejection::new(Rejection::MALFORMED).with_detail("the record has no value"))
             }
         };
         if let Err(rejection) = declared {
-            out.packed.clear();
             outcome::write_rejected(&rejection, &mut out.rejection);
-            if out.begin_keys(self.outcomes, REJECTED).is_ok() && out.keys.len() > 0 {
-                out.keys.pack(&mut out.packed);
-                out.packed.append(&mut out.rejection);
-                out.is_deferred = true;
-            }
+            out.defer_rejection(self.outcomes, firing);
         }
     }
 
@@ -166,7 +225,7 @@ impl StreamSchema {
         tables: &[TableSchema],
         packed: &[u8],
         keys: usize,
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows @ (row, _): Rows<'r>,
         out: &mut Effects,
     ) {
         out.writes.clear();
@@ -178,7 +237,7 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
-        self.settle(event.1, row, out, |out| self.run(tables, event, row, out));
+        self.settle(event.1, row, out, |out| self.run(tables, event, rows, out));
     }
 
     pub(crate) fn reject<'r>(
@@ -196,9 +255,35 @@ impl StreamSchema {
         }
     }
 
-    /// Gives an event the outcome that its id has, or else that of `decide`, which its id then keeps.
+    /// Gives an event its outcome. If a timer has fired it, that must still be set, and is then deleted
+    /// whatever the outcome is, unless the event has set it again.
     #[inline]
     fn settle<'r>(
+        &self,
+        event: &[u8],
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+        decide: impl FnOnce(&mut Effects),
+    ) {
+        let Some(trigger @ Trigger { index, .. }) = out.keys.trigger else {
+            return self.settle_once(event, row, out, decide);
+        };
+        if !trigger.holds(out.keys.stored(index), row(index), out.now) {
+            return outcome::write_rejected(&Rejection::TIMER_WITHDRAWN.into(), &mut out.outcome);
+        }
+        self.settle_once(event, row, out, |out| match trigger.is_rejected {
+            true => event.clone_into(&mut out.outcome),
+            false => decide(out),
+        });
+        let is_kept = planted!("an-abort-keeps-its-timer") && out.writes.iter().next().is_none();
+        if !out.writes.has_changed(index) && !is_kept {
+            out.writes.delete((index, out.keys.len()));
+        }
+    }
+
+    /// Gives an event the outcome that its id has, or else that of `decide`, which its id then keeps.
+    #[inline]
+    fn settle_once<'r>(
         &self,
         event: &[u8],
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
@@ -224,11 +309,11 @@ impl StreamSchema {
         &self,
         tables: &[TableSchema],
         event: (Metadata, &[u8]),
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
     ) {
         let (schema, mut fault) = ((tables, self.outcomes), None);
-        let applied = panics::contain(|| self.logic.apply(schema, event, row, out, &mut fault));
+        let applied = panics::contain(|| self.logic.apply(schema, event, rows, out, &mut fault));
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
             if !rejection.keeps_writes {
@@ -251,7 +336,7 @@ trait Logic: Send + Sync {
     fn declare(
         &self,
         schema: Schema,
-        event: (&SourceRecord, &[u8]),
+        event: (&SourceRecord, &[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection>;
 
@@ -259,14 +344,14 @@ trait Logic: Send + Sync {
         &self,
         schema: Schema,
         event: (Metadata, &[u8]),
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection>;
 }
 
 struct TypedLogic<E, C> {
-    codec: C,
+    codec: Arc<C>,
     event: PhantomData<fn() -> E>,
 }
 
@@ -274,7 +359,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
     fn declare(
         &self,
         (tables, outcomes): Schema,
-        (record, value): (&SourceRecord, &[u8]),
+        (record, value, firing): (&SourceRecord, &[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection> {
         let mut event = self.codec.parse(value)?;
@@ -288,12 +373,9 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
-        out.begin_keys(outcomes, RUNNABLE)?;
-        Keys::collect(tables, &event, &mut out.keys)?;
-        match record.seen() {
-            None => out.keys.pack(&mut out.packed),
-            Some(seen) => out.keys.pack_with(seen, &mut out.packed),
-        }
+        out.begin_keys((outcomes, firing), RUNNABLE)?;
+        Keys::collect(tables, (&event, out.serial), &mut out.keys)?;
+        out.pack_keys(firing, false, record.seen());
         let start = out.packed.len();
         self.codec.pack(&event, value, &mut out.packed);
         let bytes = out.packed.len() - start;
@@ -307,15 +389,17 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         &self,
         (tables, outcomes): Schema,
         (metadata, event): (Metadata, &[u8]),
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
         let Some(event) = &mut self.codec.unpack(event) else { return Err(not_unpacked()) };
         SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
-        let row = |index| row(index);
-        let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);
+        let row = |index| rows.0(index);
+        let rows: Rows = (&row, rows.1);
+        let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
+        transaction.now = out.now;
         outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
     }
 }

@@ -33,6 +33,8 @@ pub struct Event {
     pub content: Content,
     /// Kafka lost it, or it was posted. It needs no result, but has one if it was ordered.
     lost: bool,
+    /// Whether it is a timer's, or was enqueued.
+    is_fired: bool,
     /// How far answers had come when it was sent.
     sent_at: Point,
     sent_time: Duration,
@@ -170,6 +172,7 @@ impl History {
             rival: None,
             content,
             lost: false,
+            is_fired: false,
             sent_at,
             sent_time,
             result: None,
@@ -252,7 +255,11 @@ impl History {
                 None => self.append(partition, json)?,
             };
             self.resulted(id, json)?;
-            let is_its = |event: String| value_of(&self.events[id].content) == Some(event.into());
+            let Event { content, is_fired, .. } = &self.events[id];
+            let is_its = |event: String| match content.id().filter(|_| *is_fired) {
+                Some(id) => event.starts_with(&format!("{{\"id\":{id},")),
+                None => value_of(content) == Some(event.into()),
+            };
             check!(event.is_none_or(is_its), Serial, "{} is not event {id}", text(record));
             let (_, fields) = self.events[id].result.as_ref().expect("it has just had a result");
             let labelled = !publishes || key == fields.id.as_deref().map(str::as_bytes);
@@ -273,7 +280,9 @@ impl History {
         let found =
             fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied());
         let found = found.filter(|&index| self.events[index].content.id() == named);
-        let id = found.or(named.map(|id| id as usize));
+        let fired = named.filter(|&id| partition.is_posted() && crate::timers::is_scheduled(id));
+        let id =
+            fired.map(|id| self.fired(partition, id)).or(found).or(named.map(|id| id as usize));
         let is_here = |id: &usize| {
             self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
                 let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();
@@ -291,6 +300,14 @@ impl History {
             partition.is_posted() || last.and_then(|it| self.turn_of(it)) < self.turn_of(id);
         check!(is_in_turn, InputOrder, "event {id} is published after a later one");
         Ok(id)
+    }
+
+    /// Adds an event that no client has sent. Only the serial run knows its steps.
+    fn fired(&mut self, partition: Partition, id: u64) -> usize {
+        let script = crate::script::Script { id, declared: Vec::new(), steps: Vec::new() };
+        let event = self.add(partition, None, Content::Script(script), Duration::ZERO);
+        (event.lost, event.is_fired, event.sent_at) = (true, true, Point::default());
+        self.events.len() - 1
     }
 
     /// How many results of a partition have been given for publishing.

@@ -3,7 +3,9 @@
 //! A new kind of input is an intake, a field of [`Intakes`] and of the [`Draft`], and a tag among the
 //! [sections](ledgerline_protocol::batch::Sections) of a batch. The cutter knows none of the kinds.
 
+mod calendar;
 mod decisions;
+mod firings;
 mod group_calls;
 mod queue;
 mod reads;
@@ -12,12 +14,15 @@ mod sources;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
 use ledgerline_protocol::topics::{GroupCall, TopicsSection};
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
+use self::calendar::Calendar;
 use self::decisions::Decisions;
+use self::firings::Firings;
 use self::group_calls::GroupCalls;
 pub(crate) use self::reads::MOST_READS;
 use self::reads::Reads;
@@ -76,6 +81,7 @@ pub(crate) struct Turn<'a> {
     pub takes_events: bool,
     /// Events of sources wait for the publisher too.
     pub takes_sources: bool,
+    pub takes_firings: bool,
 }
 
 /// A batch that counts.
@@ -106,6 +112,7 @@ pub(crate) struct Draft {
     pub proposals: Vec<Proposal>,
     pub posted: Pieces,
     pub topics: Option<TopicsSection>,
+    pub calendar: CalendarTime,
 }
 
 impl Draft {
@@ -118,6 +125,7 @@ impl Draft {
             proposals,
             posted: Some(posted),
             topics: self.topics.as_ref(),
+            calendar: self.calendar,
         }
     }
 }
@@ -126,7 +134,9 @@ pub(crate) struct Intakes {
     pub reads: Reads,
     pub group_calls: GroupCalls,
     pub decisions: Decisions,
+    pub calendar: Calendar,
     pub posts: Posts,
+    pub firings: Firings,
     pub produced: ProducedIntake,
     pub sources: Sources,
 }
@@ -137,30 +147,36 @@ impl Intakes {
             reads: Reads::new(context.settings().read_buffer_bytes),
             group_calls: GroupCalls::default(),
             decisions: Decisions::default(),
+            calendar: Calendar::default(),
             posts: Posts::new(keys, state),
+            firings: Firings::new(context),
             produced: ProducedIntake::default(),
             sources: Sources::new(state),
         }
     }
 
     /// In the order in which they get room.
-    pub fn all(&self) -> [&dyn Intake; 6] {
+    pub fn all(&self) -> [&dyn Intake; 8] {
         [
             &self.reads,
             &self.group_calls,
             &self.decisions,
+            &self.calendar,
             &self.posts,
+            &self.firings,
             &self.produced,
             &self.sources,
         ]
     }
 
-    pub fn all_mut(&mut self) -> [&mut dyn Intake; 6] {
+    pub fn all_mut(&mut self) -> [&mut dyn Intake; 8] {
         [
             &mut self.reads,
             &mut self.group_calls,
             &mut self.decisions,
+            &mut self.calendar,
             &mut self.posts,
+            &mut self.firings,
             &mut self.produced,
             &mut self.sources,
         ]

@@ -184,7 +184,7 @@ async fn describe_one(asker: &Asker, name: GroupId) -> DescribedGroup {
             .ledger
             .read_group(&group.group_id)
             .await
-            .is_ok_and(|it| !it.offsets.is_empty());
+            .is_ok_and(|it| !it.1.offsets.is_empty());
     let members = found.members.into_iter().map(|member| {
         DescribedGroupMember::default()
             .with_member_id(text(member.id))

@@ -11,7 +11,7 @@
 | Where a batch is checked | The listener reads every record, so a batch is decompressed there and again in the lane. | Checking only its checksum. An acknowledged batch that no consumer can read would stop a partition for good. |
 | The leader epoch | It changes only when the ledger loses its tail. A leader is advice, so nodes need not agree on it. | An epoch for each change of leader, which needs a consensus for nothing. |
 | "Out of range" | Only once the ledger has confirmed its end. | Never saying it. A consumer with another cluster's offset would wait, and then skip records. |
-| A group's members | Their ids and timeouts are written with each generation, so a new coordinator lets them commit before it rebalances. | Memory alone, as we had planned. Each failover would have thrown consumers back to their last periodic commit. |
+| A group's members | Their ids and timeouts are written with each generation, so a new coordinator can [go on with them](native-failover.md). | Memory alone, as we had planned. Each failover would have thrown consumers back to their last periodic commit. |
 | Logging in | SASL/PLAIN, with a token as the password. | SCRAM, which needs a user's name to find the token. |
 | Untrusted counts | `Guarded` limits a request's fields. | The library's own check, that a count is within the bytes left. An item of two bytes takes about a hundred once decoded. |
 
@@ -42,5 +42,5 @@ One Java consumer read 4.5 million old results from a folder at 1.1 million a se
 
 - A response with old records holds 16 MiB until it is written, so by default four are under way at a node. A client that stops reading keeps its room for up to 38 s.
 - Responses other than fetches are bounded one by one, and not in all. So are the decoders of batches, one for each thread.
-- An offset for the newest timestamp, deleting a group, fetch sessions and KIP-848 are not served. Nothing here has metrics.
+- An offset for the newest timestamp, deleting a group, fetch sessions and KIP-848 are not served.
 - librdkafka's admin client asks each broker id for its groups, and so should list each several times.

@@ -44,7 +44,6 @@ pub struct Connection {
     unanswered: VecDeque<(Pending, Room)>,
     is_closing: bool,
     is_librdkafka: bool,
-    carries_records: bool,
 }
 
 enum Pending {
@@ -61,8 +60,6 @@ pub(crate) struct Asker {
     /// This machine's address, as the client reached it.
     pub reached: IpAddr,
     pub is_librdkafka: bool,
-    /// Whether it has produced or fetched on this connection.
-    pub carries_records: bool,
 }
 
 impl Connection {
@@ -77,7 +74,6 @@ impl Connection {
             unanswered: VecDeque::new(),
             is_closing: false,
             is_librdkafka: false,
-            carries_records: false,
             broker,
         }
     }
@@ -210,9 +206,7 @@ impl Connection {
 
     fn dispatch(&mut self, call: Call, mut body: Body) -> Result<Pending, Close> {
         let grant = self.grant().ok_or(Close::Unauthenticated)?.clone();
-        self.carries_records |= matches!(call.key, ApiKey::Produce | ApiKey::Fetch);
         let asker = Asker {
-            carries_records: self.carries_records,
             broker: self.broker.clone(),
             grant,
             version: call.version,

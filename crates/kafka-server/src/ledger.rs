@@ -26,9 +26,6 @@ pub trait Ledger: Send + Sync {
     /// The nodes and topics as they are now. It is asked for every request.
     fn cluster(&self) -> Arc<Cluster>;
 
-    /// Ends once every node that counts as up has been heard since this call.
-    fn confirmed(&self) -> BoxFuture<'static, ()>;
-
     /// A recent epoch that is final. No batch that is produced from now on gets an earlier one.
     fn epoch(&self) -> Epoch;
 

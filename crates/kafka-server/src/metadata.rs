@@ -26,11 +26,6 @@ const NOBODY: BrokerId = BrokerId(-1);
 const GROUP_KEY: i8 = 0;
 
 pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> MetadataResponse {
-    // A client asks the moment that a node dies, and franz-go then not again for 5 s. Clients that
-    // ask where their records would wait behind the answer also ask again soon.
-    if !asker.carries_records {
-        asker.broker.ledger.confirmed().await;
-    }
     let cluster = asker.broker.ledger.cluster();
     let ids = ids_per_node(&asker);
     let brokers = cluster.brokers(ids).map(|(id, node)| {

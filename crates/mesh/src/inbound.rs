@@ -183,6 +183,7 @@ async fn receive(socket: Socket, (peer, pedigree): (NodeId, Pedigree), shared: A
         ended = read(reader, (peer, pedigree), &pulse, &shared) => ended,
         ended = send_heartbeats(writer, &pulse, shared.limits.heartbeat_interval) => ended,
     };
+    shared.bulletins.note_hang_up(peer);
     if error.is::<io::Error>() {
         tracing::debug!("{peer} hung up: {error:#}");
     } else {

@@ -1,6 +1,6 @@
 //! How the shells of all nodes tell each other things that are no business of the engine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -73,13 +73,14 @@ pub struct Bulletins {
     notices: watch::Sender<BTreeMap<NodeId, (Instant, Notice)>>,
     beat: watch::Sender<Bytes>,
     beats: watch::Sender<BTreeMap<NodeId, Beat>>,
+    hang_ups: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl Bulletins {
     /// None has been sent or heard at first.
     pub fn new(own: NodeId) -> Bulletins {
-        let (outgoing, latest, notice, notices, beat, beats) = Default::default();
-        Bulletins { own, outgoing, latest, notice, notices, beat, beats }
+        let (outgoing, latest, notice, notices, beat, beats, hang_ups) = Default::default();
+        Bulletins { own, outgoing, latest, notice, notices, beat, beats, hang_ups }
     }
 
     /// Sends a bulletin to every node, this one included.
@@ -114,6 +115,18 @@ impl Bulletins {
     /// The newest beat of each node that has been heard since the last call.
     pub fn take_beats(&self) -> BTreeMap<NodeId, Beat> {
         self.beats.send_replace(BTreeMap::new())
+    }
+
+    /// Says that the connection on which a node's beats came has ended.
+    pub fn note_hang_up(&self, from: NodeId) {
+        self.beats.send_modify(|all| _ = all.remove(&from));
+        self.hang_ups.send_modify(|all| _ = all.insert(from));
+    }
+
+    /// Waits for such nodes, and returns each once.
+    pub async fn take_hang_ups(&self) -> BTreeSet<NodeId> {
+        drop(self.hang_ups.subscribe().wait_for(|all| !all.is_empty()).await);
+        self.hang_ups.send_replace(BTreeSet::new())
     }
 
     /// The bulletins that the mesh should carry to the other nodes.

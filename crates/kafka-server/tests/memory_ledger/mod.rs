@@ -229,10 +229,6 @@ impl Ledger for NodeView {
         Arc::new(Cluster { own: self.number, ..Cluster::clone(&self.ledger.state.lock().cluster) })
     }
 
-    fn confirmed(&self) -> BoxFuture<'static, ()> {
-        async {}.boxed()
-    }
-
     fn epoch(&self) -> Epoch {
         self.ledger.state.lock().now.epoch
     }

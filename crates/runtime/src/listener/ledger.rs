@@ -11,27 +11,19 @@ use ledgerline_protocol::topics::{
     PartitionId, ProducerId, TopicBatch, Verdict,
 };
 use parking_lot::RwLock;
-use tokio::sync::watch;
 
 use crate::gateway::Gateway;
 use crate::topics::Records;
 
 pub(super) struct NodeLedger {
     pub records: Records,
-    /// The count of ticks, and the last tick since which every peer that is up has been heard.
-    pub ticks: watch::Sender<(u64, u64)>,
     gateway: Arc<Gateway>,
     cluster: RwLock<Arc<Cluster>>,
 }
 
 impl NodeLedger {
     pub fn new(gateway: Arc<Gateway>) -> NodeLedger {
-        NodeLedger {
-            records: Records::new(gateway.clone()),
-            gateway,
-            ticks: watch::Sender::default(),
-            cluster: RwLock::default(),
-        }
+        NodeLedger { records: Records::new(gateway.clone()), gateway, cluster: RwLock::default() }
     }
 
     pub fn show(&self, cluster: Cluster) {
@@ -55,13 +47,6 @@ impl NodeLedger {
 impl Ledger for NodeLedger {
     fn cluster(&self) -> Arc<Cluster> {
         self.cluster.read().clone()
-    }
-
-    fn confirmed(&self) -> BoxFuture<'static, ()> {
-        let mut ticks = self.ticks.subscribe();
-        // A beat that the next tick finds may have come already.
-        let wanted = ticks.borrow().0 + 2;
-        async move { drop(ticks.wait_for(|&(_, heard)| heard >= wanted).await) }.boxed()
     }
 
     fn epoch(&self) -> Epoch {

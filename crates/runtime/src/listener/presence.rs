@@ -70,6 +70,12 @@ impl Presence {
         self.is_open = self.is_fit || (self.is_open && !must_close);
     }
 
+    /// A peer's connection has ended. Its clients have learned that too, and will ask where to go
+    /// before the next tick.
+    pub fn handle_hang_up(&mut self, peer: NodeId) {
+        self.peers.remove(&peer);
+    }
+
     /// The ledger has answered a read.
     pub fn handle_answer(&mut self) {
         self.doubtful_ticks = 0;
@@ -91,15 +97,6 @@ impl Presence {
 
     pub fn is_up(&self, peer: NodeId) -> bool {
         self.peers.get(&peer).is_some_and(|(beat, _)| beat.is_fit)
-    }
-
-    /// For how many ticks a peer that counts as up has been silent at most, if there is one.
-    pub fn longest_silence(&self) -> Option<u32> {
-        self.peers
-            .values()
-            .filter(|(beat, _)| beat.is_fit)
-            .map(|(_, silent_ticks)| *silent_ticks)
-            .max()
     }
 
     /// Returns whether the node is cut off.

@@ -9,7 +9,7 @@ use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{LaneId, Partition};
 use ledgerline_support::Beat;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::ledger::NodeLedger;
@@ -28,6 +28,14 @@ pub(super) struct View {
     pub broker: Arc<Broker>,
 }
 
+#[derive(PartialEq)]
+struct Facts {
+    configuration: u32,
+    history: u32,
+    /// For each node, in the order of their ids.
+    are_up: Vec<bool>,
+}
+
 impl View {
     pub async fn keep(self, stopping: CancellationToken) {
         let (mut presence, mut reads) = (Presence::default(), JoinSet::new());
@@ -44,36 +52,52 @@ impl View {
                 reads.spawn(async move { gateway.read(&[]).await.is_ok() });
             }
             let is_open = presence.is_open() && stopping_ticks <= FAREWELL_TICKS;
-            if let Some(standing @ Standing { identity, bulletins, .. }) = &standing {
+            if let Some(standing) = &standing {
                 let beat = presence.beat();
-                bulletins.send_beat(Beat { is_fit: beat.is_fit && stopping_ticks == 0, ..beat });
-                let is_up = |id| presence.is_up(id) || (id == bulletins.own && is_open);
-                let are_up = identity.configuration.members.iter().map(|member| is_up(member.id));
-                let history = self.ledger.records.history();
-                let facts = (identity.configuration.number, history, Vec::from_iter(are_up));
-                if shown.as_ref() != Some(&facts) {
-                    self.ledger.show(Cluster { history, ..self.cluster(standing, &facts.2) });
-                    shown = Some(facts);
-                }
+                let is_fit = beat.is_fit && stopping_ticks == 0;
+                standing.bulletins.send_beat(Beat { is_fit, ..beat });
+                self.show(standing, &presence, is_open, &mut shown);
             }
-            self.ledger.ticks.send_modify(|(now, heard)| {
-                *now += 1;
-                *heard =
-                    presence.longest_silence().map_or(u64::MAX, |it| now.saturating_sub(it.into()));
-            });
             if is_open != self.broker.usage().is_open {
                 tracing::info!("the Kafka port is {}", if is_open { "open" } else { "closed" });
                 self.broker.set_open(is_open);
             }
-            sleep(tick(self.ledger.cluster().nodes.len())).await;
+            let next_tick = Instant::now() + tick(self.ledger.cluster().nodes.len());
+            while let Some(standing) = &standing
+                && let Ok(peers) = timeout_at(next_tick, standing.bulletins.take_hang_ups()).await
+            {
+                peers.into_iter().for_each(|peer| presence.handle_hang_up(peer));
+                self.show(standing, &presence, is_open, &mut shown);
+            }
+            sleep_until(next_tick).await;
         }
     }
 
-    fn cluster(&self, standing @ Standing { identity, .. }: &Standing, are_up: &[bool]) -> Cluster {
+    /// Gives clients new metadata, if what it follows from has changed.
+    fn show(
+        &self,
+        standing: &Standing,
+        presence: &Presence,
+        is_open: bool,
+        shown: &mut Option<Facts>,
+    ) {
+        let configuration = &standing.identity.configuration;
+        let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && is_open);
+        let facts = Facts {
+            configuration: configuration.number,
+            history: self.ledger.records.history(),
+            are_up: configuration.members.iter().map(|member| is_up(member.id)).collect(),
+        };
+        if shown.as_ref() != Some(&facts) {
+            self.ledger.show(self.cluster(standing, shown.insert(facts)));
+        }
+    }
+
+    fn cluster(&self, standing @ Standing { identity, .. }: &Standing, facts: &Facts) -> Cluster {
         let number_of =
             |name: &str| identity.configuration.number_of(name).expect("it is a member");
         let members = identity.configure(&self.config).nodes;
-        let nodes = members.iter().zip(are_up).filter_map(|(member, &is_up)| {
+        let nodes = members.iter().zip(&facts.are_up).filter_map(|(member, &is_up)| {
             let (host, port) = member.kafka.as_ref()?.rsplit_once(':')?;
             let (host, port) = (host.trim_matches(['[', ']']).into(), port.parse().ok()?);
             Some(Node {
@@ -90,7 +114,7 @@ impl View {
             own: number_of(&self.name),
             nodes: nodes.collect(),
             topics: self.topics(standing, &numbers),
-            history: 0,
+            history: facts.history,
             retention: self.config.topic_retention().0,
         }
     }

@@ -39,8 +39,11 @@ pub struct Audit {
 impl Audit {
     /// A node begins to publish to a topic only once it has seen that no result can be doubled there.
     pub async fn new(client: &Client, config: &KafkaConfig, topics: Arc<Topics>) -> Audit {
-        let seen = topics.checked.iter().map(|(name, it)| (name.clone(), it.settings.clone()));
-        let seen = Mutex::new(seen.filter(|(_, settings)| !settings.is_empty()).collect());
+        let seen = topics
+            .checked
+            .iter()
+            .filter_map(|(name, it)| Some((name.clone(), it.settings.clone()?)));
+        let seen = Mutex::new(seen.collect());
         let withheld = Arc::new(Mutex::new(topics.names.topics().collect()));
         let (client, config, unsafe_brokers) = (client.clone(), config.clone(), Mutex::default());
         let audit = Audit { client, config, topics, seen, unsafe_brokers, withheld };

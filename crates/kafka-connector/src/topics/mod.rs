@@ -63,8 +63,8 @@ pub(super) struct Topics {
 #[derive(Debug)]
 struct Checked {
     id: TopicId,
-    /// Empty if the topic is lost, or Kafka denies them.
-    settings: Settings,
+    /// `None` if the topic is lost, and empty if Kafka denies them.
+    settings: Option<Settings>,
 }
 
 /// Repeats a step of a command while a broker is silent or fenced, or a partition has no leader.
@@ -158,13 +158,13 @@ impl Topics {
             if let Some(id) = expected
                 && is_lost(&*client.describe(&[name]).await.context(UNREACHABLE)?, name, id)
             {
-                let checked = Checked { id, settings: Settings::new() };
+                let checked = Checked { id, settings: None };
                 return anyhow::Ok(((name.to_owned(), checked), Vec::new()));
             }
             let topic = find(client, name).await?;
             let actual = visible_settings(client, name).await?;
             let problems = settings::problems(name, role, config, &topic, &actual);
-            let checked = Checked { id: expected.unwrap_or(topic.id), settings: actual };
+            let checked = Checked { id: expected.unwrap_or(topic.id), settings: Some(actual) };
             Ok(((name.to_owned(), checked), problems))
         });
         let (checked, problems): (_, Vec<_>) = try_join_all(checks).await?.into_iter().unzip();

@@ -165,7 +165,7 @@ fn the_rights_to_read_and_write_suffice_for_topics_that_exist_and_for_transactio
         allow_event_loss_by_skipped_markers = true";
     site.configure_secured(&kafka, LIMITED_USER, &settings(accepted));
     site.succeeds("init");
-    let processes = site.start_ledger();
+    let mut processes = site.start_ledger();
     let password = fs::read_to_string(site.path("secrets/kafka.password")).unwrap();
     let mut client = ClientConfig::new();
     client.set("bootstrap.servers", kafka.bootstrap()).set("security.protocol", "SASL_SSL");
@@ -181,6 +181,11 @@ fn the_rights_to_read_and_write_suffice_for_topics_that_exist_and_for_transactio
     }
     assert_eq!(result_in(&record_at(&client, results, 0))["offset"], 2);
     assert!(site.succeeds("status").contains("Accepted risk: a power cut of Kafka can lose"));
+
+    end(processes.pop().unwrap());
+    site.configure_secured(&kafka, LIMITED_USER, &settings(""));
+    processes.push(site.serve(&mut site.command("node --name a"), 7));
+    wait_until(|| site.succeeds("status").contains("Kafka does not show whether topic"));
     processes.into_iter().for_each(end);
 }
 

@@ -46,7 +46,10 @@ pub fn main(application: Application) -> ExitCode {
 #[doc = include_str!("../../../docs/ordered-tables.md")]
 struct Tutorial;
 
-/// Likewise, that of the page on outputs.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/outputs.md")]
-struct Outputs;
+struct OutputsPage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/timers.md")]
+struct TimersPage;

@@ -11,9 +11,14 @@ use crate::posted::TRACES_PER_SLOT;
 pub struct Settings {
     /// The least time between two epochs.
     pub epoch_interval: Duration,
+    /// Whether a full batch is spared that wait, while epochs are at least half full.
+    pub hurries_full_batches: bool,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: u64,
-    /// How far beyond its last done epoch a replica takes payloads. More than `epochs_in_flight`.
+    /// How many more may be while they are at least half full, since each stage then takes longer.
+    /// At lower rates they would only let a slow replica keep its lanes for longer.
+    pub extra_epochs_in_flight: u64,
+    /// How far beyond its last done epoch a replica takes payloads. More than may be in flight.
     pub window_epochs: u64,
     /// The most events in a batch while all lanes are equally busy.
     pub batch_events: usize,
@@ -75,6 +80,8 @@ pub struct Settings {
     /// A checkpoint is begun early once any node must keep this much, or a quarter of
     /// `unsaved_bytes`. So a node's memory, and its replay, don't grow with the rate.
     pub checkpoint_bytes: u64,
+    /// The memory for a shard's earliest timers, or an eighth of `unsaved_bytes` if that is less.
+    pub timer_bytes: u64,
     /// Whether results go to Kafka, and not only to clients. All nodes must agree on this one.
     pub publishes: bool,
     /// Whether this node makes the ledger serve native topics. Its batches say so, and a lane that
@@ -82,11 +89,20 @@ pub struct Settings {
     pub serves_topics: bool,
 }
 
+impl Settings {
+    /// The most epochs that may be begun and not yet done, at any load.
+    pub fn most_epochs_in_flight(&self) -> u64 {
+        self.epochs_in_flight + self.extra_epochs_in_flight
+    }
+}
+
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
             epoch_interval: Duration::from_millis(10),
+            hurries_full_batches: false,
             epochs_in_flight: 8,
+            extra_epochs_in_flight: 0,
             window_epochs: 32,
             batch_events: 4096,
             busy_batch_events: 16_384,
@@ -114,6 +130,7 @@ impl Default for Settings {
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
             checkpoint_bytes: 256 << 20,
+            timer_bytes: 128 << 20,
             publishes: true,
             serves_topics: false,
         }

@@ -80,6 +80,8 @@ pub struct Scenario {
     pub resends: Option<Resends>,
     /// Whether scripts emit records, and some tables have a change feed.
     pub has_outputs: bool,
+    /// How many of the first streams have timers.
+    pub timed_streams: usize,
     /// Whether an operator has rejected some events as poison.
     pub has_verdicts: bool,
     /// Whether gateways seal some requests at any age, as one with a wrong clock would.
@@ -193,6 +195,7 @@ impl Scenario {
             builds: vec![None],
             lifetime: None,
             resends: None,
+            timed_streams: 0,
             wrong_clock: None,
             has_outputs: false,
             has_verdicts: false,
@@ -348,6 +351,15 @@ impl Scenario {
         Scenario { has_native_topics: true, flaw: None, ..self }
     }
 
+    /// The same scenario with scripts that set timers and enqueue events, and no flaw.
+    pub fn with_timers(mut self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(28) ^ 21);
+        for (settings, _) in &mut self.settings {
+            settings.timer_bytes = usual_or(dice, settings.timer_bytes, &[1, 3_000]);
+        }
+        Scenario { timed_streams: self.partitions.len().min(2), flaw: None, ..self }
+    }
+
     /// The same scenario with an ordered table that clients read pages of, and no flaw.
     pub fn with_pages(mut self) -> Scenario {
         self.workload.has_pages = true;
@@ -432,7 +444,7 @@ pub fn draw_small_limits(dice: &mut Dice) -> Limits {
 fn draw_settings(dice: &mut Dice) -> Settings {
     let usual = Settings::default();
     let epochs_in_flight = dice.pick(&[1, 2, 5, 5, 16]);
-    Settings {
+    let drawn = Settings {
         epoch_interval: millis(dice.pick(&[2, 10, 10, 25])),
         epochs_in_flight,
         window_epochs: epochs_in_flight + dice.pick(&[1, 4, 27]),
@@ -448,7 +460,9 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
         ..usual
-    }
+    };
+    let extra_epochs_in_flight = (drawn.window_epochs - epochs_in_flight) / 3;
+    Settings { hurries_full_batches: extra_epochs_in_flight > 0, extra_epochs_in_flight, ..drawn }
 }
 
 /// A lane with room for few keys goes on only if it forgets them soon.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, OutputSchema, StreamId,
+    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, OutputSchema, Rows, StreamId,
     StreamSchema, TableId, TableSchema,
 };
 use crate::{SourceRecord, Table};
@@ -21,6 +21,7 @@ pub struct Application {
     tables: Vec<TableSchema>,
     streams: Vec<StreamSchema>,
     outputs: Vec<OutputSchema>,
+    has_timers: bool,
     earlier: Option<Arc<Application>>,
 }
 
@@ -73,6 +74,22 @@ impl Application {
     /// The tables whose rows [expire](Table::expires_after).
     pub fn expiring_tables(&self) -> impl Iterator<Item = TableId> {
         self.tables.iter().filter(|table| table.lifetime().is_some()).map(TableSchema::id)
+    }
+
+    /// Whether any stream has [timers](ApplicationBuilder::timers).
+    #[inline]
+    pub fn has_timers(&self) -> bool {
+        self.has_timers
+    }
+
+    /// The tables that hold them.
+    pub fn timer_tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.iter().filter(|table| table.timers.is_some()).map(TableSchema::id)
+    }
+
+    /// The stream that a timer's event belongs to, if this is a timer's stored key.
+    pub fn stream_of_timer(&self, key: &[u8]) -> Option<StreamId> {
+        Some(self.tables.get(usize::from(*key.first()?))?.timers.as_ref()?.stream)
     }
 
     /// The tables, indexed by [`TableId`].
@@ -149,7 +166,21 @@ impl Application {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, row, out);
+        self.apply_decoded(stream, packed, keys, (&|index| row(index), None), out);
+    }
+
+    /// As [`apply`](Self::apply), but if it is given decoded rows, it leaves those that it puts decoded
+    /// too. `out` is then for [`Applied`](crate::erased::Applied), or for [`Effects::encode`].
+    #[inline]
+    pub fn apply_decoded<'r>(
+        &self,
+        stream: StreamId,
+        packed: &[u8],
+        keys: usize,
+        rows: Rows<'r>,
+        out: &mut Effects,
+    ) {
+        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, rows, out);
     }
 
     /// As [`apply`](Self::apply), for an event that the engine rejects without calling the
@@ -167,6 +198,8 @@ impl Application {
 
     /// Whether a stored key is that of an id's outcome.
     pub fn is_outcome(&self, key: &[u8]) -> bool {
-        key.first().and_then(|&id| self.tables.get(usize::from(id))).is_some_and(|it| it.is_system)
+        key.first()
+            .and_then(|&id| self.tables.get(usize::from(id)))
+            .is_some_and(|it| it.is_system && it.timers.is_none())
     }
 }

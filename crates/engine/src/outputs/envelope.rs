@@ -1,6 +1,6 @@
 //! A change as consumers see it: Debezium's envelope, in JSON.
 
-use ledgerline_api::erased::{Column, ColumnKind, TableSchema};
+use ledgerline_api::erased::{CalendarTime, Column, ColumnKind, TableSchema};
 use ledgerline_protocol::{Epoch, OutputTopic};
 use serde_json::{Value, json};
 
@@ -23,11 +23,12 @@ impl<'a> Envelope<'a> {
         application: &str,
         table: &'a TableSchema,
         feed: &OutputTopic,
-        epoch: Epoch,
+        (epoch, calendar): (Epoch, CalendarTime),
     ) -> Self {
         let source = format!(
-            r#","source":{{"connector":"ledgerline","name":"{application}","table":"{}","epoch":{epoch},"position":"#,
-            table.name()
+            r#","source":{{"connector":"ledgerline","name":"{application}","table":"{}","ts_ms":{},"epoch":{epoch},"position":"#,
+            table.name(),
+            calendar.0
         );
         if !feed.has_schemas {
             return Envelope { table, openings: Default::default(), source, closing: "" };
@@ -96,6 +97,7 @@ fn schemas(application: &str, table: &TableSchema) -> [Value; 2] {
             plain("connector", "string", false),
             plain("name", "string", false),
             plain("table", "string", false),
+            plain("ts_ms", "int64", false),
             plain("epoch", "int64", false),
             plain("position", "int64", true),
         ],

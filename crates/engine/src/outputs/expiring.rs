@@ -52,7 +52,11 @@ impl ExpiringRows {
         envelope::put_key(table, key, &mut json);
         let partition = feed.partition_for(&json);
         if layout.sequencer_of(layout.lane_of(partition)) == shard {
-            self.put(key, (row, LedgerTime::deadline_of(stored)), partition);
+            self.put(
+                key,
+                (row, LedgerTime::deadline_of(stored).expect("the row is live")),
+                partition,
+            );
         }
     }
 

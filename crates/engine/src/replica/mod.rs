@@ -8,6 +8,7 @@ mod naming;
 mod posting;
 mod producing;
 mod route;
+mod timing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ use crate::sequencer::cadence::Cadence;
 use crate::sequencer::cutter::Pace;
 use crate::sequencer::lane::Lane;
 use crate::shard::Shard;
+use crate::timers::Timers;
 use crate::topics::courier::ProduceCourier;
 use crate::{EvictedTable, Input, Output, ResidentTable, RestoredKeys, Setup, Stop, Trace};
 
@@ -79,13 +81,14 @@ impl Replica {
         now: Duration,
     ) -> Replica {
         assert!(keys.is_complete(), "a forgotten key could run a request twice");
-        assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
+        assert!(setup.settings.window_epochs > setup.settings.most_epochs_in_flight());
         let done = checkpoint.epoch;
         let claim = checkpoint.lanes.iter().map(|lane| lane.claim).max().unwrap_or_default();
         let context = Context {
             builds: Builds::new(&setup, done, claim, now),
             setup: Arc::new(setup),
             now,
+            calendar: None,
             done,
             begun: done,
             begun_at: now,
@@ -121,6 +124,7 @@ impl Replica {
             shard: Shard {
                 exchange: Exchange::new(&context),
                 rows: Rows::new(&context.setup),
+                timers: Timers::new(checkpoint.calendar(), &context),
                 batches: Batches::new(&context),
                 context,
             },
@@ -201,6 +205,7 @@ impl Replica {
             [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes
             .chain(others)
+            .chain(self.shard.timers.as_ref().map(Timers::deadline))
             .chain([self.gateway.deadline(), self.stands_still_at, self.beat_at()])
             .chain([self.producers.deadline()])
             .fold(self.tell_progress_at, Duration::min)
@@ -233,7 +238,7 @@ impl Replica {
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
         }
-        if self.groups.step(&mut self.shard)? {
+        if self.groups.step(&mut self.shard)? || self.offer_timers() {
             return Ok(true);
         }
         let bid = self.shard.context.builds.bid;
@@ -304,7 +309,7 @@ impl Replica {
             // Every shard's part waits to hear of this.
             self.tell_everyone_of_progress();
         }
-        self.close_topics(epoch, calendar);
+        self.close_topics(epoch, calendar.0);
         self.saving.hand_over(self.vouched(), &mut self.shard.context);
         // The sequencer that names checkpoints may have more memory, and see no need for one yet.
         if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {

@@ -39,6 +39,9 @@ struct Arguments {
     /// Has scripts emit records, and gives some tables a change feed.
     #[arg(long)]
     outputs: bool,
+    /// Has scripts set, move and cancel timers, and enqueue events.
+    #[arg(long, conflicts_with = "failover")]
+    timers: bool,
     /// Keeps one table in order, and has clients read pages of it.
     #[arg(long, conflicts_with = "failover")]
     pages: bool,
@@ -125,6 +128,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.outputs {
         scenario = scenario.with_outputs();
+    }
+    if arguments.timers {
+        scenario = scenario.with_timers();
     }
     if arguments.liveness {
         scenario = scenario.with_lone_survivors();

@@ -20,6 +20,17 @@ Two collectors may hold different counts. So a tail goes only for one of higher 
 
 An existing ledger keeps `flush.messages=100` until its operator raises it. Raising it for them would be unsafe, since their store holds only the last 100.
 
+**The gain.** `f29426cf` and `eb97bc7c` took turns on one VM of 32 cores that ran nothing else, with `scripts/benchmark.sh --shards 2 --rate 250000 --warmup 15 --seconds 30`.
+Every run was verified. The second commit also shows events their metadata, which Tallyway does not use. Each cell has three runs' p50 / p99 in ms.
+
+| sources | before | after | the target |
+| --- | --- | --- | --- |
+| fsynced | 203 / 328, 206 / 340, 198 / 326 | 129 / 217, 121 / 208, 123 / 215 | 100 / 170 |
+| not fsynced | 122 / 226, 119 / 322, 164 / 406 | 58 / 114, 44 / 85, 87 / 200 | 45 / 80 |
+
+**Both targets are missed.** With fsynced sources, Kafka's acknowledgements alone took 113 / 192, 104 / 181 and 108 / 191 in the runs after the change, so the first target lay below them. The last run had a very busy host.
+One thing is left to try: a publisher has one request under way for each broker, so a result also waits for the replication of the batch before it.
+
 **The proof.** On real power cuts of loop devices:
 
 - A broker was down for 1,000 results. Thirteen minutes later, by the node's clock, both of their results files were collected. The broker caught up, and all three lost power. All 1,001 results were then in the topic.

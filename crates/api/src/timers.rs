@@ -81,6 +81,11 @@ impl Transaction<'_> {
         self.now.into()
     }
 
+    /// Whether this event is a timer's or was enqueued, as opposed to one that a client has sent.
+    pub fn is_scheduled(&self) -> bool {
+        self.declared.trigger.is_some()
+    }
+
     /// Has `event` run once, as a transaction of its own, when [`now`](Self::now) has reached `due`.
     /// This replaces any timer of that name. Like a write, it is undone by an abort.
     pub fn set_timer<E: Serialize>(

@@ -83,6 +83,8 @@ pub struct History {
     published: BTreeMap<Partition, Vec<usize>>,
     answers: Vec<(Question, ReadAnswer)>,
     pages: Vec<(NoteScan, Page)>,
+    /// How often each scheduled script has had a result.
+    firings: BTreeMap<u64, u32>,
     /// How far answers have come.
     newest: Point,
     /// Events that are not lost and have no result yet.
@@ -256,8 +258,11 @@ impl History {
             fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied());
         let found = found.filter(|&index| self.events[index].content.id() == named);
         let fired = named.filter(|&id| partition.is_posted() && crate::timers::is_scheduled(id));
-        let id =
-            fired.map(|id| self.fired(partition, id)).or(found).or(named.map(|id| id as usize));
+        let id = fired
+            .map(|id| self.fired(partition, id))
+            .transpose()?
+            .or(found)
+            .or(named.map(|id| id as usize));
         let is_here = |id: &usize| {
             self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
                 let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();
@@ -276,11 +281,15 @@ impl History {
     }
 
     /// Adds an event that no client has sent. Only the serial run knows its steps.
-    fn fired(&mut self, partition: Partition, id: u64) -> usize {
+    fn fired(&mut self, partition: Partition, id: u64) -> Verdict<usize> {
+        let firings = self.firings.entry(id).or_default();
+        *firings += 1;
+        // Only a resend schedules a script again. A timer that never ends would keep the run from ending.
+        check!(*firings < 50, Timers, "script {id} is fired again and again");
         let script = crate::script::Script { id, declared: Vec::new(), steps: Vec::new() };
         let event = self.add(partition, None, Content::Script(script), Duration::ZERO);
         (event.lost, event.is_fired, event.sent_at) = (true, true, Point::default());
-        self.events.len() - 1
+        Ok(self.events.len() - 1)
     }
 
     /// How many results of a partition have been given for publishing.

@@ -1,0 +1,114 @@
+//! Holds expire once and never early, on real processes that crash, move and have wrong clocks.
+
+mod site;
+
+use std::fs;
+use std::time::Duration;
+
+use ledgerline_local::sorted_rows;
+
+use self::site::{CARDS, Site, eventually, real_time};
+
+const HOUR_S: u64 = 3600;
+const DAY: Duration = Duration::from_secs(24 * HOUR_S);
+
+#[test]
+fn timers_survive_a_crash_and_an_export_and_those_that_fell_due_meanwhile_fire() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    let serve = |folders: &str| site.start(&format!("serve {folders} --listen {address}"), "clock");
+    let (first, node) = (serve("--dir old --from tables"), site.node(&address));
+    node.authorise(0, HOUR_S);
+    node.authorise(1, 30 * HOUR_S);
+    site.succeeds("snapshot export --config old/ledgerline.toml --out export");
+    node.authorise(2, HOUR_S);
+    node.expect_expiry(3, node.authorise(3, 1));
+    drop(first);
+
+    site.set_ahead("clock", DAY);
+    for folders in ["--dir old", "--dir new --from export"] {
+        let (_running, node) = (serve(folders), site.node(&address));
+        eventually("the hour's holds have expired", || {
+            (!node.holds(0) && !node.holds(2)).then_some(())
+        });
+        assert!(node.holds(1));
+    }
+}
+
+#[test]
+fn an_embedded_ledger_does_not_follow_a_leap_of_its_clock() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    let _running =
+        site.start(&format!("serve --dir ledger --from tables --listen {address}"), "clock");
+    let node = site.node(&address);
+    node.authorise(0, HOUR_S);
+    site.set_ahead("clock", DAY);
+    node.expect_alert("time_held_back", true);
+    node.expect_expiry(1, node.authorise(1, 1));
+    site.set_ahead("clock", Duration::ZERO);
+    node.expect_alert("time_held_back", false);
+    node.expect_expiry(2, node.authorise(2, 1));
+    assert!(node.holds(0));
+}
+
+/// The machine has a log server and the only node.
+#[test]
+fn one_machines_wrong_clock_fires_no_timer_early_even_with_a_log_server_down() {
+    let site = Site::new();
+    let at = |index| format!("127.0.0.1:{}", site.ports.port(index));
+    let mut config = "[checkpoints]\nurl = 'store'\n[tuning]\nmemory_mib = 1024\n".to_owned();
+    for n in 0..3 {
+        config += &format!("[[log_servers]]\nname = 'log{n}'\ndir = 'log{n}'\n");
+        config += &format!("address = '{}'\nhttp = '{}'\n", at(2 + n), at(5 + n));
+    }
+    config += "[[nodes]]\nname = 'node'\ndir = 'node'\nshard = 0\n";
+    config += &format!("http = '{}'\nmesh = '{}'\n", at(0), at(1));
+    fs::write(site.path("ledgerline.toml"), config).unwrap();
+    site.succeeds("init --config ledgerline.toml --from tables");
+
+    site.set_ahead("wrong", DAY);
+    let start = |role: &str, clock| site.start(&format!("{role} --config ledgerline.toml"), clock);
+    let _running =
+        [start("log-server --name log0", "wrong"), start("log-server --name log1", "right")];
+    let (third, first) =
+        (start("log-server --name log2", "right"), start("node --name node", "wrong"));
+    let node = site.node(&at(0));
+    node.authorise(0, HOUR_S);
+    node.expect_expiry(1, node.authorise(1, 1));
+    (5..8).for_each(|index| drop(site.node(&at(index))));
+    drop(third);
+    node.expect_expiry(2, node.authorise(2, 3));
+    drop(first);
+    let (_second, node) = (start("node --name node", "wrong"), site.node(&at(0)));
+    node.expect_expiry(3, node.authorise(3, 1));
+    assert!(node.holds(0));
+}
+
+#[test]
+fn every_hold_is_paid_or_given_back_once_while_a_cluster_is_resized() {
+    let site = Site::new();
+    let shape = format!("--shards 2 --replicas 1 --brokers 0 --port-base {}", site.ports.base());
+    site.succeeds(&format!("local up --dir cluster --from tables {shape}"));
+    let config = fs::read_to_string(site.path("cluster/ledgerline.toml")).unwrap();
+    let config: toml::Table = config.parse().unwrap();
+    let node = site.node(config["nodes"][0]["http"].as_str().unwrap());
+    let last_due = (0..CARDS).map(|card| node.authorise(card, 1 + card / 4)).max().unwrap();
+    let capture = |card: &u64| node.send(*card, "capture", 0)["status"] == "applied";
+    let mut captured = Vec::from_iter((0..CARDS).step_by(4).filter(capture));
+    site.succeeds("local resize --dir cluster --shards 3 --lanes 1");
+    captured.extend((1..CARDS).step_by(4).filter(capture));
+
+    eventually("all holds are due", || (real_time() > last_due).then_some(()));
+    let rows = |table| sorted_rows(&site.path("out"), table);
+    eventually("no timer is left", || {
+        site.succeeds("snapshot export --config cluster/ledgerline.toml --out out");
+        (rows("card_events_timers").is_empty() && rows("payouts_timers").is_empty()).then_some(())
+    });
+    assert_eq!(rows("merchants"), [format!("inn,{}.00", 30 * captured.len())]);
+    let cards = rows("cards");
+    for card in 0..CARDS {
+        let row = format!("{card},{}.00,0.00,", if captured.contains(&card) { 70 } else { 100 });
+        assert!(cards.iter().any(|it| it.starts_with(&row)), "no {row} in {cards:?}");
+    }
+}

@@ -1,0 +1,165 @@
+//! The example's own binary in a folder, with a wall clock for each process that a test can set.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use ledgerline::{Timestamp, Uuid};
+use ledgerline_local::{Ports, TempDir};
+use reqwest::blocking::Client;
+use serde_json::{Value, json};
+
+pub const CARDS: u64 = 40;
+/// The clock is ahead by as many seconds as the file has bytes.
+const SHIM: &str = r#"
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *time) {
+    struct stat file;
+    int result = syscall(SYS_clock_gettime, id, time);
+    if (id == CLOCK_REALTIME && !stat(getenv("CLOCK_FILE"), &file)) time->tv_sec += file.st_size;
+    return result;
+}"#;
+
+pub struct Site {
+    root: TempDir,
+    pub ports: Ports,
+    client: Client,
+}
+
+/// It is killed when dropped.
+pub struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        _ = self.command("local down --dir cluster").output();
+    }
+}
+
+pub fn real_time() -> Timestamp {
+    Timestamp::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap()
+}
+
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+impl Site {
+    /// Its folder `tables` has cards of 100.00 each.
+    pub fn new() -> Site {
+        let client = Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let site =
+            Site { root: TempDir::new().unwrap(), ports: Ports::reserve(40).unwrap(), client };
+        let cards = String::from_iter((0..CARDS).map(|card| format!("{card},100,0,[]\n")));
+        fs::create_dir(site.path("tables")).unwrap();
+        fs::write(site.path("tables/cards.csv"), format!("id,available,held,recent\n{cards}"))
+            .unwrap();
+        fs::write(site.path("shim.c"), SHIM).unwrap();
+        let mut compile = Command::new("cc");
+        compile.current_dir(&site.root).args(["-shared", "-fPIC", "shim.c", "-o", "shim.so"]);
+        assert!(compile.status().unwrap().success());
+        site
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cards"));
+        command.current_dir(&self.root).args(arguments.split_whitespace());
+        command
+    }
+
+    #[track_caller]
+    pub fn succeeds(&self, arguments: &str) {
+        let output = self.command(arguments).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    pub fn start(&self, arguments: &str, clock: &str) -> Process {
+        let mut command = self.command(arguments);
+        command.env("LD_PRELOAD", self.path("shim.so")).env("CLOCK_FILE", self.path(clock));
+        Process(command.spawn().unwrap())
+    }
+
+    pub fn set_ahead(&self, clock: &str, lead: Duration) {
+        fs::File::create(self.path(clock)).unwrap().set_len(lead.as_secs()).unwrap();
+    }
+
+    /// The node that listens here, once it is ready.
+    pub fn node(&self, address: &str) -> Node<'_> {
+        let node = Node { client: &self.client, url: format!("http://{address}") };
+        eventually("it is ready", || node.try_get("/readyz").filter(|it| it.0 == 200));
+        node
+    }
+}
+
+pub struct Node<'a> {
+    client: &'a Client,
+    url: String,
+}
+
+impl Node<'_> {
+    fn try_get(&self, path: &str) -> Option<(u16, String)> {
+        let answer = self.client.get(format!("{}{path}", self.url)).send().ok()?;
+        Some((answer.status().as_u16(), answer.text().ok()?))
+    }
+
+    /// Sends an event about a card's only hold. It has an id, so it can be sent until it is answered.
+    pub fn send(&self, card: u64, action: &str, seconds: u64) -> Value {
+        let event = json!({"card": card, "hold": Uuid::nil(), "action": action, "merchant": "inn",
+            "amount": "30", "seconds": seconds});
+        let url = format!("{}/v1/streams/card_events/events", self.url);
+        eventually("it is answered", || {
+            let answer = self.client.post(&url).body(event.to_string()).send().ok()?;
+            serde_json::from_str(&answer.error_for_status().ok()?.text().ok()?).ok()
+        })
+    }
+
+    /// Returns when the hold expires, having checked that the ledger's time is the real one.
+    #[track_caller]
+    pub fn authorise(&self, card: u64, seconds: u64) -> Timestamp {
+        let stale = real_time() - Duration::from_secs(3);
+        let result = self.send(card, "authorise", seconds);
+        let at: Timestamp = result["at"].as_str().expect("it is applied").parse().unwrap();
+        assert!((stale..=real_time()).contains(&at), "{result}");
+        at + Duration::from_secs(seconds)
+    }
+
+    pub fn holds(&self, card: u64) -> bool {
+        let path = format!("/v1/tables/cards/rows/{card}");
+        let (_, row) = eventually("it is read", || self.try_get(&path).filter(|it| it.0 == 200));
+        row.contains(r#""held":"30.00""#)
+    }
+
+    #[track_caller]
+    pub fn expect_expiry(&self, card: u64, due: Timestamp) {
+        eventually("the hold has expired", || (!self.holds(card)).then_some(()));
+        assert!(real_time() >= due, "the hold of card {card} has expired before {due}");
+    }
+
+    pub fn expect_alert(&self, kind: &str, is_raised: bool) {
+        let agrees =
+            |(code, status): &(u16, String)| *code == 200 && status.contains(kind) == is_raised;
+        eventually(kind, || self.try_get("/v1/status").filter(agrees));
+    }
+}

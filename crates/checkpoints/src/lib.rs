@@ -14,7 +14,8 @@
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers
-//! data/SLOTS/    row files, results files and key files
+//! data/SLOTS/    row files, results files, key files, and the catalogs and producers of topics
+//! topics/        the records of native topics, in segments
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
@@ -33,6 +34,7 @@
 //! samples/       one per node: some events of each stream, on which a new version is tried
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
+//! ended-timelines/ one per timeline that a lane of the order log has left
 //! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
@@ -95,6 +97,7 @@ mod sorter;
 mod sources;
 mod spares;
 mod staging;
+mod timelines;
 pub mod topics;
 mod uploads;
 mod vacancy;
@@ -186,6 +189,7 @@ pub struct CheckpointStore {
     upload_failure: Arc<Mutex<Option<String>>>,
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
+    topic_notes: Arc<Mutex<topics::TopicNotes>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -208,6 +212,7 @@ impl CheckpointStore {
             upload_failure: Arc::default(),
             damage,
             spares,
+            topic_notes: Arc::default(),
             threads: 1,
         })
     }

@@ -4,11 +4,18 @@ pub use ledgerline_api::erased::{MAX_METADATA_BYTES, Metadata, read_headers, wri
 
 use crate::codec::{Malformed, Put, Reader};
 
+/// As much of it as is kept.
 #[inline]
-pub(crate) fn write(mut metadata: Metadata, out: &mut Vec<u8>) {
-    if metadata.key.map_or(0, <[u8]>::len) + metadata.raw_headers.len() > MAX_METADATA_BYTES {
-        metadata = Metadata { time_ms: metadata.time_ms, is_cut: true, ..Metadata::NONE };
+pub(crate) fn bounded(metadata: Metadata) -> Metadata {
+    match metadata.key.map_or(0, <[u8]>::len) + metadata.raw_headers.len() > MAX_METADATA_BYTES {
+        true => Metadata { time_ms: metadata.time_ms, is_cut: true, ..Metadata::NONE },
+        false => metadata,
     }
+}
+
+#[inline]
+pub(crate) fn write(metadata: Metadata, out: &mut Vec<u8>) {
+    let metadata = bounded(metadata);
     out.put_number(metadata.time_ms.map_or(0, |time_ms| time_ms.saturating_add(1)));
     out.put_optional(metadata.key);
     out.put_optional((!metadata.is_cut).then_some(metadata.raw_headers));

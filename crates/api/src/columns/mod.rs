@@ -31,7 +31,7 @@ pub use self::cell::{Cell, OwnedCell};
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;
-pub(crate) use self::write::{Purpose, append_row, write};
+pub(crate) use self::write::{Purpose, append_row, check_fields, write};
 use crate::Timestamp;
 
 /// One column of a table.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
+    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes, Rows,
     TableSchema, once,
 };
 use crate::key_set::{Access, KeySet, PackedKeys};
@@ -122,15 +122,26 @@ impl Declaration {
 pub struct Effects {
     /// The calendar time of the event that is applied next. The caller sets it.
     pub now: CalendarTime,
-    keys: KeySet,
-    writes: Writes,
-    outcome: Vec<u8>,
+    pub(super) keys: KeySet,
+    pub(super) writes: Writes,
+    pub(super) outcome: Vec<u8>,
 }
 
 impl Effects {
     /// The index of each declared key that changed, rising, with its new row or `None` if deleted.
     pub fn writes(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.writes.iter()
+    }
+
+    /// Gives the rows that were left decoded their stored form.
+    pub fn encode(&mut self) {
+        (0..self.writes.changes.len()).for_each(|index| self.writes.encode(index));
+    }
+
+    /// The size of its outcome, and of the stored form of all that it put.
+    #[inline]
+    pub fn stored_bytes(&self) -> usize {
+        self.writes.stored_bytes() + self.outcome.len()
     }
 
     /// The declared key with this index, as it is stored.
@@ -214,7 +225,7 @@ impl StreamSchema {
         tables: &[TableSchema],
         packed: &[u8],
         keys: usize,
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows @ (row, _): Rows<'r>,
         out: &mut Effects,
     ) {
         out.writes.clear();
@@ -226,7 +237,7 @@ impl StreamSchema {
             let rejection = Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail);
             return outcome::write_rejected(&rejection, &mut out.outcome);
         }
-        self.settle(event.1, row, out, |out| self.run(tables, event, row, out));
+        self.settle(event.1, row, out, |out| self.run(tables, event, rows, out));
     }
 
     pub(crate) fn reject<'r>(
@@ -298,11 +309,11 @@ impl StreamSchema {
         &self,
         tables: &[TableSchema],
         event: (Metadata, &[u8]),
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
     ) {
         let (schema, mut fault) = ((tables, self.outcomes), None);
-        let applied = panics::contain(|| self.logic.apply(schema, event, row, out, &mut fault));
+        let applied = panics::contain(|| self.logic.apply(schema, event, rows, out, &mut fault));
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
             if !rejection.keeps_writes {
@@ -333,7 +344,7 @@ trait Logic: Send + Sync {
         &self,
         schema: Schema,
         event: (Metadata, &[u8]),
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection>;
@@ -378,15 +389,16 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         &self,
         (tables, outcomes): Schema,
         (metadata, event): (Metadata, &[u8]),
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        rows: Rows<'r>,
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
         let Some(event) = &mut self.codec.unpack(event) else { return Err(not_unpacked()) };
         SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
-        let row = |index| row(index);
-        let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);
+        let row = |index| rows.0(index);
+        let rows: Rows = (&row, rows.1);
+        let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
         transaction.now = out.now;
         outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
     }

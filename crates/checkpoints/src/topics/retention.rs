@@ -27,6 +27,14 @@ impl Default for TopicRetention {
     }
 }
 
+impl TopicRetention {
+    /// What a configuration file asks for.
+    pub fn of(config: &ledgerline_config::Config) -> Self {
+        let (age, bytes) = config.topic_retention();
+        TopicRetention { age, bytes }
+    }
+}
+
 impl Shelf {
     /// The oldest epoch whose segments `retention` keeps at the calendar time `now_ms`. It is no
     /// later than `needed`, the oldest checkpoint whose records the ledger itself may want.
@@ -40,7 +48,8 @@ impl Shelf {
         let is_surplus = |(name, bytes): &(SegmentName, u64)| {
             kept_bytes = kept_bytes.saturating_add(*bytes);
             let age = Duration::from_millis(now_ms.saturating_sub(name.time_ms));
-            age > retention.age || kept_bytes > retention.bytes
+            // A segment of an unknown time goes with the next one that is too old.
+            name.time_ms > 0 && age > retention.age || kept_bytes > retention.bytes
         };
         let newest_surplus = self.segments().await?.into_iter().rev().find(is_surplus);
         let cut = newest_surplus.map_or(0, |(name, _)| name.epoch.0.saturating_add(1));

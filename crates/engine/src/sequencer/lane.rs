@@ -150,7 +150,9 @@ impl Lane {
 
     fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {
         let is_ours = |partition| layout.knows(partition) && layout.lane_of(partition) == self.id();
-        if batch.runs.iter().all(|run| is_ours(run.partition)) {
+        if batch.runs.iter().all(|run| is_ours(run.partition))
+            && batch.produced().iter().all(|it| it.is_sound(layout) && is_ours(it.partition))
+        {
             return Ok(());
         }
         let (lane, epoch) = (self.id(), batch.header.epoch);
@@ -177,6 +179,7 @@ impl Lane {
             state.claim = self.claim;
         }
         state.log_offset = self.next_offset + i64::from(planted!("replay-skips-a-record"));
+        self.sequencer.intakes.produced.judge(&mut batch, state);
         let first_results = batch.runs.iter().map(|run| {
             if run.partition.is_posted() {
                 return state.posted.get(&run.partition.stream).copied().unwrap_or(0);
@@ -195,7 +198,9 @@ impl Lane {
 
     /// When to [`advance`](Lane::advance) again at the latest.
     pub fn deadline(&self, context: &Context) -> Duration {
-        self.sequencer.deadline().min(self.receipts.deadline(context))
+        self.sequencer
+            .deadline()
+            .min(self.receipts.deadline(self.sequencer.is_leading(context), context))
     }
 
     /// Reads on if there is room, and appends if it is time.
@@ -213,7 +218,7 @@ impl Lane {
             let offset = if has_room { self.next_offset } else { self.receipts.next_offset };
             context.log(LogCommand::ReadLog { lane: self.id(), offset, only_receipts: !has_room });
         }
-        self.receipts.advance(context);
+        self.receipts.advance(self.sequencer.is_leading(context), context);
         let before = context.outputs.len();
         self.sequencer.advance(&self.head, pace, context);
         if planted!("an-append-counts-before-it-is-durable")

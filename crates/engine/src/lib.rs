@@ -12,6 +12,7 @@
 //! 4. An `executor` runs the event's group, and returns the rows.
 //! 5. The `sequencer` makes its result, which waits until the lane holds a receipt for it. The
 //!    `ledgerline-publisher` crate then writes it exactly once.
+//! 6. What it has emitted and changed goes to the shards that hold those `outputs`.
 //!
 //! `groups` follows one epoch through those roles, the `exchange` moves their payloads between
 //! shards, and `saving` hands the changed rows to a checkpoint. `builds` decides which executable
@@ -30,6 +31,7 @@ mod groups;
 mod guard;
 mod io;
 mod jobs;
+mod outputs;
 mod owner;
 mod part;
 mod planner;
@@ -49,6 +51,7 @@ mod transaction;
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
+pub use outputs::ExpiringRows;
 pub use owner::rows::{
     Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
     MOST_RESIDENT_SLOT_BYTES, Merge, PinnedScan, ResidentTable, packed,
@@ -56,7 +59,7 @@ pub use owner::rows::{
 pub use part::Part;
 pub use posted::request_keys::{KeyRecords, RestoredKeys};
 pub use replica::Replica;
-pub use report::{Awaited, Report, Trace, Wait};
+pub use report::{Awaited, Report, StreamCounts, Trace, Wait};
 pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use threads::Threads;

@@ -9,8 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, Rows, StreamId, StreamSchema,
-    TableId, TableSchema,
+    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, OutputSchema, Rows, StreamId,
+    StreamSchema, TableId, TableSchema,
 };
 use crate::{SourceRecord, Table};
 
@@ -20,6 +20,7 @@ pub struct Application {
     version: u32,
     tables: Vec<TableSchema>,
     streams: Vec<StreamSchema>,
+    outputs: Vec<OutputSchema>,
     has_timers: bool,
     earlier: Option<Arc<Application>>,
 }
@@ -45,8 +46,8 @@ impl Application {
         self.earlier.as_deref()
     }
 
-    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes,
-    /// placements and orders.
+    /// A hash of the name, the version, the streams, the outputs, and the tables with their columns,
+    /// lifetimes, placements and orders.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
             (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
@@ -57,6 +58,9 @@ impl Application {
         for table in &self.tables {
             definition
                 .extend(table.parent_columns().iter().flat_map(|&it| [table.id().0, it as u8]));
+        }
+        for output in &self.outputs {
+            definition.extend(postcard::to_stdvec(output).expect("it is a name and a number"));
         }
         xxh3_64(&definition)
     }
@@ -96,6 +100,11 @@ impl Application {
     /// The streams, indexed by [`StreamId`].
     pub fn streams(&self) -> &[StreamSchema] {
         &self.streams
+    }
+
+    /// The outputs, in the order in which they were added.
+    pub fn outputs(&self) -> &[OutputSchema] {
+        &self.outputs
     }
 
     /// The table with this name.

@@ -4,6 +4,7 @@
 //! the key's [`Placement`](crate::Placement) alone, and not on its table.
 
 mod applied;
+mod emits;
 mod expiry;
 mod generated;
 mod metadata;
@@ -15,6 +16,10 @@ pub(crate) mod timers;
 use serde::{Deserialize, Serialize};
 
 pub use self::applied::{Applied, DecodedRows, Written};
+pub(crate) use self::emits::Emits;
+pub use self::emits::{
+    Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema, RESERVED_HEADERS,
+};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
-use ledgerline_config::Config;
 use ledgerline_config::identity::{Identity, Member};
+use ledgerline_config::{Config, check_topics};
 use ledgerline_kafka_connector as kafka;
 use ledgerline_protocol::Layout;
 use ledgerline_runtime::log::order;
@@ -31,7 +31,10 @@ pub async fn apply_layout(
         configuration: running.configuration.with_members(config),
         ..running.clone()
     };
+    config.change_feed.check_tables(version)?;
     next.configure(config).check_zones()?;
+    config.check_stream_names(application)?;
+    check_topics((version, &next.layout), Some((version, &running.layout)))?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = store.proposal_after(running.configuration.number).await? {
         if balances {
@@ -45,7 +48,12 @@ pub async fn apply_layout(
         return reconfiguration.carry_out_as(pending, &wanted, progress).await.map(|()| true);
     }
     if !describes(config, version, running) {
-        ensure!(config.is_cluster(), "an embedded ledger's layout cannot be changed");
+        let mut fed = running.clone();
+        fed.layout.outputs.clone_from(&next.layout.outputs);
+        ensure!(
+            config.is_cluster() || describes(config, version, &fed),
+            "an embedded ledger's layout cannot be changed, apart from its change feed"
+        );
         let history = store.all_identities().await?;
         let mut earlier =
             history.iter().filter(|it| it.configuration.number < running.configuration.number);
@@ -71,7 +79,25 @@ pub async fn apply_layout(
             kafka::patiently(|| kafka::prepare_lanes(brokers, version, &next)).await?;
         }
     }
+    if let Some(brokers) = &config.kafka
+        && next.layout.outputs.len() > running.layout.outputs.len()
+    {
+        let prepare = || kafka::prepare_next(brokers, (version, &next.layout), running, store);
+        next.kafka = Some(kafka::patiently(prepare).await?.identity);
+    }
     reconfiguration.carry_out(proposal(next, version), progress).await.map(|()| true)
+}
+
+/// As [`apply_layout`], if the ledger's change feed is not the one that `config` describes.
+pub(crate) async fn apply_change_feed(
+    application: &Arc<Application>,
+    config: &Config,
+    progress: impl FnMut(&str),
+) -> Result<bool> {
+    let running = Reconfiguration::open(application, config).await?.running;
+    let wanted = config.layout(running.version_in(application)?).after(&running.layout);
+    Ok(wanted.outputs != running.layout.outputs
+        && apply_layout(application, config, false, progress).await?)
 }
 
 /// Whether the file has this configuration's nodes and layout, apart from what no file says.

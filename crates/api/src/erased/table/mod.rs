@@ -6,6 +6,7 @@
 mod export;
 mod narrower;
 mod order;
+mod show;
 mod upgrade;
 
 use std::any::{Any, TypeId};
@@ -250,7 +251,7 @@ impl TableSchema {
         Ok(key)
     }
 
-    fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
+    pub(crate) fn read_key<K: Record>(&self, key: &[u8]) -> Result<K, RowError> {
         let key = match key {
             [table, _, _, key @ ..] if *table == self.id.0 => match &self.order {
                 Some(order) => order.compact(key).and_then(|key| stored::read(&key)),

@@ -26,6 +26,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
+- [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.

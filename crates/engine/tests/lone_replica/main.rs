@@ -1,6 +1,8 @@
 //! How far a replica gets while its guard holds calls back. A verdict on a poison event needs a
 //! replay to get as far as the first run did, and no event to run under another's name.
 
+mod planning;
+
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -90,10 +92,15 @@ struct Bench {
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
+    /// Likewise what executors have applied. Their loading is counted.
+    applied: Option<Vec<Finished>>,
+    loads: usize,
     /// The records of receipts that it has appended.
     receipts: Vec<(LaneId, Bytes)>,
     /// Whether its batches have the version before this release's.
     logs_old_batches: bool,
+    /// That of its next batch.
+    time: LedgerTime,
     done: Vec<Trace>,
 }
 
@@ -123,8 +130,11 @@ impl Bench {
             logged: 0,
             delays_plans: false,
             plans: Vec::new(),
+            applied: None,
+            loads: 0,
             receipts: Vec::new(),
             logs_old_batches: false,
+            time: LedgerTime::START,
             done: Vec::new(),
         }
     }
@@ -139,7 +149,7 @@ impl Bench {
             follows,
             leading_replica: 0,
             boundary,
-            time: LedgerTime::START,
+            time: self.time,
         };
         let (mut chunk, end) = (ChunkBuilder::default(), offset + events.len() as i64);
         for (offset, event) in (offset..).zip(events) {
@@ -172,7 +182,16 @@ impl Bench {
                         Some(it) if self.delays_plans && it.stage() == "plan" => {
                             self.plans.push(it)
                         }
-                        finished => inputs.extend(finished.map(Input::Finished)),
+                        Some(it)
+                            if matches!(it.stage(), "apply" | "execute")
+                                && self.applied.is_some() =>
+                        {
+                            self.applied.get_or_insert_default().push(it)
+                        }
+                        finished => {
+                            self.loads += finished.iter().filter(|it| it.stage() == "load").count();
+                            inputs.extend(finished.map(Input::Finished));
+                        }
                     },
                     Output::Fetch(fetch) => {
                         let mut fetched = fetch.answer();
@@ -294,22 +313,4 @@ fn an_event_that_is_declared_again_has_no_less_stack_than_at_first() {
     bench.order(0, Boundary::None, &[json!({"writes": 1})]);
     let places = DECLARED_AT.take();
     assert!(places.len() > 1 && places[1..].iter().all(|&it| it >= places[0]), "{places:?}");
-}
-
-#[test]
-fn a_replay_plans_each_epoch_by_the_rules_that_its_batch_names() {
-    // Half of the events are one group.
-    let events = Vec::from_iter((0..120).map(|key: u32| json!({"writes": key.max(59)})));
-    let planned = |logs_old_batches| {
-        let mut bench = Bench::new(1, &[], |setup| {
-            let marks = MARKS.expires_after(Duration::from_secs(1));
-            let application = Application::builder("desk", 1).table(marks);
-            setup.application = application.stream::<Touch>("touches", 1).build().unwrap().into();
-            setup.layout.events_per_executor = 10;
-        });
-        bench.logs_old_batches = logs_old_batches;
-        bench.order(0, Boundary::None, &events);
-        (bench.done[0].forwards_rows, bench.done[0].executors)
-    };
-    assert_eq!([planned(true), planned(false)], [(false, 3), (true, 4)]);
 }

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::captured::Captured;
 use crate::erased::{
     CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, LedgerTime, Metadata, RowError,
     StreamId, TableSchema, table_of, write_headers,
 };
-use crate::{Application, Record, Table, Timestamp, columns, panics};
+use crate::{Application, Change, Emitted, Output, Record, Table, Timestamp, columns, panics};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
@@ -35,6 +36,7 @@ pub struct Harness {
     timers: BTreeSet<(CalendarTime, Vec<u8>)>,
     declaration: Declaration,
     effects: Effects,
+    captured: Captured,
 }
 
 /// All that replicas must agree on about one event.
@@ -43,6 +45,7 @@ struct Run {
     keys: Vec<(Vec<u8>, bool)>,
     packed: Vec<u8>,
     outcome: String,
+    emitted: Vec<u8>,
     /// Each changed row, by its index in `keys`.
     writes: Vec<(usize, Option<Vec<u8>>)>,
 }
@@ -59,6 +62,8 @@ impl Run {
             "were packed into different bytes by their codec".into()
         } else if self.writes != other.writes {
             "wrote different rows".into()
+        } else if self.emitted != other.emitted {
+            "emitted different records".into()
         } else {
             return None;
         })
@@ -68,8 +73,17 @@ impl Run {
 impl Harness {
     /// A ledger with empty tables, at the start of the year 2030.
     pub fn new(application: Application) -> Self {
-        let (rows, deadlines, timers, declaration, effects) = Default::default();
-        Self { application, rows, deadlines, time: LedgerTime::START, timers, declaration, effects }
+        let (rows, deadlines, timers, declaration, effects, captured) = Default::default();
+        Self {
+            application,
+            rows,
+            deadlines,
+            time: LedgerTime::START,
+            timers,
+            declaration,
+            effects,
+            captured,
+        }
     }
 
     /// The time that [`Transaction::now`](crate::Transaction::now) gives.
@@ -105,7 +119,7 @@ impl Harness {
     fn move_time(&mut self, time: LedgerTime) {
         self.time = time;
         for (key, _) in self.deadlines.extract_if(.., |_, deadline| *deadline <= self.time) {
-            self.rows.remove(&key);
+            self.captured.note_write(&key, self.rows.remove(&key).as_ref(), None);
         }
     }
 
@@ -159,8 +173,28 @@ impl Harness {
         if let Some(id) = run.id {
             result["id"] = id.into();
         }
-        run.writes.into_iter().for_each(|(index, row)| self.write(run.keys[index].0.clone(), row));
+        self.captured.note_emitted(&run.emitted);
+        for (index, row) in run.writes {
+            let key = &run.keys[index].0;
+            self.captured.note_write(key, self.rows.get(key), row.as_ref());
+            self.write(key.clone(), row);
+        }
         result
+    }
+
+    /// The records that events have emitted to an output since the last call, in order.
+    #[track_caller]
+    pub fn take_emitted<V>(&mut self, output: Output<V>) -> Vec<Emitted> {
+        match self.application.outputs().iter().position(|it| it.name == output.name) {
+            Some(index) => self.captured.take_emitted(index),
+            None => panic!("the application has no output {}", output.name),
+        }
+    }
+
+    /// What a table's change feed would have shown since the last call, in order.
+    #[track_caller]
+    pub fn take_changes<K: Record, R: Record>(&mut self, table: Table<K, R>) -> Vec<Change<K, R>> {
+        self.captured.take_changes(schema(&self.application, table.name))
     }
 
     /// The first result of an id, if a stream that runs each id
@@ -193,8 +227,15 @@ impl Harness {
             effects.outcome()
         });
         let (id, packed) = (declaration.id().map(String::from), declaration.packed().to_vec());
-        let outcome = outcome.read().expect("it was just written").members();
-        Run { id, keys, packed, outcome, writes }
+        let outcome = outcome.read().expect("it was just written");
+        Run {
+            id,
+            keys,
+            packed,
+            outcome: outcome.members(),
+            emitted: outcome.emitted.into(),
+            writes,
+        }
     }
 
     /// Reads a row.

@@ -20,7 +20,8 @@
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
 //! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
-//! creator.json   a random mark, by which the ledger knows the topics that it created
+//! creator.json   a random mark, with which the ledger claims its results topics
+//! created/       the sources that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
 //! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
 //! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
@@ -35,6 +36,7 @@
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
 //! ended-timelines/ one per timeline that a lane of the order log has left
+//! foundings/     with which log server each lane went on, if it lost one of only two voters
 //! joining/       in a ledger of many shards, the node that is making a checkpoint's manifest
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
@@ -145,6 +147,7 @@ pub use self::samples::{Sample, SampleBytes};
 pub use self::scratch::Scratch;
 pub use self::sightings::{Poller, Survey, patience_of};
 pub use self::sorter::SlotSorter;
+pub use self::sources::Creation;
 use self::spares::Spares;
 pub use self::staging::StagedTable;
 

@@ -14,7 +14,7 @@ use crate::resends::Resends;
 use crate::script::{
     Access, Key, Mischief, Put, Script, Step, first_seen, letter, logic_for, stir,
 };
-use crate::{timers, wide};
+use crate::{outputs, timers, wide};
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -89,7 +89,7 @@ pub fn build_upgrading(
     (lifetime, has_pages): (Option<Duration>, bool),
     flaw: Option<Flaw>,
 ) -> Application {
-    let streams = tables_and_streams(version, partitions, (lifetime, has_pages), flaw, 0);
+    let streams = tables_and_streams((version, false), partitions, (lifetime, has_pages), flaw, 0);
     let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
     versions.build().expect("the application is well formed")
 }
@@ -99,17 +99,25 @@ pub fn build_upgrading(
 pub fn build_for(
     resends: Option<Resends>,
     timed_streams: usize,
-    version: u32,
+    (version, emits): (u32, bool),
     partitions: &[u32],
     (lifetime, has_pages): (Option<Duration>, bool),
     flaw: Option<Flaw>,
 ) -> Application {
-    let mut builder =
-        tables_and_streams(version, partitions, (lifetime, has_pages), flaw, timed_streams);
+    let mut builder = tables_and_streams(
+        (version, emits),
+        partitions,
+        (lifetime, has_pages),
+        flaw,
+        timed_streams,
+    );
     builder = timers::OF_STREAMS
         .into_iter()
         .take(timed_streams)
         .fold(builder, ApplicationBuilder::timers);
+    if emits {
+        builder = outputs::add_to(builder, version);
+    }
     if let Some(Resends { window, .. }) = resends.filter(|it| it.from_version <= version) {
         for stream in 0..partitions.len() {
             builder = builder.once_per_id(&format!("stream-{stream}"), window / version);
@@ -119,7 +127,7 @@ pub fn build_for(
 }
 
 fn tables_and_streams(
-    version: u32,
+    (version, emits): (u32, bool),
     partitions: &[u32],
     (lifetime, has_pages): (Option<Duration>, bool),
     flaw: Option<Flaw>,
@@ -132,14 +140,14 @@ fn tables_and_streams(
     };
     let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
     partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
-        let codec = Scripts { packs: stream % 2 == 1, version, flaw, timed_streams };
+        let codec = Scripts { packs: stream % 2 == 1, emits, version, flaw, timed_streams };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
     })
 }
 
 /// This version and those before it, with so many wide tables, and the streams `a` and `b`.
 pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Application {
-    let codec = |packs| Scripts { packs, version, flaw: None, timed_streams: 0 };
+    let codec = |packs| Scripts { packs, emits: false, version, flaw: None, timed_streams: 0 };
     let builder =
         wide::tables(version).add(Application::builder("fuzz", version), tables, lifetime);
     let builder = builder.stream_with("a", 2, codec(false)).stream_with("b", 3, codec(true));
@@ -151,6 +159,7 @@ pub fn build_wide(version: u32, tables: usize, lifetime: Option<Duration>) -> Ap
 struct Scripts {
     /// Whether events travel to their executors in a compact form, or as they came.
     packs: bool,
+    emits: bool,
     timed_streams: usize,
     version: u32,
     flaw: Option<Flaw>,
@@ -161,6 +170,7 @@ impl Codec<Run> for Scripts {
         let script = serde_json::from_slice(value).map_err(|_| Rejection::MALFORMED)?;
         Ok(Run {
             script,
+            emits: self.emits,
             version: self.version,
             flaw: self.flaw,
             timed_streams: self.timed_streams,
@@ -181,6 +191,7 @@ impl Codec<Run> for Scripts {
         }
         Some(Run {
             script: postcard::from_bytes(packed).ok()?,
+            emits: self.emits,
             version: self.version,
             flaw: self.flaw,
             timed_streams: self.timed_streams,
@@ -190,6 +201,7 @@ impl Codec<Run> for Scripts {
 
 struct Run {
     script: Script,
+    emits: bool,
     timed_streams: usize,
     version: u32,
     flaw: Option<Flaw>,
@@ -240,11 +252,17 @@ impl Event for Run {
             seen: first_seen(self.script.id, version),
             boast: String::new(),
         };
+        if self.emits {
+            outputs::emit_start(transaction, self.script.id);
+        }
         for plan in timers::plans_of(self.script.id, self.timed_streams) {
             plan.carry_out(&self.script, transaction);
         }
         for step in self.script.all_steps() {
             self.take(step, transaction, &mut report)?;
+        }
+        if self.emits {
+            outputs::emit_ends(transaction, self.version, report.seen);
         }
         report.seen ^= u64::from(self.flaw == Some(Flaw::Results));
         Ok(report)

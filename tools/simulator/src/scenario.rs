@@ -78,6 +78,8 @@ pub struct Scenario {
     pub lifetime: Option<Duration>,
     /// If events are sent again, how their streams run each id once.
     pub resends: Option<Resends>,
+    /// Whether scripts emit records, and some tables have a change feed.
+    pub has_outputs: bool,
     /// How many of the first streams have timers.
     pub timed_streams: usize,
     /// Whether an operator has rejected some events as poison.
@@ -195,6 +197,7 @@ impl Scenario {
             resends: None,
             timed_streams: 0,
             wrong_clock: None,
+            has_outputs: false,
             has_verdicts: false,
             has_seals: false,
             has_native_topics: false,
@@ -335,6 +338,11 @@ impl Scenario {
         let upgrades = self.reconfigurations.iter().any(|it| it.upgrades);
         let from_version = 1 + u32::from(upgrades && dice.one_in(2));
         Scenario { resends: Some(Resends { from_version, window }), ..self.with_expiry() }
+    }
+
+    /// The same scenario with outputs, a change feed that each configuration draws anew, and no flaw.
+    pub fn with_outputs(self) -> Scenario {
+        Scenario { has_outputs: true, flaw: None, ..self }
     }
 
     /// The same scenario with native topics in place of Kafka's, and no flaw.

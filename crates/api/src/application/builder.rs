@@ -1,5 +1,6 @@
 //! Defining an application, and the checks that its definition must pass.
 
+use std::any::TypeId;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +9,13 @@ use serde::de::DeserializeOwned;
 
 use super::Application;
 use crate::erased::timers::TimerTable;
-use crate::erased::{Outcomes, StreamSchema, TableId, TableSchema};
+use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableId, TableSchema};
 use crate::event::Json;
-use crate::{Codec, Event, Record, Table, Timers, panics};
+use crate::{Codec, Event, Output, Record, Table, Timers, panics};
 
 /// The longest name of an application, table, column or stream.
 const MAX_NAME_BYTES: usize = 100;
+const MAX_OUTPUT_PARTITIONS: u32 = 4096;
 
 /// An application's definition is unusable. The message says what to change.
 #[derive(thiserror::Error)]
@@ -35,12 +37,13 @@ impl Application {
     /// result, so that old and new code never run the same events.
     pub fn builder(name: &str, version: u32) -> ApplicationBuilder {
         panics::thin_reports();
-        let (tables, streams) = Default::default();
+        let (tables, streams, outputs) = Default::default();
         let application = Self {
             name: name.to_owned(),
             version,
             tables,
             streams,
+            outputs,
             has_timers: false,
             earlier: None,
         };
@@ -100,7 +103,24 @@ impl ApplicationBuilder {
 
     /// Adds a stream of JSON events. On a cluster it is a Kafka topic with that many partitions.
     pub fn stream<E: Event + DeserializeOwned>(self, name: &str, partitions: u32) -> Self {
-        self.stream_with::<E>(name, partitions, Json)
+        let mut builder = self.stream_with::<E>(name, partitions, Json);
+        let stream = builder.application.streams.last_mut().expect("it was just added");
+        stream.json_type = Some(TypeId::of::<E>());
+        builder
+    }
+
+    /// Lets executors parse the events of type `E` while they wait for rows, in the JSON
+    /// [streams](Self::stream) that have been added. This affects speed, never results.
+    pub fn parse_ahead<E: Event + DeserializeOwned + Send>(mut self) -> Self {
+        let name = std::any::type_name::<E>();
+        let mut found = Err(format!("parse_ahead: no JSON stream of {name} is added before it"));
+        for stream in &mut self.application.streams {
+            if stream.json_type == Some(TypeId::of::<E>()) {
+                stream.parse_ahead = Some(|value| Some(Box::<E>::new(Json.parse(value).ok()?)));
+                found = Ok(());
+            }
+        }
+        self.noting(found)
     }
 
     /// Adds a stream whose events are read by `codec`.
@@ -111,6 +131,13 @@ impl ApplicationBuilder {
         codec: impl Codec<E>,
     ) -> Self {
         self.application.streams.push(StreamSchema::new(name, partitions, codec));
+        self
+    }
+
+    /// Adds an output, to which every stream may [emit](crate::Transaction::emit). It is a topic
+    /// with that many partitions.
+    pub fn output<V>(mut self, output: Output<V>, partitions: u32) -> Self {
+        self.application.outputs.push(OutputSchema { name: output.name, partitions });
         self
     }
 
@@ -159,8 +186,8 @@ impl ApplicationBuilder {
     /// Keeps the version before this one in the binary. A ledger of that version then goes on
     /// running it, until `version activate` switches to this one. New ledgers start with this one.
     ///
-    /// This version may change any logic, and add tables, streams and columns after the existing
-    /// ones. An added column needs `#[serde(default)]`. A handler that still uses the table with its
+    /// This version may change any logic, and add tables, streams, outputs and columns after the
+    /// existing ones. An added column needs `#[serde(default)]`. A handler that still uses the table with its
     /// earlier row type goes on working, and leaves that column as it is. Existing keys and columns
     /// must keep their types and their placement, though an enum may gain variants at its end.
     pub fn upgrades(mut self, earlier: Application) -> Self {
@@ -170,7 +197,8 @@ impl ApplicationBuilder {
 
     /// Checks the definition.
     pub fn build(self) -> Result<Application, BuildError> {
-        let Self { application, problem } = self;
+        let Self { mut application, problem } = self;
+        application.streams.iter_mut().for_each(|it| it.outputs.clone_from(&application.outputs));
         if let Some(problem) = problem.or_else(|| check(&application).err()) {
             return Err(BuildError { application: application.name, problem });
         }
@@ -192,12 +220,33 @@ fn check(application: &Application) -> Result<(), String> {
     if let Some(stream) = application.streams.iter().find(|stream| stream.partitions == 0) {
         return Err(format!("stream {} needs at least one partition", stream.name));
     }
+    check_outputs(application)?;
     let Some(earlier) = &application.earlier else { return Ok(()) };
     check_follows(application, earlier)
         .map_err(|problem| format!("to upgrade version {}, {problem}", earlier.version))
 }
 
-/// Tables and streams are stored by their numbers, so each must stay in its place.
+fn check_outputs(application: &Application) -> Result<(), String> {
+    check_names("output", application.outputs.iter().map(|output| output.name))?;
+    if application.outputs.len() > 256 {
+        return Err("an application has at most 256 outputs".into());
+    }
+    for OutputSchema { name, partitions } in &application.outputs {
+        if application.stream_named(name).is_some() {
+            return Err(format!(
+                "output {name} has the name of a stream, and each needs its own topic"
+            ));
+        }
+        if !(1..=MAX_OUTPUT_PARTITIONS).contains(partitions) {
+            return Err(format!(
+                "output {name} needs from 1 to {MAX_OUTPUT_PARTITIONS} partitions"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Tables, streams and outputs are stored by their numbers, so each must stay in its place.
 fn check_follows(later: &Application, earlier: &Application) -> Result<(), String> {
     if later.name != earlier.name || later.version <= earlier.version {
         return Err("it needs the same name and a higher version".into());
@@ -219,6 +268,12 @@ fn check_follows(later: &Application, earlier: &Application) -> Result<(), Strin
         kept.filter(|kept| kept.name == *name && kept.partitions == *partitions).ok_or(format!(
             "stream {name} must keep its place and its partitions; add streams only at the end"
         ))?;
+    }
+    if !later.outputs.starts_with(&earlier.outputs) {
+        return Err(
+            "each output must keep its place and its partitions; add outputs only at the end"
+                .into(),
+        );
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! the key's [`Placement`](crate::Placement) alone, and not on its table.
 
 mod applied;
+mod emits;
 mod expiry;
 mod generated;
 mod metadata;
@@ -15,6 +16,10 @@ pub(crate) mod timers;
 use serde::{Deserialize, Serialize};
 
 pub use self::applied::{Applied, DecodedRows, Written};
+pub(crate) use self::emits::Emits;
+pub use self::emits::{
+    Emit, MAX_EMIT_BYTES, MAX_EMITS, MAX_EMITTED_BYTES, OutputSchema, RESERVED_HEADERS,
+};
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
@@ -47,6 +52,9 @@ pub const KEY_PREFIX_BYTES: usize = 3;
 
 /// An event's rows in their stored form, and those of them that are also at hand decoded.
 pub type Rows<'r> = (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>);
+
+/// An event that has been [parsed ahead](crate::ApplicationBuilder::parse_ahead).
+pub type ParsedEvent = Box<dyn std::any::Any + Send>;
 
 /// An index into [`Application::tables`](crate::Application::tables).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -44,6 +44,10 @@ pub enum Step {
     Outcomes,
     /// Owner to lane: the pages that its batch's scans found.
     Pages,
+    /// Lane to shard, after the lane's receipt: the batch's records for that shard's outputs.
+    Emit,
+    /// That shard to lane 0's sequencer: how many changes each of its partitions got.
+    Count,
 }
 
 /// Names a payload that one shard owes another. Names sort by epoch first.
@@ -66,10 +70,10 @@ impl Name {
     /// The shard whose replicas send it.
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
+            Step::Declare | Step::Events | Step::Emit => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
             Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
-            Step::Plan | Step::Pages => ShardId(self.from),
+            Step::Plan | Step::Pages | Step::Count => ShardId(self.from),
         }
     }
 
@@ -78,7 +82,7 @@ impl Name {
         match self.step {
             Step::Outcomes | Step::Pages => layout.sequencer_of(LaneId(self.to)),
             Step::Return => layout.owner_of_range(RangeId(self.to)),
-            Step::Declare | Step::Plan => ShardId(self.to),
+            Step::Declare | Step::Plan | Step::Emit | Step::Count => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
                 layout.shard_of(ExecutorId(self.to))
             }

@@ -12,6 +12,7 @@ use ledgerline_protocol::{Digest, Epoch, LaneId, Page, Partition, ReadAnswer, Re
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::outputs::Emitted;
 use crate::pages::NoteScan;
 use crate::script::Content;
 use crate::times::Times;
@@ -83,8 +84,11 @@ pub struct History {
     numbered: BTreeMap<(Partition, i64), usize>,
     /// The events whose results were given for publishing, by partition and count.
     published: BTreeMap<Partition, Vec<usize>>,
+    emitted: Emitted,
     answers: Vec<(Question, ReadAnswer)>,
     pages: Vec<(NoteScan, Page)>,
+    /// How often each scheduled script has had a result.
+    firings: BTreeMap<u64, u32>,
     /// How far answers have come.
     newest: Point,
     /// Events that are not lost and have no result yet.
@@ -243,6 +247,9 @@ impl History {
 
     fn take_results(&mut self, results: &Results, publishes: bool) -> Verdict {
         let partition = results.partition;
+        if partition.output_id().is_some() {
+            return self.emitted.note(results);
+        }
         for (count, (key, record)) in (results.first as usize..).zip(results.iter()) {
             let (event, json) = match partition.is_posted() && publishes {
                 true => unwrap_posted(record).map(|(event, json)| (Some(event), json))?,
@@ -281,8 +288,11 @@ impl History {
             fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied());
         let found = found.filter(|&index| self.events[index].content.id() == named);
         let fired = named.filter(|&id| partition.is_posted() && crate::timers::is_scheduled(id));
-        let id =
-            fired.map(|id| self.fired(partition, id)).or(found).or(named.map(|id| id as usize));
+        let id = fired
+            .map(|id| self.fired(partition, id))
+            .transpose()?
+            .or(found)
+            .or(named.map(|id| id as usize));
         let is_here = |id: &usize| {
             self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
                 let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();
@@ -303,20 +313,28 @@ impl History {
     }
 
     /// Adds an event that no client has sent. Only the serial run knows its steps.
-    fn fired(&mut self, partition: Partition, id: u64) -> usize {
+    fn fired(&mut self, partition: Partition, id: u64) -> Verdict<usize> {
+        let firings = self.firings.entry(id).or_default();
+        *firings += 1;
+        // Only a resend schedules a script again. A timer that never ends would keep the run from ending.
+        check!(*firings < 50, Timers, "script {id} is fired again and again");
         let script = crate::script::Script { id, declared: Vec::new(), steps: Vec::new() };
         let event = self.add(partition, None, Content::Script(script), Duration::ZERO);
         (event.lost, event.is_fired, event.sent_at) = (true, true, Point::default());
-        self.events.len() - 1
+        Ok(self.events.len() - 1)
     }
 
     /// How many results of a partition have been given for publishing.
     pub fn result_count(&self, partition: Partition) -> u64 {
         self.published.get(&partition).map_or(0, |known| known.len() as u64)
+            + self.emitted.count(partition)
     }
 
     /// Whether a record belongs at an offset of a results partition.
     pub fn belongs_at(&self, partition: Partition, offset: u64, record: &[u8]) -> bool {
+        if partition.output_id().is_some() {
+            return self.emitted.has_at(partition, offset, record);
+        }
         let id = self.published.get(&partition).and_then(|ids| ids.get(offset as usize));
         let result = id.and_then(|&id| self.events[id].result.as_ref());
         result.is_some_and(|(json, _)| match partition.is_posted() {

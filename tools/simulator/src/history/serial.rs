@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
-use ledgerline_protocol::{Epoch, LaneId, Page, ReadAnswer};
+use ledgerline_protocol::{Epoch, LaneId, Layout, Page, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
 use crate::model::{Model, Tables};
+use crate::outputs::Follower;
 use crate::pages::NoteScan;
 use crate::resends::Answer;
 use crate::script::Content;
@@ -24,24 +25,39 @@ enum Moment<'a> {
 }
 
 impl History {
-    /// Compares every result, read and checkpoint with the serial run.
+    /// Compares every result, read, checkpoint and output with the serial run.
     pub fn check_serial<'a>(
         &'a self,
         mut model: Model,
         checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
-        version_of: impl Fn(Epoch) -> Arc<Application>,
+        version_of: impl Fn(Epoch) -> (Arc<Application>, &'a Layout),
         coverage: &mut Coverage,
     ) -> Verdict {
         let (mut last_point, mut last_ids) = (None, BTreeMap::new());
+        let (mut outputs, mut entered) = (Follower::new(&self.emitted), Epoch(0));
+        model.take_changes();
         for (point, moment) in self.moments(checkpoints) {
-            let epoch = point.0;
-            let expired = model.enter_epoch(self.times.of(epoch)?, version_of(epoch));
-            (0..expired).for_each(|_| coverage.note("rows expired"));
+            let (epoch, at) = (point.0, (point.0, version_of(point.0).1));
+            while entered < epoch {
+                let (version, layout) = version_of(entered);
+                outputs.end_epoch((entered, layout), (version.version(), false))?;
+                // A feed shows in just which epoch each row has expired.
+                entered = if at.1.has_change_feed() { entered.next() } else { epoch };
+                let expired = model.enter_epoch(self.times.of(entered)?, version_of(entered).0);
+                (0..expired).for_each(|_| coverage.note("rows expired"));
+                outputs.follow_changes(
+                    (entered, at.1),
+                    (self.times.calendar_of(entered).0, None, model.take_changes()),
+                    coverage,
+                )?;
+            }
             model.schedule.now = self.times.calendar_of(epoch);
             match moment {
                 Moment::Checkpoint(tables) => {
                     let agrees = model.equals(tables);
                     check!(agrees, Atomic, "checkpoint {epoch} is not the serial run");
+                    outputs.end_epoch(at, (version_of(epoch).0.version(), epoch > Epoch(0)))?;
+                    outputs.check_nothing_else(epoch)?;
                 }
                 Moment::Read(keys, answer) => {
                     let rows: Vec<_> =
@@ -50,7 +66,7 @@ impl History {
                     check!(agrees, Atomic, "the read at {point:?} is not the serial run");
                 }
                 Moment::Page(scan, page) => {
-                    let agrees = scan.finds(page, &model, &version_of(epoch));
+                    let agrees = scan.finds(page, &model, &version_of(epoch).0);
                     check!(agrees, Atomic, "{page:?} is not the serial run's for {scan:?}");
                 }
                 Moment::Event(id, json, fields) => {
@@ -69,7 +85,17 @@ impl History {
                     check!(is_in_turn, InputOrder, "event {id} ran after event {last_id:?}");
                     let lane = LaneId((fields.position / POSITIONS_PER_LANE as u64) as u16);
                     model.hotfix = self.hotfixes.get(&(lane, epoch)).copied();
-                    check_result(event, json, fields, &mut model, coverage)?;
+                    let answer = check_result(event, json, fields, &mut model, coverage)?;
+                    outputs.follow_emits(
+                        at,
+                        (event.content.id().unwrap_or(0), answer),
+                        coverage,
+                    )?;
+                    outputs.follow_changes(
+                        at,
+                        (model.schedule.now.0, Some(point.1), model.take_changes()),
+                        coverage,
+                    )?;
                 }
             }
         }
@@ -113,12 +139,16 @@ fn check_result(
     fields: &Fields,
     model: &mut Model,
     coverage: &mut Coverage,
-) -> Verdict {
+) -> Verdict<Answer> {
     let (stream, mut fired) = (event.partition.stream, None);
     if let Some(id) = event.content.id().filter(|_| event.is_fired) {
         if fields.reason.as_deref() == Some("timer_withdrawn") {
             coverage.note(if is_enqueued(id) { "second firings" } else { "timers withdrawn" });
-            return Ok(());
+            return Ok(Answer {
+                outcome: Err("timer_withdrawn"),
+                is_repeat: false,
+                body_differs: false,
+            });
         }
         coverage.note(if is_enqueued(id) { "enqueued events" } else { "timers fired" });
         fired = Some(Content::Script(model.schedule.fire(stream, id)?));
@@ -141,5 +171,5 @@ fn check_result(
     let agrees = got == (status, outcome.ok(), outcome.err())
         && (fields.repeat, fields.body_differs) == (is_repeat, body_differs);
     check!(agrees, Serial, "{} should be {answer:?}: {:?}", text(json), event.content);
-    Ok(())
+    Ok(answer)
 }

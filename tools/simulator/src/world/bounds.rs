@@ -116,9 +116,13 @@ impl World<'_> {
                 let lent_bytes = slice_bytes * (5 + shards) / 4 + keys * (small_row_bytes + 3);
                 (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
             }
-            Step::Outcomes => (body.len(), slice_bytes + RESULT_BYTES, 1),
+            // A change has its key, and its row before and after.
+            Step::Outcomes | Step::Emit if self.scenario.has_outputs => {
+                (body.len(), slice_bytes + RESULT_BYTES, 3)
+            }
+            Step::Outcomes | Step::Emit => (body.len(), slice_bytes + RESULT_BYTES, 1),
             Step::Pages => (body.len(), self.sizes.page_bytes, 0),
-            Step::Plan | Step::Events | Step::Redirect => return Ok(()),
+            Step::Plan | Step::Events | Step::Redirect | Step::Count => return Ok(()),
         };
         let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);
         check!(is_bounded, Bounded, "{name} has {bytes} bytes");
@@ -163,7 +167,12 @@ fn lent_rows(mut body: &[u8]) -> (usize, Vec<usize>) {
     let _ = (0..holders).try_for_each(|_| number(&mut body).map(drop));
     let (mut rows, mut sizes) = (0, Vec::new());
     while let Some(bits) = number(&mut body) {
-        let row_bytes = if bits % 2 == 0 { (bits / 2).saturating_sub(1) } else { 0 };
+        let row_bytes = match bits {
+            // A deadline comes before the row's length.
+            3 => number(&mut body).and_then(|_| number(&mut body)).unwrap_or(0),
+            _ if bits % 2 == 0 => (bits / 2).saturating_sub(1),
+            _ => 0,
+        };
         (rows, body) = (rows + 1, &body[row_bytes..]);
         sizes.extend((row_bytes > 0).then_some(row_bytes));
     }

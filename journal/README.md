@@ -26,6 +26,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
+- [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
@@ -59,6 +60,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
 - [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
+- [consumer-groups-in-lane-0](consumer-groups-in-lane-0.md): why groups' offsets are lane state, and how commits are fenced.
+- [native-failover](native-failover.md): which nodes metadata names, and how long stock clients wait when a zone falls silent.
 - [kafka-server](kafka-server.md): the server's side of Kafka's protocol, and why only a new librdkafka sees several brokers in a node.
 - [producer-sequences](producer-sequences.md): which of a producer's batches count, and how librdkafka's two bugs are prevented.
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.

@@ -1,10 +1,9 @@
 //! The ledger, as Kafka's protocol sees it from this node.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use ledgerline_kafka_server::{Cluster, Ledger, ProducedBatch, Reply, Unavailable};
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{
@@ -20,14 +19,11 @@ pub(super) struct NodeLedger {
     pub records: Records,
     gateway: Arc<Gateway>,
     cluster: RwLock<Arc<Cluster>>,
-    /// The newest epoch in which lane 0 has answered this node about any group.
-    heard: Arc<AtomicU64>,
 }
 
 impl NodeLedger {
     pub fn new(gateway: Arc<Gateway>) -> NodeLedger {
-        let (cluster, heard) = Default::default();
-        NodeLedger { records: Records::new(gateway.clone()), gateway, cluster, heard }
+        NodeLedger { records: Records::new(gateway.clone()), gateway, cluster: RwLock::default() }
     }
 
     pub fn show(&self, cluster: Cluster) {
@@ -38,12 +34,11 @@ impl NodeLedger {
         &self,
         request: GroupRequest,
         take: fn(GroupAnswer) -> Option<T>,
-    ) -> Reply<T> {
-        let (gateway, heard) = (self.gateway.clone(), self.heard.clone());
+    ) -> Reply<(Epoch, T)> {
+        let gateway = self.gateway.clone();
         async move {
             let (epoch, answer) = gateway.ask_groups(request).await.ok_or(Unavailable)?;
-            heard.fetch_max(epoch.0, Relaxed);
-            take(answer).ok_or(Unavailable)
+            Ok((epoch, take(answer).ok_or(Unavailable)?))
         }
         .boxed()
     }
@@ -95,15 +90,20 @@ impl Ledger for NodeLedger {
         self.records.end_of_history(partition, history)
     }
 
-    fn read_group(&self, group: &str) -> Reply<GroupRecord> {
+    fn read_group(&self, group: &str) -> Reply<(Epoch, GroupRecord)> {
         self.ask(GroupRequest::Read(group.into()), |answer| match answer {
             GroupAnswer::Read(record) => Some(Arc::unwrap_or_clone(record)),
             _ => None,
         })
     }
 
-    fn write_group(&self, group: &str, write: GroupWrite) -> Reply<GroupVerdict> {
-        let (id, after) = (rand::random(), Epoch(self.heard.load(Relaxed)));
+    fn write_group(
+        &self,
+        group: &str,
+        after: Epoch,
+        write: GroupWrite,
+    ) -> Reply<(Epoch, GroupVerdict)> {
+        let id = rand::random();
         self.ask(GroupRequest::Write { group: group.into(), id, after, write }, |answer| {
             match answer {
                 GroupAnswer::Write(verdict) => Some(verdict),
@@ -113,9 +113,10 @@ impl Ledger for NodeLedger {
     }
 
     fn groups(&self) -> Reply<Vec<GroupSummary>> {
-        self.ask(GroupRequest::List, |answer| match answer {
+        let listed = self.ask(GroupRequest::List, |answer| match answer {
             GroupAnswer::List(groups) => Some(groups),
             _ => None,
-        })
+        });
+        listed.map_ok(|(_, groups)| groups).boxed()
     }
 }

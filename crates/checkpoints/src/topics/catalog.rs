@@ -130,7 +130,7 @@ impl Catalog {
     }
 
     /// This catalog without the offsets before `start`, at which a block begins or the last ends.
-    pub(super) fn starting_at(&self, start: u64) -> Catalog {
+    pub fn starting_at(&self, start: u64) -> Catalog {
         let links = self.links.iter().filter(|link| link.end > start).copied().collect();
         Catalog { start, links, ..*self }
     }

@@ -45,7 +45,8 @@ impl Shared {
                  space, and check that checkpoints complete, since they let the log be trimmed"
             ));
         }
-        let (mut lanes, mut disk_bytes, mut reasons) = (Vec::new(), 0, BTreeSet::new());
+        let (mut lanes, mut disk_bytes, mut reasons) =
+            (Vec::new(), self.log.disk_bytes(), BTreeSet::new());
         let slots: Vec<_> = self.lanes.read().values().map(|slot| slot.copy.clone()).collect();
         let opening = slots.iter().any(Option::is_none);
         for copy in slots.into_iter().flatten() {
@@ -123,6 +124,7 @@ impl LaneCopy {
         let noted = self.store.noted_committed();
         Report {
             id: self.id,
+            heir_of: self.heir_of,
             disk: self.store.disk,
             creation: latest.meta.last_log_id.map(|_| latest.history.creation),
             leads,

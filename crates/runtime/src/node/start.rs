@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
+use ledgerline_checkpoints::topics::Catalog;
 use ledgerline_checkpoints::topics::TopicRetention;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
 use ledgerline_config::Budget;
@@ -97,7 +98,7 @@ impl Node {
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
         let place = (checkpoint.epoch, node.shard);
         let sequences = topics::restore(logs, checkpoint_store, place, issuer.losses, topics_bytes);
-        let Some(sequences) = sequences.await? else { return Ok(None) };
+        let Some((sequences, catalogs)) = sequences.await? else { return Ok(None) };
         let upkeep = topics::Upkeep {
             logs: logs.clone(),
             store: checkpoint_store.clone(),
@@ -130,8 +131,8 @@ impl Node {
             state_store: state_store.clone(),
             slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             imager: Imager::start(state_store.clone(), checkpoint_store.clone()),
+            checkpointer: self.start_checkpointer(role, checkpoint_store, catalogs, &log, &inputs),
             _topics_upkeep: upkeep.start(self.gateway.completions()),
-            checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),
                 self.budget(role).executors_at_once(),
@@ -234,6 +235,35 @@ impl Node {
         Ok(Arc::new(Log::of(spawn_blocking(start).await??)))
     }
 
+    fn start_checkpointer(
+        &self,
+        role: &Role,
+        checkpoint_store: &CheckpointStore,
+        catalogs: Vec<Catalog>,
+        log: &Arc<Log>,
+        inputs: &Inputs,
+    ) -> Checkpointer {
+        // The checkpointer's tasks end a moment after the replica, and the log must not linger.
+        let log = Arc::downgrade(log);
+        let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());
+        Checkpointer::start(checkpoint::Setup {
+            state_store: role.state_store.clone(),
+            checkpoint_store: checkpoint_store.clone(),
+            layout: role.identity.layout.clone(),
+            node: role.id,
+            outage_dir: self.own.dir.join(KEPT_PAYLOADS_FOLDER),
+            catalogs,
+            adopt_catalogs: Box::new(move |epoch, all| topics.adopt(epoch, true, all, room_bytes)),
+            retention: Retention::default(),
+            inputs: inputs.clone(),
+            retire: Box::new(move |oldest_kept| {
+                if let Some(log) = log.upgrade() {
+                    log.order.retire(oldest_kept);
+                }
+            }),
+        })
+    }
+
     fn start_mesh(
         &self,
         role: &Role,
@@ -283,27 +313,4 @@ fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
             checkpoint_store.release_results(Partition::posted(stream, lane), u64::MAX);
         }
     }
-}
-
-fn start_checkpointer(
-    role: &Role,
-    checkpoint_store: &CheckpointStore,
-    log: &Arc<Log>,
-    inputs: &Inputs,
-) -> Checkpointer {
-    // The checkpointer's tasks end a moment after the replica, and the log must not linger.
-    let log = Arc::downgrade(log);
-    Checkpointer::start(checkpoint::Setup {
-        state_store: role.state_store.clone(),
-        checkpoint_store: checkpoint_store.clone(),
-        layout: role.identity.layout.clone(),
-        node: role.id,
-        retention: Retention::default(),
-        inputs: inputs.clone(),
-        retire: Box::new(move |oldest_kept| {
-            if let Some(log) = log.upgrade() {
-                log.order.retire(oldest_kept);
-            }
-        }),
-    })
 }

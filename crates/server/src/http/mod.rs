@@ -68,6 +68,8 @@ struct Api {
     reads: Admission,
     relay: Relay,
     survey: Survey,
+    /// As the configuration file has it.
+    zone: Option<HeaderValue>,
 }
 
 type Shared = State<Arc<Api>>;
@@ -84,7 +86,9 @@ pub(crate) fn serve(
     let ledger = gateway.ledger.clone();
     let survey = Survey::new(config, ledger.clone());
     let relay = Relay::new(config, ledger.clone());
-    let api = Arc::new(Api { gateway, admission, reads, relay, survey });
+    let zone = config.nodes.iter().find(|node| node.name == name).and_then(|it| it.zone.as_ref());
+    let zone = zone.and_then(|zone| HeaderValue::from_str(zone).ok());
+    let api = Arc::new(Api { gateway, admission, reads, relay, survey, zone });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     let places = ConnectionSlots::of_node(config.memory_bytes(), config.security.http.is_some());
     accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)

@@ -38,6 +38,8 @@ the checkpoints and native topics took them with a new `OutputKind` and little e
 - Lanes begin to keep topics when a batch says so. The first batches after a reconfiguration may have been cut before it, so their changes would have been numbered and never kept.
   The layout now decides that too. This was found by reading.
 - The serial step runs ahead only as far as it is sure to fit a slice. It did not count captured rows, so a slice could have outgrown its bound. This too was found by reading.
+- Outputs first took every partition code from 3 << 30 up. A decision about the highest code then named an unknown output and got no answer, which a test of hostile requests caught. They now take 2^20 codes.
+- Once embedded ledgers with outputs kept topics, the simulator still expected bare results in their checkpoints, and seeds 17, 79 and 136 failed. The check was wrong, and now expects the topics' form.
 
 ## Checks
 

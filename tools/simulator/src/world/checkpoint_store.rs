@@ -232,7 +232,11 @@ impl World<'_> {
         let is_excused = self.scenario.flaw.is_some();
         check!(agrees || is_excused, Agreement, "{node} saved another part of {epoch} than before");
         if !self.publishes() && !self.scenario.has_native_topics {
-            part.results.iter().try_for_each(|results| self.history.saving(results))?;
+            // With outputs a ledger keeps topics, so it saves a posted event along with its result.
+            part.results.iter().try_for_each(|results| match self.scenario.has_outputs {
+                true => self.history.publishing(results),
+                false => self.history.saving(results),
+            })?;
         }
         let saved = Saved { content, build: part.build, is_uploaded: false, was_set_aside: false };
         self.checkpoint_store.parts.entry((epoch, node.shard)).or_insert(saved);

@@ -348,7 +348,9 @@ impl Writes {
 
     /// Fails if so many more bytes would be over the limit on all that an event puts.
     pub fn check_room(&self, bytes: usize) -> Result<(), Rejection> {
-        (self.bytes.len() + bytes <= MAX_TRANSACTION_BYTES).then_some(()).ok_or_else(puts_too_much)
+        (self.stored_bytes() + bytes <= MAX_TRANSACTION_BYTES)
+            .then_some(())
+            .ok_or_else(puts_too_much)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {

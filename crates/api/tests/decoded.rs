@@ -7,7 +7,7 @@ use std::rc::Rc;
 use ledgerline_api::erased::{
     Applied, Declaration, DecodedRows, Effects, EventPayload, StreamId, Written,
 };
-use ledgerline_api::{Application, Event, Keys, Record, Rejection, Table, Transaction};
+use ledgerline_api::{Application, Event, Keys, Record, Rejection, Table, Timers, Transaction};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -198,4 +198,36 @@ fn decoded_rows_count_toward_all_that_an_event_may_put() {
     row! { Text |n| text: String = "x".repeat(n as usize), }
     // Each row is stored in 16 KiB, so 4,096 of them are just within the limit.
     assert_eq!(compare_on::<Text, Text>([(16_382, 4096), (16_382, 4097)].into_iter()).failed, 1);
+}
+
+#[test]
+fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
+    const TIMERS: Timers<Fill> = Timers::of("fills");
+    row! { Text |n| text: String = "x".repeat(n as usize), }
+    #[derive(Serialize, Deserialize)]
+    struct Fill {}
+
+    impl Event for Fill {
+        type Output = ();
+
+        fn declare(&self, keys: &mut Keys) {
+            keys.write(table::<Text>(), &0).timer(TIMERS, "again");
+        }
+
+        fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
+            (0..4096).for_each(|_| transaction.put(table(), &0, &Text::new(16_382)));
+            transaction.set_timer(TIMERS, "again", "2030-01-01T00:00:00Z".parse().unwrap(), self);
+            Ok(())
+        }
+    }
+
+    let builder = Application::builder("fills", 1).table(table::<Text>());
+    let application = builder.stream::<Fill>("fills", 1).timers(TIMERS).build().unwrap();
+    let (mut declaration, mut effects, applied) = <(Declaration, Effects, Applied)>::default();
+    application.declare(StreamId(0), EventPayload::Value(b"{}"), &mut declaration);
+    for decoded in [None, Some(DecodedRows(&applied, &[0, 1]))] {
+        let packed = declaration.packed();
+        application.apply_decoded(StreamId(0), packed, 2, (&|_| None, decoded), &mut effects);
+        assert!(effects.outcome().read().unwrap().members().contains(Rejection::TOO_LARGE));
+    }
 }

@@ -26,6 +26,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [making-room](making-room.md): the engine by role, and the lines, terms and circles of files before and after.
 - [ledger-format](ledger-format.md): one version covers all that a ledger stores, and ledgers of earlier releases are opened in CI.
 - [named-build](named-build.md): the order log names the one executable that answers, so that no deploy changes an answer.
+- [timers](timers.md): a timer is a row, and every batch carries the time that the log servers agree on.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
@@ -37,6 +38,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.
 - [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
 - [fixed-costs](fixed-costs.md): wake-ups, idle log servers, and why posted events stopped scaling with most cores idle.
+- [log-servers-fixed-costs](log-servers-fixed-costs.md): one writer of receipts, fewer threads, and one fsync for all lanes.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
 - [starvation](starvation.md): events waited behind abandoned reads, and a long source queue behind a short one.
@@ -58,6 +60,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
 - [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
+- [consumer-groups-in-lane-0](consumer-groups-in-lane-0.md): why groups' offsets are lane state, and how commits are fenced.
+- [native-failover](native-failover.md): which nodes metadata names, and how long stock clients wait when a zone falls silent.
 - [kafka-server](kafka-server.md): the server's side of Kafka's protocol, and why only a new librdkafka sees several brokers in a node.
 - [producer-sequences](producer-sequences.md): which of a producer's batches count, and how librdkafka's two bugs are prevented.
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.
@@ -81,11 +85,14 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
 - [order-log-proofs](order-log-proofs.md): a disk that is proven whole keeps its Raft id, so that restarts need no person.
+- [dropping-a-dead-voter](dropping-a-dead-voter.md): a power cut of one log server while another's zone is down.
 - [changing-log-servers](changing-log-servers.md): what ready means, finding servers that have all been replaced, and going on without one.
 - [witnesses](witnesses.md): a majority of restored log disks went unnoticed; timelines, and checking a lane that resumes.
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
 - [raft-libraries](raft-libraries.md): two bugs of the pinned Raft libraries, and a verdict on each of their later fixes.
+- [store-outages](store-outages.md): checkpoints that wait on the nodes' disks.
+- [silent-nodes](silent-nodes.md): how the HTTP clients get round a dead zone.
 - [zones](zones.md): who knows the zones, and steps that each bear the loss of one.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.

@@ -5,9 +5,12 @@
 //! looks for all the parts, so the last of them is sure to see them all and write the manifest.
 
 use std::iter;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use futures::future::{OptionFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{KeyRecords, Part, TopicsPart};
@@ -22,10 +25,13 @@ use super::keys::{KeysFile, digest_keys, write_keys};
 use super::layer::{LayerName, LayerWriter};
 use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
+use super::outbox::Parcel;
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
-use super::topics::{TopicsFile, digest_topics};
-use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
+use super::topics::{Catalog, TopicsFile, digest_topics};
+use super::{
+    CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, TOPICS, document,
+};
 
 /// How many parts an uploader must find one by one before it lists them all.
 const PARTS_TRIED: usize = 5;
@@ -51,6 +57,17 @@ pub struct SortedPart {
     pub build: Option<Build>,
     /// The rows changed since `previous`.
     pub delta: Arc<Delta>,
+    /// If it has been [set aside](CheckpointStore::set_aside), this stands for its rows, results, keys and records.
+    pub on_disk: Option<Arc<OnDisk>>,
+}
+
+/// A part's finished files, and the document that lists them.
+pub struct OnDisk {
+    summary: Summary,
+    document: Bytes,
+    files: Arc<Parcel>,
+    /// Those of its shard's topics, which may link to this node's own segments of earlier parts.
+    pub catalogs: Vec<Catalog>,
 }
 
 impl SortedPart {
@@ -66,7 +83,21 @@ impl SortedPart {
             topics: part.topics.clone(),
             build: part.build,
             delta: Arc::new(Delta::of(&part.rows, threads)),
+            on_disk: None,
         }
+    }
+
+    /// This blocks.
+    fn summary(&self) -> Summary {
+        let summarize = || Summary {
+            previous: self.previous,
+            lanes: self.lanes.clone(),
+            rows_digest: self.delta.digest(),
+            results_digest: digest_results(&self.results),
+            keys_digest: digest_keys(&self.keys),
+            topics_digest: self.topics.as_deref().map(digest_topics),
+        };
+        self.on_disk.as_ref().map_or_else(summarize, |it| it.summary.clone())
     }
 }
 
@@ -125,6 +156,39 @@ impl CheckpointStore {
         outcome
     }
 
+    /// Writes the files of a part with these slots into `dir`, without any request. What it returns
+    /// takes next to no memory, and uploads as the part would. Until that is dropped, this process
+    /// can read the part's results and records. `catalogs` are those of the checkpoint before.
+    pub async fn set_aside(
+        &self,
+        part: &SortedPart,
+        slots: Range<u16>,
+        catalogs: Vec<Catalog>,
+        dir: PathBuf,
+    ) -> Result<SortedPart> {
+        let (mut this, part, outbox) = (self.clone(), part.clone(), self.objects.outbox.clone());
+        let files = spawn_blocking(move || outbox.new_parcel(&dir)).await?;
+        this.objects.parcel = Some(files.clone());
+        let (writer, whole) = (this.clone(), part.clone());
+        let record = spawn_blocking(move || {
+            write(&writer, &name_of(slots, whole.previous, whole.epoch), &whole, whole.summary())
+        });
+        let topics = part.topics.clone().unwrap_or_default();
+        let (record, catalogs) =
+            try_join(record, this.shelve(catalogs, part.epoch, topics)).await?;
+        let document = document::encode(&record);
+        let without_records =
+            |it: Arc<TopicsPart>| Arc::new(TopicsPart { shown: Vec::new(), ..(*it).clone() });
+        Ok(SortedPart {
+            results: Vec::new(),
+            keys: Vec::new(),
+            topics: part.topics.map(without_records),
+            delta: Arc::new(Delta::new([])),
+            on_disk: Some(Arc::new(OnDisk { summary: record.summary, document, files, catalogs })),
+            ..part
+        })
+    }
+
     /// Why this process's last [upload of a part](Self::upload_part) failed, if it did.
     pub fn upload_failure(&self) -> Option<String> {
         self.upload_failure.lock().clone()
@@ -137,6 +201,11 @@ impl CheckpointStore {
 
     async fn try_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let newest = self.newest_manifest().await?;
+        // Whichever replica's part wins, this node's later catalogs link to its own segments.
+        if let Some(on_disk) = part.on_disk.clone() {
+            let objects = self.objects.clone();
+            spawn_blocking(move || on_disk.files.upload(&objects, TOPICS)).await?;
+        }
         let is_complete = newest.epoch() >= part.epoch;
         if !is_complete && newest.epoch() != part.previous {
             return Err(self.objects.missing(&manifest_path(part.previous)));
@@ -152,25 +221,19 @@ impl CheckpointStore {
         };
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part.previous, part.epoch);
         let path = name.index_path();
-        let (results, keys) = (part.results.clone(), part.keys.clone());
-        let topics_digest =
-            part.topics.clone().map(|it| spawn_blocking(move || digest_topics(&it)));
-        let summary = Summary {
-            previous: part.previous,
-            lanes: part.lanes.clone(),
-            rows_digest: part.delta.digest(),
-            results_digest: spawn_blocking(move || digest_results(&results)).await,
-            keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
-            topics_digest: OptionFuture::from(topics_digest).await,
-        };
+        let summarized = part.clone();
+        let summary = spawn_blocking(move || summarized.summary()).await;
         let first: PartRecord = match self.objects.find(&path).await {
             Ok(Some(first)) => first,
             Err(error) if !error.is_damage() => return Err(error),
             _ if is_complete => return Ok(true),
             found => {
                 self.save_marks().await?;
-                let topics =
-                    part.topics.clone().map(|it| self.save_topics((&newest, shard), &name, it));
+                let ahead = part.on_disk.as_ref().map(|it| &it.catalogs[..]);
+                let topics = part
+                    .topics
+                    .clone()
+                    .map(|it| self.save_topics((&newest, shard), &name, it, ahead));
                 let topics = OptionFuture::from(topics).map(Option::transpose);
                 let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
                 let name = name.clone();
@@ -282,7 +345,10 @@ impl CheckpointStore {
 }
 
 fn part_name(manifest: &Manifest, shard: ShardId, from: Epoch, to: Epoch) -> LayerName {
-    let slots = manifest.layout.slots_of(shard);
+    name_of(manifest.layout.slots_of(shard), from, to)
+}
+
+fn name_of(slots: Range<u16>, from: Epoch, to: Epoch) -> LayerName {
     LayerName { from: Some(from), to, slots, table: None, attempt: 0 }
 }
 
@@ -299,6 +365,10 @@ fn write(
     part: &SortedPart,
     summary: Summary,
 ) -> Result<PartRecord> {
+    if let Some(OnDisk { document, files, .. }) = part.on_disk.as_deref() {
+        files.upload(objects, "")?;
+        return objects.decode(&name.index_path(), document);
+    }
     let (ends_configuration, (files, results, keys)) =
         (Some(part.ends_configuration), Default::default());
     let record = Mutex::new(PartRecord {
@@ -343,5 +413,8 @@ fn write(
     })?;
     let mut record = record.into_inner();
     record.files.sort_by_key(|(table, _)| *table);
+    if let Some(parcel) = &objects.parcel {
+        parcel.results.get_or_init(|| record.results.clone());
+    }
     Ok(record)
 }

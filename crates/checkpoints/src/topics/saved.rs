@@ -114,17 +114,23 @@ impl CheckpointStore {
         Ok(())
     }
 
-    /// Durably adds a part's records to the catalogs of the checkpoint before it.
+    /// Durably adds a part's records to the catalogs of the checkpoint before it. A part that was
+    /// `set_aside` has its records in those catalogs already.
     pub(crate) async fn save_topics(
         &self,
         (previous, shard): (&Manifest, ShardId),
         name: &LayerName,
         part: Arc<TopicsPart>,
+        set_aside: Option<&[Catalog]>,
     ) -> Result<TopicsFile> {
         let (shelf, mut catalogs) =
             (self.topics_shelf(0), self.catalogs_at(previous, shard).await?);
         let wanted_cut = self.topic_notes.lock().cut.min(name.to);
         let mut cut = previous.topic_files_of(shard).map(|it| it.cut).min().unwrap_or(wanted_cut);
+        if let Some(own) = set_aside {
+            // A sibling's part may have moved the cut since.
+            catalogs = try_join_all(own.iter().map(|it| shelf.trim(it, cut))).await?;
+        }
         if wanted_cut > cut {
             let trimmed = try_join_all(catalogs.iter().map(|it| shelf.trim(it, wanted_cut))).await;
             match trimmed {
@@ -135,10 +141,8 @@ impl CheckpointStore {
             }
         }
         let time_ms = part.time_ms;
-        let (shares, sequences) =
-            spawn_blocking(move || (share_out(catalogs, &part), encode_sequences(&part))).await;
-        let saves = shares.into_iter().map(|share| shelf.save(name.to, time_ms, share));
-        let catalogs = try_join_all(saves).await?.concat();
+        let catalogs = self.shelve(catalogs, name.to, part.clone()).await?;
+        let sequences = spawn_blocking(move || encode_sequences(&part)).await;
         let mut file = HEAD.to_vec();
         file.put_list(&catalogs, |out, catalog| catalog.encode(out));
         file.extend(sequences);
@@ -150,6 +154,19 @@ impl CheckpointStore {
         let path = name.file_path(checksum, "topics");
         self.objects.upload(&path, file.into()).await?;
         Ok(TopicsFile { path, checksum, partitions, cut, time_ms })
+    }
+
+    /// Writes a part's records into segments, and returns the catalogs with them.
+    pub(crate) async fn shelve(
+        &self,
+        catalogs: Vec<Catalog>,
+        epoch: Epoch,
+        part: Arc<TopicsPart>,
+    ) -> Result<Vec<Catalog>> {
+        let (shelf, time_ms) = (self.topics_shelf(0), part.time_ms);
+        let shares = spawn_blocking(move || share_out(catalogs, &part)).await;
+        let saves = shares.into_iter().map(|share| shelf.save(epoch, time_ms, share));
+        Ok(try_join_all(saves).await?.concat())
     }
 
     async fn read_topics<T>(

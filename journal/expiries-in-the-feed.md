@@ -28,3 +28,4 @@ The holder already sees every write to the row, in order. It needs no message an
 - Such a shard renders its epochs one at a time. Others render several at once.
 
 A put that leaves a row as it was makes no change, but does move its deadline. So executors capture such writes too, for tables that expire (`the-feed-misses-a-renewal`).
+Scripts seldom write the same value twice, so `--expiry` alone did not catch that bug in some dozens of seeds. With `--resends`, seed 6 did.

@@ -211,11 +211,13 @@ fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
         type Output = ();
 
         fn declare(&self, keys: &mut Keys) {
-            keys.write(table::<Text>(), &0).timer(TIMERS, "again");
+            keys.write(table::<Text>(), &0).write(table::<Text>(), &1).timer(TIMERS, "again");
         }
 
         fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
-            (0..4096).for_each(|_| transaction.put(table(), &0, &Text::new(16_382)));
+            // The first row stays decoded, and together they just reach the limit.
+            transaction.put(table(), &1, &Text::new(16_382));
+            (1..4096).for_each(|_| transaction.put(table(), &0, &Text::new(16_382)));
             transaction.set_timer(TIMERS, "again", "2030-01-01T00:00:00Z".parse().unwrap(), self);
             Ok(())
         }
@@ -225,9 +227,9 @@ fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
     let application = builder.stream::<Fill>("fills", 1).timers(TIMERS).build().unwrap();
     let (mut declaration, mut effects, applied) = <(Declaration, Effects, Applied)>::default();
     application.declare(StreamId(0), EventPayload::Value(b"{}"), &mut declaration);
-    for decoded in [None, Some(DecodedRows(&applied, &[0, 1]))] {
+    for decoded in [None, Some(DecodedRows(&applied, &[0, 1, 2]))] {
         let packed = declaration.packed();
-        application.apply_decoded(StreamId(0), packed, 2, (&|_| None, decoded), &mut effects);
+        application.apply_decoded(StreamId(0), packed, 3, (&|_| None, decoded), &mut effects);
         assert!(effects.outcome().read().unwrap().members().contains(Rejection::TOO_LARGE));
     }
 }

@@ -57,7 +57,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Logs and the network
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
-- [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
+- [native-topics-in-the-lanes](native-topics-in-the-lanes.md): how producers' batches are ordered, acknowledged and kept, and how retries once filled a slow lane.
 - [kafka-server](kafka-server.md): the server's side of Kafka's protocol, and why only a new librdkafka sees several brokers in a node.
 - [producer-sequences](producer-sequences.md): which of a producer's batches count, and how librdkafka's two bugs are prevented.
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.

@@ -1,6 +1,6 @@
 # The server's side of Kafka's protocol
 
-**The problem.** A ledger is to [serve its own topics](native-topics-plan.md) to unchanged clients. `crates/kafka-server` is the part that speaks to them. It was built before the engine could take it, against a ledger in memory.
+**The problem.** A ledger is to [serve its own topics](native-topics-in-the-lanes.md) to unchanged clients. `crates/kafka-server` is the part that speaks to them. It was built before the engine could take it, against a ledger in memory.
 
 ## Decisions
 

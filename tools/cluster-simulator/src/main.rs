@@ -42,6 +42,9 @@ struct Arguments {
     /// Keeps one table in order, and has clients read pages of it.
     #[arg(long)]
     pages: bool,
+    /// Has the nodes serve the topics, and Kafka clients produce to them and consume from them.
+    #[arg(long, conflicts_with = "flawed")]
+    native: bool,
     /// Scales the nodes' limits down, so that they reach slices, spills and backpressure.
     #[arg(long)]
     small_limits: bool,

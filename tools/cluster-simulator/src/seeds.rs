@@ -72,6 +72,7 @@ impl Run {
         command.arg0("simulate-cluster").args([&seed.to_string(), "--here"]).current_dir(&folder);
         command.args(arguments.without_faults.then_some("--without-faults")).env_clear();
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LEDGERLINE_PLANTED_BUG"));
+        command.args(arguments.native.then_some("--native"));
         command.args(arguments.flawed.then_some("--flawed"));
         command.args(arguments.liveness.then_some("--liveness"));
         command.args(arguments.change_lanes.then_some("--change-lanes"));

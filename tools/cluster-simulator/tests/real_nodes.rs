@@ -81,6 +81,14 @@ fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
 }
 
 #[test]
+fn kafka_clients_of_real_nodes_get_every_promise_under_faults_and_while_lanes_change() {
+    let text = simulate(&["0..40", "--native", "--small-limits"]);
+    expect_paths(&text, &["produced batches acknowledged", "state syncs", "pieces spilled"], 10);
+    let text = simulate(&["0..40", "--native", "--change-lanes"]);
+    expect_paths(&text, &["produced batches acknowledged", "lanes added", "lanes retired"], 10);
+}
+
+#[test]
 fn the_pages_of_real_nodes_equal_the_serial_run_under_faults() {
     let text = simulate(&["0..24", "--pages", "--small-limits"]);
     expect_paths(&text, &["full pages", "last pages"], 50);

@@ -102,7 +102,9 @@ impl CheckpointStore {
     pub async fn retain_topics(&self, retention: TopicRetention) -> Result<()> {
         let (shelf, kept) = (self.topics_shelf(0), self.checkpoints().await?);
         let Some((&oldest, &newest)) = kept.first().zip(kept.last()) else { return Ok(()) };
-        let unneeded = self.manifest(oldest).await?.topics.iter().map(|file| file.cut).min();
+        let files = self.manifest(oldest).await?.topics;
+        let unneeded =
+            files.iter().filter(|file| !file.partitions.is_empty()).map(|file| file.cut).min();
         let deleted = self.topic_notes.lock().deleted;
         if let Some(unneeded) = unneeded.filter(|&it| it > deleted) {
             shelf.delete_before(unneeded).await?;

@@ -31,7 +31,13 @@ fn checkpoint_at(ledger: &mut Ledger, time_ms: u64) {
             part.lanes = part.lanes.iter().map(|it| LaneState::empty(it.lane)).collect();
         }
         part.topics = Some(Arc::new(topics));
-        wait(ledger.checkpoint_store.upload_part(shard, &part)).unwrap();
+        // A node that has never shown a record applies no retention.
+        let store = if shard == holder {
+            ledger.checkpoint_store.clone()
+        } else {
+            open_folder(ledger.folder())
+        };
+        wait(store.upload_part(shard, &part)).unwrap();
         ledger.history.insert(epoch, BTreeMap::new());
     }
 }
@@ -77,7 +83,7 @@ fn a_partition_takes_its_records_and_producers_to_the_shard_that_a_new_layout_gi
 
 #[test]
 fn retention_goes_by_the_ledgers_calendar_and_deletes_nothing_that_a_kept_checkpoint_has() {
-    let mut ledger = Ledger::in_folder(1, 1);
+    let mut ledger = Ledger::in_folder(2, 1);
     let store = ledger.checkpoint_store.clone();
     let retention = TopicRetention { age: Duration::from_millis(3 * HOUR_MS), bytes: u64::MAX };
     // The calendar of the last checkpoint but one is unknown.

@@ -250,7 +250,8 @@ impl Uploader {
             // take seconds.
             let (results, keys) =
                 (std::mem::take(&mut part.results), std::mem::take(&mut part.keys));
-            background::spawn("free", move || drop((results, keys)));
+            let topics = part.topics.take();
+            background::spawn("free", move || drop((results, keys, topics)));
             let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
             let _ = to_ingest.send(Uploaded { part, delta, stamp, counted });

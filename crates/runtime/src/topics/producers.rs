@@ -36,7 +36,11 @@ struct Waiter {
 impl Default for Producers {
     fn default() -> Producers {
         // A replay gives verdicts on the tickets of earlier processes, which must match no new one.
-        let next_number = rand::random::<u64>() >> 1;
+        let next_number = if planted!("producers-tickets-start-at-zero") {
+            0
+        } else {
+            rand::random::<u64>() >> 1
+        };
         let (replica, has_stopped, sent, held) = Default::default();
         Producers(Mutex::new(State { replica, has_stopped, next_number, sent, held }))
     }

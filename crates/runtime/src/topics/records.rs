@@ -179,7 +179,7 @@ impl Records {
     /// `asked_after` began. Callers that come during one round share the next.
     async fn catch_up(self, asked_after: u64) -> Result<(), Unavailable> {
         let mut succeeded = self.rounds.succeeded.lock().await;
-        if *succeeded <= asked_after {
+        if *succeeded <= asked_after && !planted!("a-lagging-node-tells-its-own-end") {
             let round = self.rounds.begun.fetch_add(1, SeqCst) + 1;
             let epoch = self.gateway.read(&[]).await.or(Err(Unavailable))?.epoch;
             let done = async {

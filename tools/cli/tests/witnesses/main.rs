@@ -7,6 +7,7 @@ mod nodes;
 mod proofs;
 mod sleepers;
 mod store;
+mod topics;
 
 use std::time::{Duration, Instant};
 

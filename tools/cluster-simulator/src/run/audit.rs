@@ -67,7 +67,9 @@ async fn take_saved_results(scenario: &Scenario) -> Result<()> {
     let store = open(scenario, EVER);
     let lanes = store.newest_manifest().await?.checkpoint.lanes;
     for (partition, count) in lanes.iter().flat_map(LaneState::result_counts) {
-        let mut next = 0;
+        // Only segments hold the results of produced events, and consumers have read them all.
+        let is_consumed = scenario.has_native_topics && !partition.is_posted();
+        let mut next = if is_consumed { world(|it| it.history.result_count(partition)) } else { 0 };
         while next < count {
             let saved = store.results_from(partition, next).await?;
             let end = saved.last().map_or(next, |results| results.end());
@@ -75,7 +77,7 @@ async fn take_saved_results(scenario: &Scenario) -> Result<()> {
             next = end;
             world(|world| {
                 let verdict = saved.iter().try_for_each(|results| match scenario.brokers {
-                    0 => world.history.saving(results),
+                    0 if !scenario.has_native_topics => world.history.saving(results),
                     _ => world.history.publishing(results),
                 });
                 world.expect(verdict);
@@ -93,6 +95,7 @@ async fn restore_any(store: CheckpointStore) -> Result<(Epoch, Tables)> {
     let Manifest { checkpoint, layout, .. } = &manifest;
     for shard in layout.all_shards() {
         store.keys_at(checkpoint, layout, shard).await?;
+        store.sequences_at(&manifest, shard).await?;
     }
     let plan = store.plan(0..SLOTS, None, &manifest).await?;
     let read = move || {

@@ -76,8 +76,13 @@ impl World {
         self.request_anywhere(Method::POST, path)
     }
 
-    /// A client's list of nodes is now and then out of date, or ahead of the ledger.
     fn request_anywhere(&mut self, method: Method, path: &str) -> RequestBuilder {
+        let role = self.any_node();
+        self.request(method, role, path)
+    }
+
+    /// A client's list of nodes is now and then out of date, or ahead of the ledger.
+    pub(super) fn any_node(&mut self) -> Role {
         let shapes = &self.scenario.shapes;
         let shape = match self.dice.one_in(8) {
             true => self.dice.pick(shapes),
@@ -87,8 +92,7 @@ impl World {
         let is_informed = self.scenario.tests_liveness && !self.dice.one_in(8);
         let roles: Vec<_> =
             shape.nodes().filter(|&role| !(is_informed && self.is_doomed(role))).collect();
-        let role = self.dice.pick(&roles);
-        self.request(method, role, path)
+        self.dice.pick(&roles)
     }
 
     /// Plans about this many events over this time, in bursts and one by one, and reads among them.
@@ -122,9 +126,11 @@ impl World {
         });
     }
 
-    /// With Kafka, some bursts come with a posted batch. Without it, they are only that.
+    /// With Kafka, some bursts come with a posted batch. Without any topics, they are only that.
     pub(super) fn send_burst(&mut self, count: u64) {
-        if self.scenario.brokers == 0 {
+        if self.scenario.has_native_topics && !self.dice.one_in(3) {
+            return self.produce_to_ledger(count);
+        } else if self.scenario.brokers == 0 {
             return self.post_request(count);
         }
         if self.dice.one_in(3) {

@@ -83,6 +83,10 @@ impl Role {
         }
     }
 
+    pub fn kafka_port(self) -> u16 {
+        self.http_port() + 2_000
+    }
+
     /// Its peers' port is the next.
     pub fn http_port(self) -> u16 {
         match self {
@@ -149,6 +153,7 @@ pub fn all(scenario: &Scenario) -> Vec<Machine> {
     let machines = roles.into_iter().enumerate().map(|(at, role)| Machine::new(at, role, false));
     let route = |machine: &Machine| {
         (0..2).for_each(|next| os::route(machine.role.http_port() + next, machine.id));
+        os::route(machine.role.kafka_port(), machine.id);
     };
     machines.inspect(route).collect()
 }
@@ -183,6 +188,9 @@ impl Scenario {
                 Role::Node(id) => format!("[[nodes]]\nshard = {}\nmesh = '{peers}'", id.shard.0),
             });
             add(format!("name = '{}'\ndir = '{dir}'\nhttp = '{http}'", role.name()));
+            if self.has_native_topics && matches!(role, Role::Node(_)) {
+                add(format!("kafka = '{}'", address(role.kafka_port())));
+            }
             if self.has_zones {
                 add(format!("zone = 'zone-{}'", role.zone()));
             }
@@ -205,7 +213,10 @@ async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Resul
         return log_server::run(&config, &name, listener, shutdown).await;
     };
     let flaw = scenario.flaw.filter(|_| id.replica + 1 == scenario.shapes[0].replicas);
-    let server = Server::new(scenario.application(flaw), config, &name, listener)?;
+    let mut server = Server::new(scenario.application(flaw), config, &name, listener)?;
+    if scenario.has_native_topics {
+        server.serve_topics(listen(&address(role.kafka_port())).await?)?;
+    }
     if scenario.has_large_rows {
         let (gauge, dice) = (server.memory(), Dice::new(os::now().as_nanos() as u64));
         std::thread::spawn(move || report_sizes(&gauge, dice));

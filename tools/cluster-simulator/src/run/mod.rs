@@ -8,6 +8,7 @@ mod faults;
 mod kafka;
 mod liveness;
 mod machines;
+mod native_topics;
 mod object_store;
 mod operator;
 mod posting;

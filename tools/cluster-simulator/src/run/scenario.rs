@@ -43,8 +43,10 @@ pub struct Scenario {
     pub log_servers: usize,
     /// Whether the nodes and log servers stand in three zones.
     pub has_zones: bool,
-    /// With none, all events are posted.
+    /// With none, all events are posted, unless there are native topics.
     pub brokers: usize,
+    /// Whether the nodes take events from Kafka clients themselves.
+    pub has_native_topics: bool,
     /// How many partitions each stream of the first version starts with.
     pub partitions: Vec<u32>,
     /// Each process takes one of these at its start. They agree on what all nodes must.
@@ -137,7 +139,8 @@ impl Scenario {
         if flawed {
             shapes = vec![Shape { replicas: shapes[0].replicas.max(2), ..shapes[0] }];
         }
-        let brokers = if log_servers == 0 { 0 } else { dice.pick(&[0, 0, 1, 3]) };
+        let brokers =
+            if log_servers == 0 || arguments.native { 0 } else { dice.pick(&[0, 0, 1, 3]) };
         let (is_calm, percent) = (without_faults || flaw.is_some(), dice.pick(&[10, 25, 50, 100]));
         let has_other_writers = dice.one_in(4);
         let faults = Fault::ALL.into_iter().filter(|_| dice.percent(percent) && !is_calm);
@@ -165,6 +168,7 @@ impl Scenario {
             log_servers,
             has_zones,
             brokers,
+            has_native_topics: arguments.native,
             partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),
             tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),
             idempotency_window,

@@ -1,0 +1,85 @@
+//! What consumers of native topics are told once offsets have been used again.
+
+use std::ops::ControlFlow::Continue;
+use std::time::Duration;
+
+use ledgerline_kafka::{
+    BatchWriter, Batches, Client, Compression, FetchLimits, FetchOutcome, FetchPartition, OffsetOf,
+    Position, Result, Scratch, TopicPartition,
+};
+
+use crate::cluster::Cluster;
+use crate::{CONFIG, NODES, assert_says, eventually};
+
+/// Tries something with a new client, until the nodes take it.
+fn as_client<T>(cluster: &Cluster, attempt: impl AsyncFn(Client) -> Result<T>) -> T {
+    let nodes = Vec::from_iter(cluster.config().nodes.into_iter().filter_map(|node| node.kafka));
+    let (runtime, mut outcome) = (tokio::runtime::Runtime::new().unwrap(), None);
+    eventually("a Kafka client is served", || {
+        outcome = runtime.block_on(async { attempt(Client::new(&nodes)).await }).ok();
+        outcome.is_some()
+    });
+    outcome.unwrap()
+}
+
+/// Returns the offset that the event is acknowledged with.
+fn produce(cluster: &Cluster, event: &str) -> i64 {
+    as_client(cluster, async |client| {
+        let (partition, mut writer) = (TopicPartition::new("transfers", 0), BatchWriter::default());
+        writer.push(None, Some(event.as_bytes()), &[]);
+        let connection = client.connect_to_leader(&partition).await?;
+        connection.offset(&partition, OffsetOf::End).await?;
+        Ok(connection
+            .produce_one(&partition, writer.finish(None, Compression::None))
+            .await
+            .unwrap())
+    })
+}
+
+/// Where the first history ends, and each record's history.
+fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<i32>) {
+    as_client(cluster, async |client| {
+        let (partition, topic_id) = (TopicPartition::new(topic, 0), client.topic(topic).await?.id);
+        let connection = client.connect_to_leader(&partition).await?;
+        let (end, mut histories) = (connection.end_of_epoch(&partition, 0).await?, Vec::new());
+        let limits = FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
+        loop {
+            let (partition, from) = (partition.clone(), Position::at(histories.len() as i64));
+            let wanted = [FetchPartition { partition, topic_id, current_leader_epoch: 1, from }];
+            let FetchOutcome::Records(fetched) =
+                connection.fetch(&wanted, limits).await?.remove(0)?
+            else {
+                panic!("a consumer that names no history is told of none");
+            };
+            let Some(batch) = Batches::new(&fetched.bytes).next() else {
+                return Ok((end, histories));
+            };
+            let _ = batch?.read(&mut Scratch::default(), 0, |record| {
+                histories.push(record.leader_epoch);
+                Continue(())
+            })?;
+        }
+    })
+}
+
+#[test]
+fn a_lost_acknowledgement_halts_the_ledger_and_after_accepting_it_consumers_learn_where_it_was() {
+    let cluster = Cluster::start(0);
+    assert_eq!(["a", "b"].map(|event| produce(&cluster, event)), [0, 1]);
+    cluster.checkpoint(NODES[0]);
+    assert_eq!(produce(&cluster, "c"), 2);
+    cluster.back_up("old");
+    assert_eq!(["lost"; 20].map(|event| produce(&cluster, event))[19], 22);
+    cluster.restore("old");
+    assert_says(&cluster.start_and_halt(NODES[0]), "which node node-0-0 shows");
+
+    cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    cluster.launch(&NODES);
+    assert_eq!(histories(&cluster, "transfers"), (Some(3), vec![0; 3]));
+    assert_eq!(["d", "e"].map(|event| produce(&cluster, event)), [3, 4]);
+    cluster.checkpoint(NODES[0]);
+    cluster.reboot(&NODES);
+    for topic in ["transfers", "transfers.results"] {
+        assert_eq!(histories(&cluster, topic), (Some(3), vec![0, 0, 0, 1, 1]));
+    }
+}

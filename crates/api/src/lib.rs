@@ -47,6 +47,7 @@
 extern crate ledgerline_planted;
 
 mod application;
+mod captured;
 mod columns;
 mod decimal;
 mod decoded;
@@ -56,6 +57,7 @@ mod harness;
 mod key_set;
 mod keys;
 mod outcome;
+mod output;
 mod overflow;
 mod panics;
 mod rejection;
@@ -67,10 +69,12 @@ mod timestamp;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverflow};
+pub use captured::{Change, Emitted};
 pub use decimal::{Decimal, ParseDecimalError};
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;
+pub use output::Output;
 pub use rejection::Rejection;
 pub use source_record::SourceRecord;
 pub use table::{Placement, Record, Table};

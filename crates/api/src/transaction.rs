@@ -3,13 +3,15 @@
 //! The declared rows are already in memory, and writes are buffered until the event has its result.
 //! So no method does I/O, and an abort has nothing to undo.
 
+use std::fmt::Display;
 use std::ops::Range;
 
 use crate::erased::{
-    CalendarTime, DecodedRows, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema, Written,
+    CalendarTime, DecodedRows, Emits, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema,
+    Written,
 };
 use crate::key_set::KeySet;
-use crate::{Record, Rejection, Table, columns, decoded};
+use crate::{Output, Record, Rejection, Table, columns, decoded};
 
 /// What one transaction's decoded rows may take. Any further ones are encoded at once. No row that
 /// fits is over [`MAX_ROW_BYTES`].
@@ -93,6 +95,25 @@ impl<'a> Transaction<'a> {
     pub fn delete<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) {
         if let Some((_, index)) = self.find(table, key, Use::Write) {
             self.writes.changes[index] = Change::Deleted;
+        }
+    }
+
+    /// Publishes a record if the transaction's writes take effect, and then exactly once. Records
+    /// with the same key keep the order of their transactions.
+    pub fn emit<V>(&mut self, output: Output<V>, key: impl Display, value: &V) {
+        self.emit_with_headers(output, key, value, &[]);
+    }
+
+    /// As [`emit`](Self::emit), with each header's name and value.
+    pub fn emit_with_headers<V>(
+        &mut self,
+        output: Output<V>,
+        key: impl Display,
+        value: &V,
+        headers: &[(&str, &[u8])],
+    ) {
+        if let Err(fault) = self.writes.emits.push(output, (key, value), headers) {
+            fault.note_in(self.fault);
         }
     }
 
@@ -241,6 +262,7 @@ pub(crate) struct Writes {
     pub decoded_bytes: usize,
     /// What they would add to `bytes`.
     unencoded_bytes: usize,
+    pub emits: Emits,
 }
 
 #[derive(Clone)]
@@ -256,6 +278,7 @@ impl Writes {
     pub fn clear(&mut self) {
         self.changes.clear();
         self.bytes.clear();
+        self.emits.clear();
         (self.decoded_bytes, self.unencoded_bytes) = (0, 0);
     }
 

@@ -9,6 +9,7 @@ extern crate ledgerline_planted;
 pub mod brokers;
 mod lag;
 mod lost_disk;
+mod read_back;
 pub mod results;
 mod sources;
 mod start;
@@ -43,7 +44,7 @@ pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
     Checkup, NewTopics, Prepared, TopicNames, check, create_for_trial, create_scratch_topic, fix,
-    patiently, prepare, prepare_existing, prepare_lanes, prepare_version,
+    patiently, prepare, prepare_existing, prepare_lanes, prepare_next,
 };
 use self::trim::Trimmer;
 
@@ -51,6 +52,7 @@ use self::trim::Trimmer;
 pub struct KafkaLog {
     client: Client,
     config: KafkaConfig,
+    producer_id: i64,
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
     publishing: Publishing,
@@ -75,7 +77,7 @@ impl KafkaLog {
         inputs: &Inputs,
     ) -> anyhow::Result<Self> {
         let (client, shard) = (config.client()?, bulletins.own.shard);
-        let names = TopicNames::new(config, application);
+        let names = TopicNames::new(config, application, &identity.layout);
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
@@ -127,6 +129,7 @@ impl KafkaLog {
         Ok(Self {
             client,
             config,
+            producer_id: ids.producer_id,
             topics,
             wishes,
             publishing,

@@ -33,9 +33,11 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let config = Config {
         topics: Default::default(),
         checkpoints,
+        streams: Default::default(),
         order_log: Default::default(),
         log_servers: Vec::new(),
         kafka: None,
+        change_feed: Default::default(),
         security: Default::default(),
         tuning: Default::default(),
         nodes: nodes.collect(),

@@ -40,6 +40,11 @@ They now try any node again every 350 ms.
 If the mesh loses a batch, the later ones of its producer are judged as gaps. Resending only those would never catch up, as each batch under way meets the gap that its predecessor left. So the gateway sends all of that producer's
 pending batches again, under a higher attempt number. A client hears of a gap only from a copy that was sent as its oldest, so a real one takes two rounds.
 
+## An idle ledger that could not rest
+
+With one replica of each shard left, the simulation of real nodes failed 11 of 16 seeds because epochs never stopped. A node that hears no more than half of its peers orders reads, to learn whether it is cut off.
+It now begins that only while it has clients. So a node that is cut off with none keeps its port open, and closes it within two seconds of the first one's coming.
+
 ## What remains
 
 - After an accepted loss, a lane that lost nothing replays its batches under their old history. Their results can differ, and a consumer that had read them is not told.

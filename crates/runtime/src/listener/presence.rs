@@ -38,6 +38,7 @@ pub(super) struct Sight {
     pub nodes: usize,
     pub replicas: usize,
     pub has_caught_up: bool,
+    pub has_clients: bool,
     pub done: Epoch,
     /// The beats since the last tick.
     pub beats: BTreeMap<NodeId, Beat>,
@@ -100,7 +101,10 @@ impl Presence {
     }
 
     /// Returns whether the node is cut off.
-    fn take_in(&mut self, Sight { own, nodes, replicas, done, beats, .. }: Sight) -> bool {
+    fn take_in(
+        &mut self,
+        Sight { own, nodes, replicas, done, beats, has_clients, .. }: Sight,
+    ) -> bool {
         self.peers.values_mut().for_each(|(_, silent_ticks)| *silent_ticks += 1);
         self.peers.extend(beats.into_iter().map(|(peer, beat)| (peer, (beat, 0))));
         self.peers.retain(|_, (_, silent_ticks)| *silent_ticks < SILENT_TICKS);
@@ -121,7 +125,10 @@ impl Presence {
         // The nodes that it does not hear cannot go on without a whole shard.
         let has_whole_shard = shards.chunk_by(PartialEq::eq).any(|it| it.len() == replicas);
         let is_sure = 2 * heard > nodes || has_whole_shard || done > self.done;
-        self.doubtful_ticks = if is_sure { 0 } else { self.doubtful_ticks.saturating_add(1) };
+        // Settling a doubt takes an epoch, so a node begins none while it has no client to send away.
+        let rests = !has_clients && self.doubtful_ticks == 0;
+        self.doubtful_ticks =
+            if is_sure || rests { 0 } else { self.doubtful_ticks.saturating_add(1) };
         self.done = done;
         self.doubtful_ticks > if 2 * heard == nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
     }
@@ -146,6 +153,7 @@ mod tests {
                 nodes,
                 replicas: 2,
                 has_caught_up: true,
+                has_clients: true,
                 done,
                 beats,
             }));

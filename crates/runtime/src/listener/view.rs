@@ -46,7 +46,8 @@ impl View {
                 presence.handle_answer();
             }
             let standing = self.gateway.standing();
-            presence.handle_tick(standing.as_ref().map(sight));
+            let has_clients = self.broker.usage().connections > 0;
+            presence.handle_tick(standing.as_ref().map(|it| sight(it, has_clients)));
             if presence.wants_answer() && reads.is_empty() {
                 let gateway = self.gateway.clone();
                 reads.spawn(async move { gateway.read(&[]).await.is_ok() });
@@ -175,12 +176,16 @@ impl View {
     }
 }
 
-fn sight(Standing { identity, bulletins, has_caught_up, done, .. }: &Standing) -> Sight {
+fn sight(
+    Standing { identity, bulletins, has_caught_up, done, .. }: &Standing,
+    has_clients: bool,
+) -> Sight {
     Sight {
         own: bulletins.own,
         nodes: identity.configuration.members.len(),
         replicas: identity.layout.replicas.into(),
         has_caught_up: *has_caught_up,
+        has_clients,
         done: *done,
         beats: bulletins.take_beats(),
     }

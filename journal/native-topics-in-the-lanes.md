@@ -35,6 +35,8 @@ A replica now answers a copy of a taken batch from its table, without the log: w
 Two seeds of the next 1,200 still stalled. Their producers backed off for up to 7 s, and kept choosing nodes that were cut off. That back-off had been put into the simulated clients to spare the ledger, so it was removed.
 They now try any node again every 350 ms.
 
+Under backpressure a lane gets one batch for each checkpoint, and one seed filled those with retries of batches that were not taken yet. So a cut takes only one copy of each.
+
 ## Gaps that the mesh makes
 
 If the mesh loses a batch, the later ones of its producer are judged as gaps. Resending only those would never catch up, as each batch under way meets the gap that its predecessor left. So the gateway sends all of that producer's

@@ -218,6 +218,7 @@ impl Intake for ProducedIntake {
     /// A producer's batch is never split, so the last may take more than the room that is left.
     fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
         let (mut taken, room) = (Vec::new(), &mut draft.room);
+        let (mut places, mut retries) = (BTreeSet::new(), Vec::new());
         while turn.takes_sources
             && (taken.is_empty() || room.events > 0 && room.bytes > 0)
             && let Some(queued) = self.queues.pop()
@@ -225,11 +226,18 @@ impl Intake for ProducedIntake {
             if self.answer_repeat(&queued.copy) {
                 continue;
             }
+            // A retry of a batch that is being cut stays behind, to be answered as a repeat.
+            let Produced { partition, stamp, .. } = queued.copy;
+            if !places.insert((partition, stamp.producer, stamp.producer_epoch, stamp.sequence)) {
+                retries.push(queued);
+                continue;
+            }
             let bytes = queued.copy.sent_bytes().max(queued.copy.expanded_bytes as usize);
             room.events = room.events.saturating_sub(queued.copy.stamp.count as usize);
             room.bytes = room.bytes.saturating_sub(bytes);
             taken.push(queued);
         }
+        retries.into_iter().for_each(|queued| self.queues.push(queued, context.now));
         if context.settings().serves_topics
             || turn.head.state.topics_history.is_some()
             || !taken.is_empty()

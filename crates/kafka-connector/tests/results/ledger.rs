@@ -170,6 +170,7 @@ impl Ledger {
         self.checkpoint.lanes[0].sources =
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {
+            on_disk: None,
             build: Some(Default::default()),
             topics: None,
             keys: Vec::new(),

@@ -332,7 +332,8 @@ impl Uploader {
             // Free the results now. They are saved, and ingesting the rows can take seconds.
             let (results, keys) =
                 (std::mem::take(&mut part.results), std::mem::take(&mut part.keys));
-            background::spawn("free", move || drop((sorted, results, keys)));
+            let topics = part.topics.take();
+            background::spawn("free", move || drop((sorted, results, keys, topics)));
             let Part { epoch, previous, time, .. } = part;
             let rows = Some((part, delta, counted));
             let _ = self.to_ingest.send(Ingestion { epoch, previous, time, rows, stamp });

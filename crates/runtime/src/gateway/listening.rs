@@ -1,6 +1,7 @@
 //! What the Kafka listener asks of the gateway: the replica's standing, and consumer groups.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
@@ -8,11 +9,14 @@ use ledgerline_engine::Input;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{GroupAnswer, GroupCall, GroupRequest};
 use ledgerline_support::Bulletins;
+use tokio::time::timeout;
 
 use super::{Gateway, State};
 
 /// How long to wait after each try. A try is lost with the replica that was to order it.
 const GROUP_WAITS_MS: [u64; 8] = [150, 250, 500, 1000, 2000, 4000, 8000, 8000];
+/// Well under the time after which a node takes itself for cut off, so a silent store closes no port.
+const HALT_PATIENCE: Duration = Duration::from_millis(120);
 
 /// Where the running replica stands.
 pub(crate) struct Standing {
@@ -36,6 +40,19 @@ impl Gateway {
             has_caught_up: *self.has_caught_up.borrow(),
             done: self.logged(),
         })
+    }
+
+    /// Whether the ledger answers a read.
+    ///
+    /// Peers that fall silent may have stopped for a halt, which they first write to the store. A read
+    /// would then add batches to the lanes that are whole, and the newer disks could not lift the halt.
+    pub(crate) async fn reaches_ledger(&self) -> bool {
+        let Ok(store) = self.with_replica(|running| running.checkpoint_store.clone()).await else {
+            return false;
+        };
+        let marker = timeout(HALT_PATIENCE, store.check_no_halt_marker()).await;
+        let is_halted = matches!(marker, Ok(Err(error)) if !error.is_retryable());
+        !is_halted && self.read(&[]).await.is_ok()
     }
 
     /// Has lane 0 order the request. Returns its epoch and its answer, unless the ledger is stalled.

@@ -50,7 +50,7 @@ impl View {
             presence.handle_tick(standing.as_ref().map(|it| sight(it, has_clients)));
             if presence.wants_answer() && reads.is_empty() {
                 let gateway = self.gateway.clone();
-                reads.spawn(async move { gateway.read(&[]).await.is_ok() });
+                reads.spawn(async move { gateway.reaches_ledger().await });
             }
             let is_open = presence.is_open() && stopping_ticks <= FAREWELL_TICKS;
             if let Some(standing) = &standing {

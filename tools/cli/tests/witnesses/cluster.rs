@@ -34,7 +34,7 @@ impl Cluster {
     }
 
     pub fn of_shape(shape: &str) -> Cluster {
-        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(16).unwrap());
+        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(24).unwrap());
         fs::create_dir(root.path().join("tables")).unwrap();
         let wallets = "id,currency,balance\n1,USD,1000000\n2,USD,0\n";
         fs::write(root.path().join("tables/wallets.csv"), wallets).unwrap();

@@ -9,7 +9,7 @@ use ledgerline_kafka::{
 };
 
 use crate::cluster::Cluster;
-use crate::{CONFIG, NODES, assert_says, eventually};
+use crate::{CONFIG, LOGS, NODES, assert_says, eventually};
 
 /// Tries something with a new client, until the nodes take it.
 fn as_client<T>(cluster: &Cluster, attempt: impl AsyncFn(Client) -> Result<T>) -> T {
@@ -82,4 +82,29 @@ fn a_lost_acknowledgement_halts_the_ledger_and_after_accepting_it_consumers_lear
     for topic in ["transfers", "transfers.results"] {
         assert_eq!(histories(&cluster, topic), (Some(3), vec![0, 0, 0, 1, 1]));
     }
+}
+
+#[test]
+fn a_node_with_idle_clients_begins_no_epoch_when_its_peers_stop_for_a_halt() {
+    let cluster = Cluster::of_shape("--shards 2 --replicas 2 --lanes 4 --brokers 0");
+    let nodes @ [.., last, dead] = ["node-0-0", "node-0-1", "node-1-0", "node-1-1"];
+    cluster.transfer(last, "first");
+    cluster.kill(&[dead]);
+    cluster.back_up("old");
+    (0..10).for_each(|round| cluster.transfer(last, &format!("lost-{round}")));
+    let port = cluster.config().nodes.into_iter().find(|it| it.name == last).unwrap().kafka;
+    cluster.kill(&LOGS);
+    cluster.back_up("new");
+    // The first shard finds the loss and stops, which leaves `last` to doubt that it is connected.
+    cluster.restore_lane("old", 0);
+    let _client = std::net::TcpStream::connect(port.unwrap()).unwrap();
+    cluster.launch(&LOGS);
+    eventually("all have stopped", || nodes.iter().all(|it| cluster.process(it).is_none()));
+    cluster.await_halt();
+
+    cluster.restore_logs("new");
+    cluster.succeeds(&format!("order-log recover {CONFIG}"));
+    cluster.launch(&nodes);
+    cluster.transfer(last, "last");
+    assert_eq!(cluster.balance(last), 12);
 }

@@ -125,6 +125,11 @@ fn every_route_in_the_openapi_document_answers() {
             None => client.try_get(&path),
         };
         let (status, body) = answer.unwrap();
+        if path.ends_with("/rows") {
+            // Tallyway has no ordered table.
+            assert!(status == StatusCode::BAD_REQUEST && body.contains("is not ordered"), "{body}");
+            continue;
+        }
         // Tallyway has its own rule for repeated ids.
         let keeps_none = path.contains("/outcomes/") && body.contains("keeps no outcomes");
         assert_eq!(

@@ -58,11 +58,7 @@ fn produces_in_every_codec_and_consumes_in_a_group_through_the_loss_of_its_coord
     });
     wait_until("the old results are consumed", || seen().is_superset(&records(&stage)));
 
-    let generation = membership().generation;
     stage.stop(stage.coordinator(GROUP));
-    wait_until("the group has formed again", || {
-        membership().generation > generation && membership().members.len() == 2
-    });
     acknowledged.extend(start(&["produce", &stage.address(), "new-", "1000", "default"]).finish());
     check_acknowledgements(&stage, acknowledged, 6000);
     wait_until("the new results are consumed", || seen().is_superset(&records(&stage)));
@@ -71,6 +67,10 @@ fn produces_in_every_codec_and_consumes_in_a_group_through_the_loss_of_its_coord
         stage.ledger.state.lock().groups[GROUP].offsets.values().map(|it| it.offset).sum::<i64>()
     };
     wait_until("their offsets are committed", || committed() == 6000);
+    wait_until("each has gone on under the new coordinator", || {
+        let has_new = |it: &Running| it.lines().iter().any(|line| line.contains(" new-"));
+        consumers.iter().all(has_new) && membership().members.len() == 2
+    });
     consumers.into_iter().for_each(|consumer| _ = consumer.end());
     wait_until("they have left", || membership().members.is_empty());
 }

@@ -51,7 +51,11 @@ class Replies:
                     status, answer = (200, body) if reply == ECHO else reply
                     self.wfile.write(b"HTTP/1.1 %d Scripted\r\nContent-Length: %d\r\n\r\n%s" % (status, len(answer), answer))
 
-            do_GET = do_POST
+            def do_GET(self):
+                if self.path == "/readyz":
+                    self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+                else:
+                    self.do_POST()
 
         servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(nodes)]
         for server in servers:

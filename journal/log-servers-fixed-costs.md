@@ -14,6 +14,17 @@ and nothing was verified. So the CPU is only a guide. Wake-ups are voluntary con
 
 The last two changes were not counted apart, but they touch different threads. With a log server paused, the slowest epoch of the crate's own measurement took 69 ms, in one run.
 
+**They save CPU, and seem to cost time.** The last two changes together (`363ccb97`) were timed alternately with `6c262a45` on a quiet 32-core machine: native topics, 2 shards × 2, 40 million wallets, 20 s at each rate, verified.
+
+| events/s | | before | after |
+| --- | --- | --- | --- |
+| 250,000 | log servers, µs an event | 8.3, 7.7, 7.4 | 5.8, 5.7, 5.7 |
+| | p50 / p99 in ms | 33 / 68, 30 / 60, 29 / 67 | 33 / 79, 33 / 76, 31 / 70 |
+| 600,000 | log servers, µs an event | 3.3, 2.9, 2.9 | 2.7, 2.7, 2.7 |
+| | p50 / p99 in ms | 73 / 162 (a busy host), 64 / 119, 61 / 120 | 66 / 120, 68 / 125, 60 / 111 |
+
+The p99 at the lower rate was worse in all three pairs. Which of the two changes does that is not known, so they must be timed apart.
+
 **One writer of receipts.** A sibling steps in after twice its usual wait plus 3 ms, and after 25 ms at most. A fixed 25 ms would have put every hiccup of the leading replica into the p99, where its sibling used to hide it.
 
 **One fsync for all lanes.** [We had chosen against it](order-log-store.md), since one store for all lanes needs an index of its own.

@@ -593,3 +593,8 @@ Finishing an epoch waits for no later batch, and each finished epoch makes the l
 
 Three things are left open. At `epochs_in_flight = 16` the limit equals the window of 32, so the change does nothing there, and the late result can recur.
 Only a seed of the quarter-second test guards the rule, and a redrawing of seeds could lose that. And throughput with a slow replica under overload has not been timed.
+
+## A group that outlives its coordinator
+
+A new coordinator now takes a group over without a rebalance, so the stock clients' test waited in vain for a new generation. It now requires that both members stay, that each consumes new results,
+and that every offset is committed. A reader who had not written the change found that as strict: the old wait showed only that both had rejoined.

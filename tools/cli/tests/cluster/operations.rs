@@ -82,6 +82,8 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let (metrics, texts) = (metrics() + &of_log_server, [ALERTS, GUIDE].concat());
     let words = texts.split(|c: char| !c.is_ascii_lowercase() && c != '_');
     let names = words.filter(|word| word.starts_with("ledgerline_") && !word.ends_with('_'));
+    // This ledger serves no topics. The suite `native` looks for those metrics.
+    let names = names.filter(|name| !name.starts_with("ledgerline_listener_"));
     let missing = BTreeSet::from_iter(names.filter(|it| !metrics.contains(&format!("\n{it}"))));
     // This ledger has no certificate. The suite `secured` looks for that metric.
     assert_eq!(missing, ["ledgerline_certificate_expiry_timestamp_seconds"].into());

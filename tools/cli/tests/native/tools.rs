@@ -70,3 +70,18 @@ fn a_consumer_that_names_its_zone_reads_there() {
         crate::stage::wait_until("its zone serves it", || json(&read().1[0])["broker"] == broker);
     }
 }
+
+#[test]
+fn a_node_has_every_metric_of_its_listener_that_the_guide_names() {
+    let site = Site::embedded();
+    let guide = include_str!("../../../../docs/operations.md");
+    let names =
+        Vec::from_iter(guide.split('`').filter(|it| it.starts_with("ledgerline_listener_")));
+    assert!(!names.is_empty());
+    let http = reqwest::blocking::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("http://{}/metrics", site.config().nodes[0].http);
+    crate::stage::wait_until("all are there", || {
+        let metrics = http.get(&url).send().and_then(|answer| answer.text()).unwrap_or_default();
+        names.iter().all(|name| metrics.contains(&format!("\n{name}")))
+    });
+}

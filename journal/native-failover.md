@@ -35,6 +35,10 @@ No group had a rebalance in these runs, and no result came twice.
 
 ## What the fault test found
 
+- **The read of no rows kept a halt from being lifted.** When one shard found its lane old and stopped, the other doubted its links, and its read added a batch to a lane that was whole. The newer disks lacked that batch, so the ledger halted again.
+  Reading only while clients are connected, and no whole shard is heard, took that test from 3 passes in 11 to 12 in 12. A new test with one idle client and a dead sibling still failed.
+  So a node now looks for the halt before each such read: its peers write that before they stop. Asking the log servers in place of a read would begin no epoch, but would miss a node that is cut off only from other nodes.
+  A read that is already under way, or a store that takes over 120 ms, can still leave such a batch, as any client's request can.
 - **Java's consumer read five results again** in a run that ended with a power cut of everything. We first suspected our answer about a leader epoch's end. Logs of later runs showed two habits of the client that explain it together, though we never caught both at once.
   Having lost every broker, it forgets its metadata and joins its group anew. And its commits leave out the partitions whose positions it is still validating: one had 26 of 36. The test now allows that rewind, for that client and fault only.
 - **franz-go's consumer once lacked results for four minutes** after a zone was killed, while Java's and librdkafka's had them all. It kept no log. It did not happen again to 38 such consumers in three trials, nor in later runs of the test. We do not know the cause.

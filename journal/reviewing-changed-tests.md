@@ -598,3 +598,20 @@ Only a seed of the quarter-second test guards the rule, and a redrawing of seeds
 
 A new coordinator now takes a group over without a rebalance, so the stock clients' test waited in vain for a new generation. It now requires that both members stay, that each consumes new results,
 and that every offset is committed. A reader who had not written the change found that as strict: the old wait showed only that both had rejoined.
+
+## The order log and Kafka, from f29426cf to 44e11886
+
+A reader who had written none of it compared the diffs of the tests of the order log, the cluster simulator, the Kafka crates, the publisher, `doctor` and the client libraries.
+**No check of a lost or doubled event was weakened. One guard of `init` is gone, and one promise is smaller.**
+
+| test | change | verdict |
+| --- | --- | --- |
+| the order log's suites, and `witnesses` | They follow new types. | As strict, on the same seeds. But the older tests of the suite `log` run without an arbiter, so they never drop a voter, as every real server now does. `pairs.rs` and one new seeded test do. |
+| the cluster simulator | `--native` and `--pages` are new, and `--liveness` also cuts power beside a dead server. | Stricter. Only `--native` skips the audit of saved results, for those that its consumers have checked. Its brokers refuse `OffsetFetch`, so it never meets a claim of topics. |
+| `results_are_fsynced_every_five_thousand_…`, `checkpoints_keep_each_partitions_last_five_thousand_…` | 100 became 5,000 in both. | As strict: the two counts still agree. A new test refills a partition whose checkpoints are gone. |
+| `a_topic_that_init_cannot_claim_is_refused_…` | Deleted, as claims moved from a topic's settings to a consumer group. | **A guard was lost.** Where that group is forbidden or has no coordinator, `init` now warns and goes on without a claim, so two ledgers can take the same empty results topic. Its successor shows only that an old claim is honoured. |
+| `the_topics_of_a_ledger_that_has_published_nothing_…` | It asserts that the setting is untouched, where it waited for it to change. | As strict. The refusal is the same. |
+| `it_names_each_missing_right_…` | `Write` is asked for named topics. | As strict. |
+| `a_new_coordinator_lets_the_members_commit_…` | A heartbeat succeeds, where it announced a rebalance. | As strict. It also commits, and three new tests cover the members that must rejoin. |
+| `two_hangs_in_one_large_group_…` | The hangs are rejected in their order, and no longer the later one first. | Accepted, as tracks are gone. **It promises less:** a second hang in a group need not be named until the first is rejected. |
+| the other tests of Kafka, and the client libraries' | New types and helpers, and added cases. | As strict. No limit, timing or seed changed. |

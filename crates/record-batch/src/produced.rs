@@ -92,6 +92,9 @@ impl Produced {
             Ok(Ending::Complete) if scratch.met_unusual_record => {
                 Err(Refusal::Invalid("a record has a wrong offset delta, or an overlong number"))
             }
+            Ok(Ending::Complete) if scratch.met_unusual_framing => {
+                Err(Refusal::Invalid("its compressed data must be one plain and intact stream"))
+            }
             Ok(Ending::Complete) => {
                 Ok(Produced { count, newest_timestamp_ms, expanded_bytes, sequence })
             }

@@ -35,6 +35,8 @@ pub struct Scratch {
     met_unusual: bool,
     /// Whether the last reading met a record with an odd number or a wrong offset delta.
     pub(super) met_unusual_record: bool,
+    /// Whether it met compression that is framed as no stock producer does.
+    pub(super) met_unusual_framing: bool,
 }
 
 struct Unfinished {
@@ -160,6 +162,7 @@ impl Batch<'_> {
         }
         scratch.met_unusual |= cursor.is_unusual || cursor.has_unusual_framing || flow.is_err();
         scratch.met_unusual_record = cursor.is_unusual;
+        scratch.met_unusual_framing = cursor.has_unusual_framing;
         match flow {
             Ok(Continue(())) => Ok(Ending::Complete),
             Ok(Break(())) => Ok(Ending::Paused),

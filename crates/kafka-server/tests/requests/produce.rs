@@ -158,6 +158,54 @@ fn a_bad_batch_is_refused_at_once_and_costs_the_next_nothing() {
     assert_eq!(client.produce(SOURCE, 0, good), Ok(0));
 }
 
+/// Java reads all of these. librdkafka skips the records of a second gzip member without a word, and
+/// it or franz-go fails on most of the others.
+#[test]
+fn compression_that_only_javas_consumer_gets_through_is_refused() {
+    let rig = Rig::new();
+    let (mut client, good) = (rig.connect(0), batch(&["a", "b"], 0, None));
+    let (header, records) = good.split_at(61);
+    let (first, second) = records.split_at(records.len() / 2);
+    let mut send = |codec, parts: &[&[u8]]| {
+        let bytes = Bytes::from([header, &parts.concat()].concat());
+        client.produce(SOURCE, 0, forged(&bytes, &[(11, bytes.len() as u8 - 12), (22, codec)]))
+    };
+    let gzip = |data: &[u8]| {
+        let sum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32IsoHdlc, data) as u32;
+        let (start, size) = (b"\x1f\x8b\x08\0\0\0\0\0\0\0\x01", data.len() as u8);
+        [&start[..], &[size, 0, !size, 0xff], data, &sum.to_le_bytes(), &[size, 0, 0, 0]].concat()
+    };
+    let snappy = |data: &[u8]| {
+        let (start, size) = (b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01", data.len() as u8);
+        [&start[..], &[0, 0, 0, size + 2, size, (size - 1) << 2], data].concat()
+    };
+    let lz4 = |flags: &[u8]| {
+        [&b"\x04\x22\x4d\x18"[..], flags, &[records.len() as u8, 0, 0, 0x80], records].concat()
+    };
+    let (bare, summed, end) = (lz4(b"\x60\x40\x82"), lz4(b"\x64\x40\xa7"), [0; 4]);
+    let sized = |size, check| lz4(&[0x68, 0x40, size, 0, 0, 0, 0, 0, 0, 0, check]);
+    let cases = [
+        ("two gzip members", send(1, &[&gzip(first), &gzip(second)])),
+        ("bytes after gzip", send(1, &[&gzip(records), b"xx"])),
+        ("two Snappy streams", send(2, &[&snappy(first), &snappy(second)])),
+        ("bytes after Snappy", send(2, &[&snappy(records), b"xx"])),
+        ("bytes after LZ4", send(3, &[&bare, &end, b"xx"])),
+        ("an empty block in place of LZ4's end", send(3, &[&bare, &[1, 0, 0, 0, 0]])),
+        ("a wrong LZ4 checksum", send(3, &[&summed, &end, &[0; 4]])),
+        ("a wrong LZ4 size", send(3, &[&sized(17, 0xe8), &end])),
+    ];
+    let taken = Vec::from_iter(cases.iter().filter(|(_, answer)| *answer != Err(InvalidRecord)));
+    assert!(taken.is_empty(), "{taken:?}");
+    let usual = [
+        send(1, &[&gzip(records)]),
+        send(2, &[&snappy(records)]),
+        send(3, &[&bare, &end]),
+        send(3, &[&summed, &end, &0xe1f1_7a84_u32.to_le_bytes()]),
+        send(3, &[&sized(16, 0x65), &end]),
+    ];
+    assert_eq!(usual, [0, 2, 4, 6, 8].map(Ok));
+}
+
 #[test]
 fn without_acks_a_batch_gets_no_response_and_a_refusal_ends_the_connection() {
     let rig = Rig::new();

@@ -1,5 +1,7 @@
-//! LZ4: one frame of independent blocks. The size and checksum of its content are not checked, and
-//! whatever follows it is ignored.
+//! LZ4: one frame of independent blocks. A wrong size or checksum of its content is only unusual,
+//! and whatever follows it is ignored.
+
+use std::hash::Hasher;
 
 use twox_hash::XxHash32;
 
@@ -17,6 +19,9 @@ const IS_STORED: u32 = 1 << 31;
 pub(super) struct Lz4 {
     flags: u8,
     most_block_bytes: usize,
+    /// What the header's size of the content leaves for later blocks.
+    due_bytes: u64,
+    checksum: XxHash32,
     block: Buffer,
     has_ended: bool,
 }
@@ -28,14 +33,15 @@ impl Lz4 {
         if magic != MAGIC || flags & FIXED_FLAGS.0 != FIXED_FLAGS.1 || !has_valid_sizes {
             return Err(GARBLED);
         }
-        input.take(if flags & HAS_CONTENT_SIZE == 0 { 0 } else { 8 })?;
+        if flags & HAS_CONTENT_SIZE != 0 {
+            self.due_bytes = u64::from_le_bytes(input.array()?);
+        }
         let checksum = XxHash32::oneshot(0, &input.bytes[4..input.progress.at]);
         if input.array()? != [(checksum >> 8) as u8] && checks_header {
             return Err(GARBLED);
         }
-        input.progress.is_unusual |= flags & (HAS_CONTENT_CHECKSUM | HAS_CONTENT_SIZE) != 0;
         self.block.room(0);
-        (self.flags, self.has_ended) = (flags, false);
+        (self.flags, self.checksum, self.has_ended) = (flags, XxHash32::with_seed(0), false);
         self.most_block_bytes = 1 << (8 + 2 * (sizes >> 4));
         Ok(())
     }
@@ -53,9 +59,12 @@ impl Lz4 {
         if size_bytes == 0 {
             self.has_ended = true;
             input.progress.is_unusual |= header != 0;
-            return input
-                .take(if self.flags & HAS_CONTENT_CHECKSUM == 0 { 0 } else { 4 })
-                .map(drop);
+            input.progress.is_unusual |= self.flags & HAS_CONTENT_SIZE != 0 && self.due_bytes != 0;
+            if self.flags & HAS_CONTENT_CHECKSUM != 0 {
+                let checksum = u32::from_le_bytes(input.array()?);
+                input.progress.is_unusual |= checksum != self.checksum.finish_32();
+            }
+            return Ok(());
         } else if size_bytes > self.most_block_bytes {
             return Err(GARBLED);
         }
@@ -68,6 +77,12 @@ impl Lz4 {
             let capacity = Some(room.len() as i32);
             ::lz4::block::decompress_to_buffer(block, capacity, room).map_err(|_| GARBLED)?
         };
+        // To Java an empty block can look like the end.
+        input.progress.is_unusual |= self.block.is_empty();
+        self.due_bytes = self.due_bytes.wrapping_sub(self.block.end as u64);
+        if self.flags & HAS_CONTENT_CHECKSUM != 0 {
+            self.checksum.write(&self.block.bytes[..self.block.end]);
+        }
         let is_intact = self.flags & HAS_BLOCK_CHECKSUMS == 0
             || u32::from_le_bytes(input.array()?) == XxHash32::oneshot(0, block);
         if is_intact { Ok(()) } else { Err(GARBLED) }

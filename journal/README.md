@@ -59,6 +59,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Logs and the network
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
+- [native-topics-in-the-lanes](native-topics-in-the-lanes.md): how producers' batches are ordered, acknowledged and kept, and how retries once filled a slow lane.
 - [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
 - [consumer-groups-in-lane-0](consumer-groups-in-lane-0.md): why groups' offsets are lane state, and how commits are fenced.
 - [native-failover](native-failover.md): which nodes metadata names, and how long stock clients wait when a zone falls silent.

@@ -3,9 +3,11 @@
 //! A batch that is taken is later served as it is, to any client. So the check is stricter than a
 //! broker's: it refuses whatever a consumer could not get through, or two would number differently.
 
+use std::io;
 use std::ops::ControlFlow::Continue;
 
-use super::{Batches, Ending, ProducerSequence, Scratch, at, attribute};
+use super::codecs::Codec;
+use super::{Batch, Batches, Ending, HEADER_BYTES, ProducerSequence, Scratch, at, attribute};
 
 /// How large a produced batch may be.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +94,7 @@ impl Produced {
             Ok(Ending::Complete) if scratch.met_unusual_record => {
                 Err(Refusal::Invalid("a record has a wrong offset delta, or an overlong number"))
             }
-            Ok(Ending::Complete) if scratch.met_unusual_framing => {
+            Ok(Ending::Complete) if scratch.met_unusual_framing && !is_sound_zstd(&batch) => {
                 Err(Refusal::Invalid("its compressed data must be one plain and intact stream"))
             }
             Ok(Ending::Complete) => {
@@ -107,6 +109,14 @@ impl Produced {
             Err(_) => Err(Refusal::Invalid("its compression is not supported")),
         }
     }
+}
+
+/// Every client reads what the library does, and a stock producer's frame can end in an empty block.
+/// The batch has been read to its end within the limits, which bounds this work.
+#[cold]
+fn is_sound_zstd(batch: &Batch) -> bool {
+    matches!(batch.codec(), Ok(Some(Codec::Zstd)))
+        && zstd::stream::copy_decode(&batch.bytes[HEADER_BYTES..], io::sink()).is_ok()
 }
 
 /// Fills in the two fields of a batch's header that are the server's. No checksum covers them.

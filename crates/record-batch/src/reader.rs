@@ -171,7 +171,7 @@ impl Batch<'_> {
         }
     }
 
-    fn codec(&self) -> Result<Option<Codec>> {
+    pub(super) fn codec(&self) -> Result<Option<Codec>> {
         Ok(Some(match self.codec_number() {
             0 => return Ok(None),
             1 => Codec::Gzip,

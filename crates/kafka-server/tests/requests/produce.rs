@@ -184,7 +184,9 @@ fn compression_that_only_javas_consumer_gets_through_is_refused() {
     };
     let (bare, summed, end) = (lz4(b"\x60\x40\x82"), lz4(b"\x64\x40\xa7"), [0; 4]);
     let sized = |size, check| lz4(&[0x68, 0x40, size, 0, 0, 0, 0, 0, 0, 0, check]);
+    let zstd = [&b"\x28\xb5\x2f\xfd\x20"[..], &[16, 0x81, 0, 0], records].concat();
     let cases = [
+        ("half a second Zstandard frame", send(4, &[&zstd, &zstd[..6]])),
         ("two gzip members", send(1, &[&gzip(first), &gzip(second)])),
         ("bytes after gzip", send(1, &[&gzip(records), b"xx"])),
         ("two Snappy streams", send(2, &[&snappy(first), &snappy(second)])),
@@ -202,8 +204,9 @@ fn compression_that_only_javas_consumer_gets_through_is_refused() {
         send(3, &[&bare, &end]),
         send(3, &[&summed, &end, &0xe1f1_7a84_u32.to_le_bytes()]),
         send(3, &[&sized(16, 0x65), &end]),
+        send(4, &[&zstd, b"\x28\xb5\x2f\xfd\x20\0\x01\0\0"]),
     ];
-    assert_eq!(usual, [0, 2, 4, 6, 8].map(Ok));
+    assert_eq!(usual, [0, 2, 4, 6, 8, 10].map(Ok));
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
+use std::time::Duration;
 
 use ledgerline_local::TempDir;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::{ClientConfig, TopicPartitionList};
 use serde_json::Value;
 
 use crate::programs::Running;
@@ -21,6 +24,23 @@ struct Trial {
     sent: usize,
     /// How many lines Java's consumer had printed when every node went down, if that has happened.
     java_lines_at_outage: usize,
+    /// What its group had committed by then, for each partition.
+    java_commits: Vec<u64>,
+}
+
+fn java_commits(address: &str) -> Vec<u64> {
+    let mut settings = ClientConfig::new();
+    settings.set("bootstrap.servers", address).set("group.id", "Java");
+    let consumer: BaseConsumer = settings.create().unwrap();
+    let (mut partitions, mut found) = (TopicPartitionList::new(), None);
+    partitions.add_partition_range("payments.results", 0, 35);
+    wait_until("Java's commits are known", || {
+        found = consumer.committed_offsets(partitions.clone(), Duration::from_secs(30)).ok();
+        found.is_some()
+    });
+    let found = found.unwrap();
+    let offsets = found.elements().into_iter().map(|it| it.offset().to_raw().unwrap());
+    offsets.map(|offset| offset.try_into().unwrap_or(0)).collect()
 }
 
 impl Trial {
@@ -37,9 +57,6 @@ impl Trial {
 
     /// Sends events until the stage has carried the order out, and for a hundred more.
     fn order(&mut self, order: &str) {
-        if order == "strike power-loss" {
-            self.java_lines_at_outage = self.consumers[0].lines().len();
-        }
         self.stage.write(&format!("{order}\n"));
         self.orders += 1;
         wait_until(order, || {
@@ -67,7 +84,8 @@ impl Trial {
     /// result. No consumer saw anything else, skipped an offset, or was rewound.
     ///
     /// Java's consumer alone joins its group anew once it has lost every broker, and its last commit
-    /// leaves out the partitions whose leaders have just changed. It then rightly reads those again.
+    /// leaves out the partitions whose leaders have just changed. It then rightly reads those again,
+    /// but from no earlier than what was committed before the outage.
     fn judge(self) {
         let mut acknowledged = BTreeMap::new();
         for producer in self.producers {
@@ -92,8 +110,11 @@ impl Trial {
                 };
                 seen.insert((partition, offset));
                 let due = next.insert(partition, offset + 1).unwrap_or(0);
-                let is_due =
-                    if may_repeat.remove(&partition) { offset <= due } else { offset == due };
+                let is_due = if may_repeat.remove(&partition) {
+                    (self.java_commits[partition as usize]..=due).contains(&offset)
+                } else {
+                    offset == due
+                };
                 assert!(is_due, "{client:?} got {offset} for {due} in partition {partition}");
                 assert_eq!(json(&result)["id"], acknowledged[&(partition, offset)], "{client:?}");
             }
@@ -113,9 +134,20 @@ fn holds_through(flags: &str, orders: &[(&str, bool)]) {
     let producers = CLIENTS.iter().filter_map(|it| it.start(&["send", &address])).collect();
     let consume = |it: &Client| it.start(&["consume", &address, &format!("{it:?}")]);
     let consumers = CLIENTS.iter().filter_map(consume).collect();
-    let mut trial =
-        Trial { stage, orders: 0, producers, consumers, sent: 0, java_lines_at_outage: usize::MAX };
+    let mut trial = Trial {
+        stage,
+        orders: 0,
+        producers,
+        consumers,
+        sent: 0,
+        java_lines_at_outage: usize::MAX,
+        java_commits: Vec::new(),
+    };
     for (order, is_masked) in [("look", true)].iter().chain(orders) {
+        if *order == "strike power-loss" {
+            trial.java_commits = java_commits(&address);
+            trial.java_lines_at_outage = trial.consumers[0].lines().len();
+        }
         trial.order(order);
         if *is_masked {
             trial.await_results(&format!("during `{order}`"));

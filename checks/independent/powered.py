@@ -167,9 +167,9 @@ class Powered(Stage):
         text += f"[order_log]\nlanes = {self.lanes}\nreplication = {self.options.copies}\n" + self.tuning_table()
         common = 'name = "{name}"\ndir = "{dir}"\nhttp = "{http}"\n'
         for server in self.every("log"):
-            text += ("[[log_servers]]\n" + common + 'address = "{mesh}"\n').format(**server)
+            text += ("[[log_servers]]\n" + common + 'address = "{mesh}"\n').format(**server) + server.get("settings", "")
         for node in self.every("node"):
-            text += ("[[nodes]]\n" + common + 'mesh = "{mesh}"\nshard = {shard}\n').format(**node)
+            text += ("[[nodes]]\n" + common + 'mesh = "{mesh}"\nshard = {shard}\n').format(**node) + node.get("settings", "")
         for path in (self.config, *map(self.file_of, self.every("log") + self.every("node"))):
             path.with_suffix(".new").write_text(text)
             path.with_suffix(".new").rename(path)

@@ -593,3 +593,17 @@ Finishing an epoch waits for no later batch, and each finished epoch makes the l
 
 Three things are left open. At `epochs_in_flight = 16` the limit equals the window of 32, so the change does nothing there, and the late result can recur.
 Only a seed of the quarter-second test guards the rule, and a redrawing of seeds could lose that. And throughput with a slow replica under overload has not been timed.
+
+## The tests that changed for native topics
+
+A reader who had written none of these changes checked every line that they removed or replaced since f29426cf. [The check on real processes](runs/native-topics-check.md) went with it.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `no_event_is_lost_or_doubled_…_by_faults` (df1843e8) | After the power cut, Java's consumer may read records again when it is assigned anew. | The old demand was wrong: Java does join anew when it has lost every node, as we saw in a dozen steps. But the new one was **less strict** than it could be. It allowed any rewind, so a group that had lost every commit would pass. The rewind must now stop at what was committed before the cut. That bound has had no second reader, and was not seen to fail. |
+| `produces_and_consumes` (81633a22) | It no longer waits for a new generation after the coordinator stops. | Outdated, as a new coordinator keeps the members. As strict: both must stay, each must get new results, and every offset must be committed. It does not show that there was no rebalance. |
+| the change of coordinator in `requests/groups.rs` (d5eea679) | Heartbeats and a commit succeed, in place of `REBALANCE_IN_PROGRESS`. | Outdated for the same reason, and as exact. |
+| the simulator's `InputOrder` (aaea886a) | With native topics it goes by offsets, and not by the order of sending. | As strict. Other modes compare as before. Producers have no order among themselves, and a new check holds each one's own. |
+| the simulator's checkpoint store (aaea886a), and the audit of real nodes (34b408bd) | With native topics, results count as consumers read them. | As strict, since every event must still have been published. The other modes draw the same dice. The audit does not read the segments back. |
+| `chaos` (d5eea679) | It leaves out brokers' faults where there are none, and odd batches on native topics. | Right for the faults. The odd batches were left out as ones that are refused, but nothing checked that, and some were taken. |
+| `requests/fetch.rs`, `requests/access.rs`, the ledger in memory, and the test of retention | They follow new interfaces, and the last has two shards. | As strict, or stricter. |

@@ -607,3 +607,7 @@ A reader who had written none of these changes checked every line that they remo
 | the simulator's checkpoint store (aaea886a), and the audit of real nodes (34b408bd) | With native topics, results count as consumers read them. | As strict, since every event must still have been published. The other modes draw the same dice. The audit does not read the segments back. |
 | `chaos` (d5eea679) | It leaves out brokers' faults where there are none, and odd batches on native topics. | Right for the faults. The odd batches were left out as ones that are refused, but nothing checked that, and some were taken. |
 | `requests/fetch.rs`, `requests/access.rs`, the ledger in memory, and the test of retention | They follow new interfaces, and the last has two shards. | As strict, or stricter. |
+## A group that outlives its coordinator
+
+A new coordinator now takes a group over without a rebalance, so the stock clients' test waited in vain for a new generation. It now requires that both members stay, that each consumes new results,
+and that every offset is committed. A reader who had not written the change found that as strict: the old wait showed only that both had rejoined.

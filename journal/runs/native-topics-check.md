@@ -27,9 +27,13 @@ Each run of `native.py` had seven producers, five consumers and the auditor. No 
 | 1 | `node@crashed zone@paused everything outage+kill-node-during zone@crashed nodes@wiped outage+kill-node-after everything@checkpoint` | 81,157 |
 | 2 | `nothing@resize everything@resize logs@paused shard@crashed everything@lost-disk node@resize nodes@old-disk logs@lanes ledger@crash log@wiped` | 54,397 |
 | 4 | `zone@long-paused zone outage+kill-everything-after zone@wiped outage+wipe-shard-during` | 69,911 |
+| 5, after the fix | `zone@crashed everything@recovery outage+wipe-node-after log-majority shard@paused everything` | 62,310 |
+| 6, at 51f2ad57 | `node@paused everything@resize node@crashed everything@checkpoint` | 20,413 |
 
 One more run kept records for only 20 s, through an outage, and was judged without the serial model. The very first run ended when its own shell hung up on the paused processes.
-About forty other bad batches and requests got a fitting error, or a closed connection for an unknown request, and had no effect.
+`chaos --native --zones 3` passed with seed 41 and six faults. A longer one was ended after 220 s, before it had judged anything.
+Each of the nine judges failed on a forged record. With lying fsyncs, the embedded ledger refused to start after the cut, which failed that run as it should.
+About thirty other bad batches and requests got a fitting error, or a closed connection for an unknown request, and had no effect.
 
 ## The longest waits
 
@@ -38,7 +42,7 @@ About forty other bad batches and requests got a fitting error, or a closed conn
 | a node or a zone is killed or wiped | 1.5 s | 0.4 s | 5.2 s, with `client.rack` |
 | a zone is paused for 25 s | all of it, as documented | 1.2 s | 26.5 s |
 | S3 is frozen, and a node is killed | 0.6 s | 0.5 s | 0.9 s |
-| everything loses power, with S3 | 17 s | 15 s | 14 s |
+| everything loses power, with S3, up to four times in a row | 26 s | 21 s | 16 s |
 
 Under 10,000 events/s, on 3 shards × 2, a zone was paused for 20 s. Each of its nodes then did one state sync. No partition waited for over 0.84 s, and `verify` passed.
 
@@ -47,4 +51,4 @@ Under 10,000 events/s, on 3 shards × 2, a zone was paused for 20 s. Each of its
 - **A paused node takes the requests in its sockets when it wakes,** unlike the HTTP port. A producer without idempotence can thus have a batch repeated long after it sent it elsewhere. This was read, and not tried.
 - **Each connection without idempotence counts as a producer for 15 minutes.** So 18 new ones a second fill a partition's table, and then all new producers wait. This was not tried either.
 - franz-go's [stall of four minutes](../native-failover.md) did not recur.
-- No run cut links, or used TLS or Sarama's consumer.
+- Only `chaos` cut links, and no run used TLS or Sarama's consumer.

@@ -25,3 +25,17 @@ That is promised, and the cluster simulator's liveness mode stages it with a sle
 
 **What is left.** A second fault within the 20 s, or in the milliseconds of a joint membership as the voter is dropped or taken back, still needs the dead server or an operator.
 If both voters lose power, the lane resumes without C, but waits for the dead zone's nodes. Groups of five drop nobody: with a zone of two dead, three voters would commit on two disks.
+
+## A check from outside
+
+Three clients posted keyed transfers to two nodes and three log servers of ff81a7ff, and retried until they were answered. A power cut was a kill and the loss of the notes.
+At the end both nodes were wiped, the balance was compared with the answers, and every request was sent again. No event was lost or doubled, and no answer changed.
+
+| faults | answered |
+| --- | --- |
+| After a drop, a voter came back old, empty, and with its peer's old lanes. Then it died as the dropped server returned old. | 3,215 |
+| An old voter ran beside the dropped server, and rightly waited. A second server died while the first rejoined. | 2,730 |
+| The store's folder was gone during a drop and a reboot. Then both voters lost power. | 2,430 |
+| All were killed, and one's `lanes/shared` was torn, damaged or missing, also after a drop. | 4,028 |
+
+**One thing is unexplained.** In the first run, a log server vanished during a pause of 0.1 s, with no message, and its exit status was not kept. Over 120 further pauses did not repeat that.

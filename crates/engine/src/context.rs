@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub configuration_is_over: bool,
     /// The epochs after `done` that have begun and fit into the window.
     pub open: BTreeMap<Epoch, OpenEpoch>,
+    /// The window reaches at least this far, for the sake of a build that waits to be named.
+    pub window_widened_to: Epoch,
     pub builds: Builds,
     pub outputs: VecDeque<Output>,
     /// Gathered for each gateway, so that one message carries many.
@@ -79,7 +81,7 @@ impl Context {
 
     /// The last epoch that this replica has room for.
     pub fn window_end(&self) -> Epoch {
-        self.done.plus(self.settings().window_epochs)
+        self.done.plus(self.settings().window_epochs).max(self.window_widened_to)
     }
 
     /// Whether the last done epoch was at least half full.

@@ -219,6 +219,11 @@ impl Builds {
         }
     }
 
+    /// Whether this shard is cleared, and its answers have long waited for the others to be.
+    pub fn has_long_awaited_others(&self, evidence: &Evidence) -> bool {
+        self.candidacy.standing == Standing::Cleared && evidence.receipt_wait >= RECEIPT_PATIENCE
+    }
+
     /// Being cleared or named under a claim is a fact for good, so it counts however old it is.
     fn prove(&mut self, evidence: &Evidence) {
         let claim = self.candidacy.claim;

@@ -95,6 +95,7 @@ impl Replica {
             done_events: 0,
             complete: done,
             set_aside: Epoch(0),
+            window_widened_to: Epoch(0),
             last: None,
             configuration_is_over: false,
             open: Default::default(),

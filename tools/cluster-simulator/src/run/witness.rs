@@ -78,6 +78,7 @@ struct Seen {
     /// Each epoch that any node has done, with the ledger's time in it, and when that was.
     epochs: Vec<(Epoch, LedgerTime, Duration)>,
     newest_epoch: Epoch,
+    events_run: u64,
 }
 
 impl Witness {
@@ -87,6 +88,11 @@ impl Witness {
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
         self.seen.try_lock().expect("nobody waits while holding this")
+    }
+
+    /// How many events the epochs so far have held. It stays 0 unless this studies epochs.
+    pub fn events_run(&self) -> u64 {
+        if self.studies_epochs { self.seen().events_run } else { 0 }
     }
 
     /// Takes the log and the panics of the calling process.
@@ -200,6 +206,12 @@ impl Subscriber for Listener {
             let [epoch, time] = [(); 2].map(|()| numbers.next().expect("it names both"));
             let mut seen = witness.seen();
             seen.epochs.push((Epoch(epoch), LedgerTime(time), os::now()));
+            if let Some((_, rest)) = text.split_once("all_events: ")
+                && Epoch(epoch) > seen.newest_epoch
+            {
+                let count = rest.split(',').next().and_then(|it| it.parse::<u64>().ok());
+                seen.events_run += count.unwrap_or(0);
+            }
             seen.newest_epoch = seen.newest_epoch.max(Epoch(epoch));
             drop(seen);
             let paths = USUAL_EPOCH

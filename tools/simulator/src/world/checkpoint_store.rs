@@ -115,6 +115,12 @@ impl CheckpointStore {
         self.results_of(partition).iter().chain(later.filter(move |it| it.partition == partition))
     }
 
+    /// How many parts were set aside and are in no complete checkpoint yet.
+    pub fn parts_on_disks(&self) -> u64 {
+        let later = self.parts.range((self.newest().next(), ShardId(0))..);
+        later.filter(|(_, part)| part.was_set_aside).count() as u64
+    }
+
     /// The keys for a new replica. Records from before those that it asks for may be collected.
     pub fn keys_at(
         &self,

@@ -255,6 +255,7 @@ impl World<'_> {
     pub(super) fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
         let (mut least, mut since) = (u64::MAX, self.now);
         let (mut newest, mut least_replay) = (self.history.newest_epoch(), u64::MAX);
+        let mut least_on_disks = 0;
         loop {
             self.pass(GLANCE)?;
             if self
@@ -270,6 +271,11 @@ impl World<'_> {
                 left if left < least => {
                     (least, since, newest) = (left, self.now, self.history.newest_epoch());
                     least_replay = self.replay_left(newest);
+                    least_on_disks = self.checkpoint_store.parts_on_disks();
+                }
+                // A snapshot or a reconfiguration waits until every part from an outage is uploaded.
+                _ if self.checkpoint_store.parts_on_disks() < least_on_disks => {
+                    (least_on_disks, since) = (self.checkpoint_store.parts_on_disks(), self.now);
                 }
                 _ if self.replay_left(newest) < least_replay => {
                     (least_replay, since) = (self.replay_left(newest), self.now);

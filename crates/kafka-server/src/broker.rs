@@ -25,13 +25,22 @@ pub struct Settings {
     /// How many brokers each node poses as to librdkafka, from 1 to 10. With idempotence it has only
     /// five requests in flight for each broker, and each holds one partition's batch.
     pub librdkafka_ids: u8,
+    /// Whether clients have no other node to go to. They then wait while this one is not open.
+    pub is_alone: bool,
 }
 
 impl Settings {
     /// No tokens, 512 MiB, and Kafka's limit on a batch.
     pub fn new(seed: u64) -> Settings {
         let batch = ProducedLimits { bytes: 1_048_588, expanded_bytes: 16 << 20, records: 200_000 };
-        Settings { seed, tokens: None, memory_bytes: 512 << 20, batch, librdkafka_ids: 4 }
+        Settings {
+            seed,
+            tokens: None,
+            memory_bytes: 512 << 20,
+            batch,
+            librdkafka_ids: 4,
+            is_alone: false,
+        }
     }
 }
 

@@ -110,7 +110,8 @@ pub async fn serve(
 /// A stranger's errors are its own business, so they are not reported.
 async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
     let mut is_open = port.broker.is_open.subscribe();
-    drop(timeout(OPENING_PATIENCE, is_open.wait_for(|&is_open| is_open)).await?);
+    let patience = if port.broker.settings.is_alone { STRANGER_PATIENCE } else { OPENING_PATIENCE };
+    drop(timeout(patience, is_open.wait_for(|&is_open| is_open)).await?);
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
     let (reader, mut writer) = split(port.acceptor.secure(socket).await?);

@@ -77,6 +77,7 @@ impl Listener {
             tokens: keys
                 .map(|it| Arc::new(move |token: &[u8]| it.grant_of(token).cloned()) as Gatekeeper),
             memory_bytes: config.listener_memory_bytes(),
+            is_alone: config.nodes.len() == 1,
             ..Settings::new(rand::random())
         };
         let ledger = Arc::new(NodeLedger::new(gateway.clone()));

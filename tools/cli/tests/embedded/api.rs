@@ -163,7 +163,12 @@ fn status_and_metrics_count_what_the_ledger_did() {
 fn the_demo_shows_traffic_and_conserved_money() {
     let arguments = "demo --seconds 2 --rate 2000 --wallets 2000 --listen 127.0.0.1:0";
     let shown = succeeds(ledgerline().args(arguments.split(' ')));
-    for expected in ["curl http://127.0.0.1:", "results/s", "money is conserved"] {
+    for expected in [
+        "curl http://127.0.0.1:",
+        r#""id":"by-kcat","status":"applied""#,
+        "results/s",
+        "money is conserved",
+    ] {
         assert!(shown.contains(expected), "{shown}");
     }
 }

@@ -69,6 +69,13 @@ impl CheckpointStore {
         count: u64,
         epoch: Option<Epoch>,
     ) -> Result<Vec<Results>> {
+        for parcel in self.objects.outbox.parcels() {
+            let holds =
+                |it: &&ResultsSegment| it.partition == partition && it.counts.contains(&count);
+            if let Some(segment) = parcel.results.get().and_then(|all| all.iter().find(holds)) {
+                return self.read_segment(segment.clone()).await;
+            }
+        }
         match self.results_in_parts(partition, count, epoch).await {
             Err(error) if error.is_damage() => {
                 self.tail_around(partition, count).await?.ok_or(error)

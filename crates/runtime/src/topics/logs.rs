@@ -30,6 +30,8 @@ struct State {
     history: u32,
     /// The newest checkpoint whose catalogs they have.
     adopted: Epoch,
+    /// Whether those are of this node's own part, which it had set aside.
+    is_set_aside: bool,
     /// A partition of this shard that is missing has had no record.
     logs: BTreeMap<PartitionId, Log>,
 }
@@ -44,11 +46,20 @@ impl Logs {
         history: u32,
     ) {
         let mut guard = self.state.write();
-        let (adopted, logs) = guard.take().map(|it| (it.adopted, it.logs)).unwrap_or_default();
+        // The files of a part that was set aside may have ended with its replica.
+        let earlier = guard.take().filter(|it| !it.is_set_aside);
+        let (adopted, logs) = earlier.map(|it| (it.adopted, it.logs)).unwrap_or_default();
         let (layout, is_news) = (manifest.layout.clone(), manifest.epoch() > adopted);
         let adopted = adopted.max(manifest.epoch());
-        let state =
-            guard.insert(State { layout, shard, shelf, history, adopted, logs: BTreeMap::new() });
+        let state = guard.insert(State {
+            layout,
+            shard,
+            shelf,
+            history,
+            adopted,
+            is_set_aside: false,
+            logs: BTreeMap::new(),
+        });
         // A lane that has served no topics so far begins them after the results that it has had.
         let counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
         let empty = counts
@@ -111,15 +122,26 @@ impl Logs {
         }
     }
 
-    /// Takes the catalogs of a complete checkpoint, and keeps about `room_bytes` of what they hold.
-    pub(super) fn adopt(&self, checkpoint: Epoch, catalogs: Vec<Catalog>, room_bytes: usize) {
+    /// Takes the catalogs of a checkpoint that is complete or set aside, and keeps about `room_bytes` of what they hold.
+    pub fn adopt(
+        &self,
+        checkpoint: Epoch,
+        is_set_aside: bool,
+        catalogs: Vec<Catalog>,
+        room_bytes: usize,
+    ) {
         let mut guard = self.state.write();
         let Some(state) = guard.as_mut().filter(|state| state.adopted < checkpoint) else { return };
-        state.adopted = checkpoint;
+        (state.adopted, state.is_set_aside) = (checkpoint, is_set_aside);
         for catalog in catalogs {
             let new = || Log::new(TopicLog::new(state.shelf.clone(), catalog.clone()));
             let log = state.logs.entry(catalog.partition()).or_insert_with(new);
-            log.send_modify(|log| log.adopt(catalog));
+            // A part that is set aside knows nothing of what a sibling's parts have trimmed.
+            let start = log.borrow().extent().start;
+            let is_trimmed = is_set_aside && start > catalog.offsets().start;
+            log.send_modify(|log| {
+                log.adopt(if is_trimmed { catalog.starting_at(start) } else { catalog })
+            });
         }
         let logs = Vec::from_iter(state.logs.values().cloned());
         drop(guard);

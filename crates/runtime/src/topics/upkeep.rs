@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ledgerline_checkpoints::topics::TopicRetention;
+use ledgerline_checkpoints::topics::{Catalog, TopicRetention};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_protocol::topics::Sequences;
 use ledgerline_protocol::{Epoch, Partition, ShardId};
@@ -20,7 +20,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const REST_PER_LISTING: u32 = 200;
 const LONGEST_REST: Duration = Duration::from_secs(3600);
 
-/// Opens `shard`'s logs at a checkpoint, and returns its partitions' producers. `None` if that
+/// Opens `shard`'s logs at a checkpoint, and returns its partitions' producers and catalogs. `None` if that
 /// checkpoint is no longer kept.
 pub(crate) async fn restore(
     logs: &Logs,
@@ -28,7 +28,7 @@ pub(crate) async fn restore(
     (checkpoint, shard): (Epoch, ShardId),
     history: u32,
     cache_bytes: usize,
-) -> Result<Option<BTreeMap<Partition, Sequences>>> {
+) -> Result<Option<(BTreeMap<Partition, Sequences>, Vec<Catalog>)>> {
     let read = || async {
         let manifest = store.manifest(checkpoint).await?;
         let catalogs = store.catalogs_at(&manifest, shard).await?;
@@ -39,8 +39,8 @@ pub(crate) async fn restore(
         return Ok(None);
     }
     let (sequences, catalogs, manifest) = read.context("cannot restore the native topics")?;
-    logs.open((&manifest, shard), catalogs, store.topics_shelf(cache_bytes), history);
-    Ok(Some(sequences))
+    logs.open((&manifest, shard), catalogs.clone(), store.topics_shelf(cache_bytes), history);
+    Ok(Some((sequences, catalogs)))
 }
 
 /// The background work for one replica's topics.
@@ -82,7 +82,7 @@ impl Upkeep {
         if manifest.configuration == self.configuration {
             let catalogs = self.store.catalogs_at(&manifest, self.shard).await?;
             let (logs, room_bytes) = (self.logs.clone(), self.room_bytes);
-            let adopt = spawn_blocking(move || logs.adopt(checkpoint, catalogs, room_bytes));
+            let adopt = spawn_blocking(move || logs.adopt(checkpoint, false, catalogs, room_bytes));
             adopt.await.expect("a later checkpoint's catalogs continue the earlier ones");
         }
         Ok(())

@@ -109,6 +109,7 @@ fn describe_input(input: &Input) -> String {
         Input::EndConfiguration => "EndConfiguration".into(),
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
         Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),
+        Input::CheckpointSetAside(epoch) => format!("CheckpointSetAside {epoch}"),
         Input::TimersFound(_) => "TimersFound".into(),
         Input::Calendar(time) => format!("{time:?}"),
         Input::Flushed => "Flushed".into(),
@@ -147,6 +148,7 @@ fn describe_output(output: &Output) -> String {
             Vec::from_iter(shown.iter().map(|(id, it)| (id, it.first..it.end())))
         ),
         Output::Save(part) => format!("Save {} after {}", part.epoch, part.previous),
+        Output::SetAside(wish) => format!("{wish:?}"),
         Output::Flush(rows) => format!("Flush {} rows", rows.iter().count()),
         Output::Complete(epoch) => format!("Complete {epoch}"),
         Output::Done(trace) => format!("Done {}, {} events", trace.epoch, trace.all_events),

@@ -49,3 +49,20 @@ Searching a result for reserved names only if it may have one took Tallyway's 52
   What is left is flat: some 25 functions of 10 to 40 ns each. The largest are formatting the result (about 90) and unpacking the event (70).
 - Receipts hash every value that an event puts. So a hot row must still be encoded once for each event, and not once an epoch.
 - Other settings of Zstandard did not make the order log's compression cheaper. On 16,000 events like Tallyway's, levels -1, -3, -6 and -15 all ran at 575 to 720 MB/s, and level 1 at about 310 with or without longer matches.
+
+## The whole ledger, against cf65cf9
+
+`acc7d65f` has these changes and everything else of its day, so this does not isolate them. The two were timed alternately on a quiet 32-core machine, with 40 million wallets and a prebuilt RocksDB.
+The embedded runs were 8 s at each rate, twice for each commit, and only the first of the new one was verified. The cluster's were 15 s, and all were.
+
+| | `cf65cf9` | `acc7d65f` |
+| --- | --- | --- |
+| embedded at 1,000,000/s: p50 / p99 in ms | 59 / 118, 60 / 95 | **96 / 143, 89 / 139** |
+| its CPU, µs an event | 8.9, 8.7 | 8.9, 8.8 |
+| embedded, offered 2,000,000/s: millions done a second | 1.25, 1.49 | 1.33, 1.60 |
+| its CPU, µs an event | 8.9, 9.4 | 8.5, 8.2 |
+| 2 shards × 2, posted, at 250,000/s: p50 / p99 in ms | 25 / 40, 25 / 37, 24 / 36 | 26 / 42, 25 / 38, 25 / 40 |
+| its nodes' CPU, µs an event | 25.1, 25.1, 23.9 | 24.5, 23.4, 23.4 |
+| its log servers' | 8.8, 8.6, 8.3 | 5.6, 5.3, 5.2 |
+
+**The embedded ledger answers about 30 ms later than it did, and its top rate has not clearly moved.** The suspects are the 16 epochs in flight, the packing and the loss of tracks. Each is a commit of its own, and none has been timed alone.

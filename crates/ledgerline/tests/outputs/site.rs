@@ -193,5 +193,7 @@ impl Drop for Site {
         if std::thread::panicking() {
             eprintln!("{}", fs::read_to_string(self.path("commands.log")).unwrap_or_default());
         }
+        // A cluster's processes leave the reaper's group.
+        let _ = self.command("local down --dir ledger").output();
     }
 }

@@ -155,3 +155,14 @@ impl Site {
         Running::process(kcat.current_dir(&self.root).stderr(Stdio::null())).with_input(input).end()
     }
 }
+
+impl Drop for Site {
+    /// A cluster's processes leave the reaper's group.
+    fn drop(&mut self) {
+        for entry in std::fs::read_dir(&self.root).into_iter().flatten().flatten() {
+            if entry.path().join("cluster.json").exists() {
+                let _ = self.command("local down --dir").arg(entry.path()).output();
+            }
+        }
+    }
+}

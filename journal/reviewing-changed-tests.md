@@ -593,3 +593,13 @@ Finishing an epoch waits for no later batch, and each finished epoch makes the l
 
 Three things are left open. At `epochs_in_flight = 16` the limit equals the window of 32, so the change does nothing there, and the late result can recur.
 Only a seed of the quarter-second test guards the rule, and a redrawing of seeds could lose that. And throughput with a slow replica under overload has not been timed.
+
+## The tests that named tracks
+
+A reader who had not written 3f28a0b6 read its changes to these tests, and ran none of them. The simulator's changes for timers, emits and the change feed have not been reviewed.
+
+| test | verdict |
+| --- | --- |
+| `a_held_event_keeps_no_other_executor_…` | Accepted. Executors take the place of tracks, and no assertion changed. It no longer covers events that share a row, which now run on one thread. |
+| `applying_ahead_gets_as_far_…` | Accepted. Both cases with one track stay, with the same assertion. |
+| `two_hangs_in_one_large_group_…` | Accepted. Both hangs must still be named and rejected, now in serial order, since one thread cannot reach the later one first. |

@@ -628,3 +628,12 @@ A reader who had written none of it compared the diffs of the tests of the order
 | `a_new_coordinator_lets_the_members_commit_…` | A heartbeat succeeds, where it announced a rebalance. | As strict. It also commits, and three new tests cover the members that must rejoin. |
 | `two_hangs_in_one_large_group_…` | The hangs are rejected in their order, and no longer the later one first. | Accepted, as tracks are gone. **It promises less:** a second hang in a group need not be named until the first is rejected. |
 | the other tests of Kafka, and the client libraries' | New types and helpers, and added cases. | As strict. No limit, timing or seed changed. |
+## The tests that named tracks
+
+A reader who had not written 3f28a0b6 read its changes to these tests, and ran none of them. The simulator's changes for timers, emits and the change feed have not been reviewed.
+
+| test | verdict |
+| --- | --- |
+| `a_held_event_keeps_no_other_executor_…` | Accepted. Executors take the place of tracks, and no assertion changed. It no longer covers events that share a row, which now run on one thread. |
+| `applying_ahead_gets_as_far_…` | Accepted. Both cases with one track stay, with the same assertion. |
+| `two_hangs_in_one_large_group_…` | Accepted. Both hangs must still be named and rejected, now in serial order, since one thread cannot reach the later one first. |

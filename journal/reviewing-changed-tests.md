@@ -637,3 +637,11 @@ A reader who had not written 3f28a0b6 read its changes to these tests, and ran n
 | `a_held_event_keeps_no_other_executor_…` | Accepted. Executors take the place of tracks, and no assertion changed. It no longer covers events that share a row, which now run on one thread. |
 | `applying_ahead_gets_as_far_…` | Accepted. Both cases with one track stay, with the same assertion. |
 | `two_hangs_in_one_large_group_…` | Accepted. Both hangs must still be named and rejected, now in serial order, since one thread cannot reach the later one first. |
+
+## What the simulators count as progress
+
+Two seeds failed as stalls while the ledger worked. In one, a snapshot and a reconfiguration waited for about 60 parts from an outage to be uploaded. In the other, a request of 784 events ran a few at each checkpoint.
+A reader who had not written the changes found both tests probably wrong, and both replacements looser than they had to be: the uploads excused every goal, and reads passed for pieces of a request.
+As that reader advised, uploads now count only for snapshots, reconfigurations and backpressure, and reads do not count. Nobody has read the second version.
+
+Still unread: the simulated producers of native topics lost their back-off of up to 7 s after two seeds had failed, and the checks of emits changed after three had.

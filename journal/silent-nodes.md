@@ -12,5 +12,5 @@ Worse, a hedge went to any other node. With three of eight nodes in a dead zone,
 
 A second copy goes to the same zone only after a second, or if the client knows no other. A doubted node is still used when no other is left, since `/readyz` may fail on every node at once.
 
-**Checked** against scripted nodes, eight in a silent zone and one outside: no request goes there twice, each silent node costs one hedge at most, and the zone is used again on its return.
+**Checked** against scripted nodes, eight in a silent zone and one outside: no hedge stays there, each silent node is asked first once at most, and the zone is used again on its return.
 The longest wait under a real zone's loss has not been measured.

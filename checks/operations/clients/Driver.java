@@ -20,7 +20,8 @@ public class Driver {
         var builder = Client.builder(List.of(arguments[0].split(",")))
             .token(arguments[1].isEmpty() ? null : arguments[1])
             .timeout(Duration.ofSeconds(Long.parseLong(arguments[3])))
-            .batchesInFlight(Integer.parseInt(arguments[4]))
+            .hedgeAfter(Duration.ofMillis(Long.parseLong(arguments[6])))
+                .batchesInFlight(Integer.parseInt(arguments[4]))
             .bufferBytes(Long.parseLong(arguments[5]));
         if (!arguments[2].isEmpty()) {
             builder.trust(Path.of(arguments[2]));

@@ -7,7 +7,7 @@ import threading
 
 from ledgerline_client import Client, LedgerlineError
 
-urls, token, ca, timeout_s, batches_in_flight, buffer_bytes = sys.argv[1:]
+urls, token, ca, timeout_s, batches_in_flight, buffer_bytes, hedge_ms = sys.argv[1:]
 printing = threading.Lock()
 
 
@@ -21,6 +21,7 @@ def report(number, get):
 
 
 with Client(urls.split(","), token=token, ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
+            hedge_after=int(hedge_ms) / 1000,
             timeout=int(timeout_s), batches_in_flight=int(batches_in_flight), buffer_bytes=int(buffer_bytes)) as client:
     for number, line in enumerate(sys.stdin):
         stream, text = line.rstrip("\n").split(" ", 1)

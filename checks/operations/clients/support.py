@@ -24,8 +24,9 @@ def eventually(what, holds):
 
 
 class Driver:
-    def __init__(self, test, language, urls, token="", ca="", timeout_s=100, batches_in_flight=1, buffer_bytes=32 << 20):
-        settings = [",".join(urls), token, ca, timeout_s, batches_in_flight, buffer_bytes]
+    def __init__(self, test, language, urls, token="", ca="", timeout_s=100, batches_in_flight=1, buffer_bytes=32 << 20,
+                 hedge_ms=25):
+        settings = [",".join(urls), token, ca, timeout_s, batches_in_flight, buffer_bytes, hedge_ms]
         self.process = subprocess.Popen(COMMANDS[language] + [str(it) for it in settings],
                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8")
         test.addCleanup(self.process.wait)

@@ -137,7 +137,7 @@ class Replies:
 
     def test_a_hedge_leaves_a_silent_zone_which_is_used_again_once_it_answers(self):
         zones = "aaaaaaaab"
-        driver = Driver(self, self.language, self.serve_zones(zones))
+        driver = Driver(self, self.language, self.serve_zones(zones), hedge_ms=900)
 
         def post():
             driver.send("s", {})
@@ -151,9 +151,11 @@ class Replies:
         earlier = {key for key, _ in self.asked}
         for _ in range(30):
             post()
-        wasted = [key for key, zone in self.asked if zone == "a" and key not in earlier]
-        self.assertEqual(len(wasted), len(set(wasted)), "a request went to the silent zone twice")
-        self.assertLessEqual(len(wasted), zones.count("a"))
+        # If the live node is slow, a hedge may rightly go to the silent zone.
+        later = {key for key, _ in self.asked} - earlier
+        ways = ["".join(zone for asked, zone in self.asked if asked == key) for key in later]
+        self.assertFalse([way for way in ways if way.startswith("aa")], "a hedge stayed in the silent zone")
+        self.assertLessEqual(sum(way.startswith("a") for way in ways), zones.count("a"))
         self.silent.clear()
         self.asked.clear()
         eventually("the zone is asked first", lambda: post() or dict(reversed(self.asked))[self.asked[-1][0]] == "a")

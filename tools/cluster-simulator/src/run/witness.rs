@@ -78,7 +78,9 @@ struct Seen {
     /// Each epoch that any node has done, with the ledger's time in it, and when that was.
     epochs: Vec<(Epoch, LedgerTime, Duration)>,
     newest_epoch: Epoch,
+    /// Reads are not among them. Each shard's share of an epoch is counted once.
     events_run: u64,
+    counted: std::collections::BTreeSet<(String, Epoch)>,
 }
 
 impl Witness {
@@ -92,7 +94,7 @@ impl Witness {
 
     /// How many events the epochs so far have held. It stays 0 unless this studies epochs.
     pub fn events_run(&self) -> u64 {
-        if self.studies_epochs { self.seen().events_run } else { 0 }
+        self.seen().events_run
     }
 
     /// Takes the log and the panics of the calling process.
@@ -206,8 +208,11 @@ impl Subscriber for Listener {
             let [epoch, time] = [(); 2].map(|()| numbers.next().expect("it names both"));
             let mut seen = witness.seen();
             seen.epochs.push((Epoch(epoch), LedgerTime(time), os::now()));
-            if let Some((_, rest)) = text.split_once("all_events: ")
-                && Epoch(epoch) > seen.newest_epoch
+            // A node's name ends with its replica's number.
+            let shard = name.trim_end_matches(|it: char| it.is_ascii_digit());
+            if let Some((_, rest)) =
+                text.split_once(", events: ").filter(|_| witness.studies_epochs)
+                && seen.counted.insert((shard.into(), Epoch(epoch)))
             {
                 let count = rest.split(',').next().and_then(|it| it.parse::<u64>().ok());
                 seen.events_run += count.unwrap_or(0);

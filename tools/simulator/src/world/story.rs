@@ -258,11 +258,13 @@ impl World<'_> {
         let mut least_on_disks = 0;
         loop {
             self.pass(GLANCE)?;
-            if self
+            let is_held = self
                 .live_processes()
                 .into_iter()
-                .any(|id| self.process(id).replica.report().backpressure)
-            {
+                .any(|id| self.process(id).replica.report().backpressure);
+            let awaits_store =
+                is_held || left(self) <= self.snapshots_left() + self.reconfigurations_left();
+            if is_held {
                 self.coverage.note("holds");
             }
             match left(self) {
@@ -273,8 +275,8 @@ impl World<'_> {
                     least_replay = self.replay_left(newest);
                     least_on_disks = self.checkpoint_store.parts_on_disks();
                 }
-                // A snapshot or a reconfiguration waits until every part from an outage is uploaded.
-                _ if self.checkpoint_store.parts_on_disks() < least_on_disks => {
+                // Only snapshots, reconfigurations and a full memory may wait for an outage's parts.
+                _ if awaits_store && self.checkpoint_store.parts_on_disks() < least_on_disks => {
                     (least_on_disks, since) = (self.checkpoint_store.parts_on_disks(), self.now);
                 }
                 _ if self.replay_left(newest) < least_replay => {
@@ -290,15 +292,18 @@ impl World<'_> {
         }
     }
 
+    fn snapshots_left(&self) -> u64 {
+        u64::from(self.checkpoint_store.newest() < self.clients.wanted_checkpoint)
+    }
+
     pub(super) fn work_left(&self) -> u64 {
-        let snapshots = u64::from(self.checkpoint_store.newest() < self.clients.wanted_checkpoint);
         // An event that gets its result is then unpublished, and that must count as a step.
         2 * self.history.unanswered as u64
             + self.unpublished()
             + self.clients.readers.len() as u64
             + self.open_requests()
             + self.commits_left()
-            + snapshots
+            + self.snapshots_left()
             + self.reconfigurations_left()
     }
 

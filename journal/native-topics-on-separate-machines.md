@@ -5,3 +5,18 @@ had 60 to 104, which looks like the rhythm of checkpoints. There the log servers
 One machine also cannot cut a zone off from its clients without a relay in between. How long do events wait when that happens at the full rate?
 
 **The smallest cluster that answers it** has three zones, each with a log server of 4 cores. It has 3 shards × 2 on nodes of 8 cores, and machines outside the zones for S3 and the load.
+
+**The hosts were too busy to answer the first question.** They took 1 to 52% of a node's time, and 8 to 22% of a log server's. The machines were 2 ms apart, and their traffic went through tunnels on their own cores.
+Each row is one run on the same ledger, with 40 million wallets, 3 lanes and a prebuilt RocksDB. franz-go had its documented timeouts and five requests in flight, and its consumers were in no group.
+
+| client | events/s | seconds | p50 / p99 in ms |
+| --- | --- | --- | --- |
+| franz-go | 250,000 | 25 | 75 / 230 |
+| franz-go | 600,000 | 25 | 332 / 651, and 172 / 395 |
+| `bench`'s own Kafka client | 600,000 | 15 | 76 / 172 |
+| posted | 600,000 | 10 | 119 / 309 |
+| franz-go; a zone is cut off for 15 s, and later another for 13 s, which also loses power | 600,000 | 85 | 381 / 2,736. The slowest event took 5,734 |
+
+Every run kept up with its rate, and none held 150 ms. In the last, every event got its result and nobody stepped in. The two nodes that lost half of their time to their hosts fell behind, and did several state syncs.
+
+**`verify` found no wrong result among about 119 million events, but failed twice at the final snapshot,** because a file of rows was missing. The first time, a new base had just replaced that file. So the tables were not compared.

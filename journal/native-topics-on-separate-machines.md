@@ -19,4 +19,4 @@ Each row is one run on the same ledger, with 40 million wallets, 3 lanes and a p
 
 Every run kept up with its rate, and none held 150 ms. In the last, every event got its result and nobody stepped in. The two nodes that lost half of their time to their hosts fell behind, and did several state syncs.
 
-**`verify` found no wrong result among about 119 million events, but failed twice at the final snapshot,** because a file of rows was missing. The first time, a new base had just replaced that file. So the tables were not compared.
+**All 122,850,000 results and a snapshot of 204,726,415 rows were right, but `verify` needed three tries.** Twice a new base replaced a file of rows that it was about to read. An export starts again in that case, and its streamed snapshot does not.

@@ -194,6 +194,8 @@ impl Drop for Site {
             eprintln!("{}", fs::read_to_string(self.path("commands.log")).unwrap_or_default());
         }
         // A cluster's processes leave the reaper's group.
-        let _ = self.command("local down --dir ledger").output();
+        if self.brokers.is_some() {
+            let _ = self.command("local down --dir ledger").output();
+        }
     }
 }

@@ -192,6 +192,10 @@ class Replies:
             urls = [f"http://127.0.0.1:{node.getsockname()[1]}"]
             # The deadline can fall while a copy is connecting, which is a doubt too. So one refusal must do.
             driver = Driver(self, self.language, urls, timeout_s=2, batches_in_flight=8)
+            # On a busy machine, a cold Java spends the whole timeout on its first connection.
+            for _ in range(3):
+                driver.send("first", {})
+                eventually("it has an outcome", lambda: len(driver.outcomes) == driver.sent)
             for stream in "abcdefgh":
                 driver.send(stream, {})
             self.assertIn("NotApplied", [kind for kind, _ in driver.finish()])

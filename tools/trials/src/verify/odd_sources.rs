@@ -34,12 +34,20 @@ pub(super) struct Source {
 pub(super) struct SourceFeed {
     /// Taken at the first read, so that all histories look at once on their own threads.
     unchecked: Option<Source>,
+    /// While the stock feed is in use.
+    plain: Option<Source>,
+    last_offset: Option<u64>,
     feed: Box<dyn Feed>,
 }
 
 impl SourceFeed {
     pub fn new(source: Source, stock: Box<dyn Feed>) -> SourceFeed {
-        SourceFeed { unchecked: Some(source), feed: stock }
+        SourceFeed {
+            unchecked: Some(source.clone()),
+            plain: Some(source),
+            last_offset: None,
+            feed: stock,
+        }
     }
 }
 
@@ -48,9 +56,25 @@ impl Feed for SourceFeed {
         if let Some(source) = self.unchecked.take()
             && Reader::open(source.clone())?.finds_odd_batch()?
         {
+            self.plain = None;
             self.feed = Box::new(Reader::open(source)?);
         }
-        self.feed.read(record, expected)
+        let mut read = self.feed.read(record, expected);
+        // The stock feed fetches ahead, and so may meet an odd batch that has come since the look.
+        if read.is_err()
+            && let Some(source) = self.plain.take()
+            && Reader::open(source.clone())?.finds_odd_batch()?
+        {
+            self.feed = Box::new(Reader::open(source)?);
+            read = self.feed.read(record, expected);
+            while matches!(read, Ok(true)) && record.offset <= self.last_offset {
+                read = self.feed.read(record, expected);
+            }
+        }
+        if matches!(read, Ok(true)) {
+            self.last_offset = record.offset;
+        }
+        read
     }
 }
 

@@ -2,10 +2,11 @@
 //! before. A part stays for as long as a kept checkpoint remembers any of its keys, and so do the
 //! results that answer them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::pin::pin;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{KeyRecords, RestoredKeys};
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId, Layout, Malformed, ShardId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ use super::{CheckpointStore, PARTS, Result, document};
 
 const FILE_BYTES: usize = 4 << 20;
 const FILES_AT_ONCE: usize = 4;
+
+/// A part's document, unless that is lost, and its name.
+type FoundPart = (Option<PartRecord>, LayerName);
 
 /// Consecutive records of one lane. Keys are hashes, so they are not compressed.
 #[derive(Serialize, Deserialize)]
@@ -55,17 +59,11 @@ impl CheckpointStore {
     /// need them, so the caller must ask whether the keys are complete.
     pub async fn read_keys(&self, mut keys: RestoredKeys, layout: &Layout) -> Result<RestoredKeys> {
         let Some(oldest) = oldest_needed(&keys, layout) else { return Ok(keys) };
-        // After a reconfiguration, any shard's part may hold some of these lanes' keys.
-        let listed = self.objects.list(PARTS).await?;
-        let mut names: Vec<_> =
-            listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
-        names.retain(|name| (oldest..=keys.epoch()).contains(&name.to));
-        names.sort_by_key(|name| name.to);
-
-        let parts = stream::iter(names).map(|name| async move {
-            Result::Ok((self.objects.find_whole::<PartRecord>(&name.index_path()).await?, name))
-        });
-        let (mut parts, mut files) = (parts.buffered(REQUESTS_AT_ONCE), Vec::new());
+        let parts = match self.own_parts(&keys, layout, oldest).await? {
+            Some(parts) => stream::iter(parts).map(Ok).left_stream(),
+            None => self.all_parts(oldest..=keys.epoch()).await?.right_stream(),
+        };
+        let (mut parts, mut files) = (pin!(parts), Vec::new());
         while let Some((part, name)) = parts.try_next().await? {
             let is_needed = |file: &KeysFile| keys.needed_from(file.lane).is_some();
             let Some(part) = part.filter(|part| part.keys.iter().any(is_needed)) else { continue };
@@ -97,6 +95,51 @@ impl CheckpointStore {
             keys = spawn_blocking(add).await?;
         }
         Ok(keys)
+    }
+
+    /// The parts since `oldest` of the one shard that has every needed lane. It is `None` if a part
+    /// is lost, or a reconfiguration may have left some of those lanes' keys in other parts.
+    async fn own_parts(
+        &self,
+        keys: &RestoredKeys,
+        layout: &Layout,
+        oldest: Epoch,
+    ) -> Result<Option<Vec<FoundPart>>> {
+        let manifest = match self.manifest(keys.epoch()).await {
+            Err(error) if error.is_damage() => return Ok(None),
+            found => found?,
+        };
+        let lanes = (0..layout.lanes_ever()).map(LaneId);
+        let needed = Vec::from_iter(lanes.filter(|&it| keys.needed_from(it).is_some()));
+        let Some(&lane) = needed.last().filter(|it| it.0 < layout.lanes) else { return Ok(None) };
+        let names = manifest.expected_parts(layout.sequencer_of(lane));
+        let mut names = Vec::from_iter(names.take_while(|name| name.to >= oldest));
+        names.reverse();
+        if names.first().is_none_or(|name| name.from >= Some(oldest)) {
+            return Ok(None);
+        }
+        let parts: Vec<_> = self.find_parts(names).try_collect().await?;
+        let has_all = |part: &PartRecord| needed.iter().all(|&lane| part.has_lane(lane));
+        Ok(parts.iter().all(|(part, _)| part.as_ref().is_some_and(has_all)).then_some(parts))
+    }
+
+    /// Every shard's parts of these epochs, oldest first.
+    async fn all_parts(
+        &self,
+        epochs: RangeInclusive<Epoch>,
+    ) -> Result<impl Stream<Item = Result<FoundPart>>> {
+        let listed = self.objects.list(PARTS).await?;
+        let mut names = Vec::from_iter(listed.iter().filter_map(|it| LayerName::parse(it.stem())));
+        names.retain(|name| epochs.contains(&name.to));
+        names.sort_by_key(|name| name.to);
+        Ok(self.find_parts(names))
+    }
+
+    fn find_parts(&self, names: Vec<LayerName>) -> impl Stream<Item = Result<FoundPart>> {
+        let find = move |name: LayerName| async move {
+            Ok((self.objects.find_whole(&name.index_path()).await?, name))
+        };
+        stream::iter(names).map(find).buffered(REQUESTS_AT_ONCE)
     }
 
     /// Keeps spares of a part's keys and document, whichever replica uploaded them. It blocks.

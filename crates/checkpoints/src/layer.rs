@@ -121,8 +121,22 @@ impl Objects {
         // A part is deleted only after the layer that replaces it exists. Listing the parts first
         // therefore shows at least one of the two.
         let parts = self.list(PARTS).await?;
-        let mut catalog = Catalog::default();
-        for object in parts.iter().chain(&self.list(LAYERS).await?) {
+        self.catalog_with(
+            parts.iter().filter_map(|it| LayerName::parse(it.stem())).collect(),
+            slots,
+        )
+        .await
+    }
+
+    /// As [`Self::catalog`], for a caller that knows the parts.
+    pub async fn catalog_with(
+        &self,
+        mut parts: Vec<LayerName>,
+        slots: &Range<u16>,
+    ) -> Result<Catalog> {
+        parts.retain(|name| overlap(&name.slots, slots));
+        let mut catalog = Catalog { layers: parts, abandoned: Vec::new() };
+        for object in self.list(LAYERS).await? {
             match LayerName::parse(object.stem()).filter(|name| overlap(&name.slots, slots)) {
                 Some(name) if object.bytes == 0 && name.table.is_some() => {
                     catalog.abandoned.push(name);

@@ -37,6 +37,13 @@ impl Lineage {
         stamp == Stamp::default() || self.0.contains(&stamp)
     }
 
+    /// The epochs of each remembered checkpoint's predecessor and of itself, newest first.
+    pub(super) fn steps(&self) -> impl Iterator<Item = (Epoch, Epoch)> + '_ {
+        let epochs = self.0.iter().rev().map(|stamp| stamp.0);
+        let genesis = (self.0.len() < REMEMBERED_CHECKPOINTS).then_some(Epoch(0));
+        epochs.clone().skip(1).chain(genesis).zip(epochs)
+    }
+
     /// Moves on to the next checkpoint, which `content` describes.
     pub(super) fn extend(&mut self, epoch: Epoch, content: &[u8]) {
         let previous = self.0.last().copied().unwrap_or_default();

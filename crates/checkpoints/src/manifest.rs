@@ -1,9 +1,11 @@
 //! A checkpoint is complete when its manifest exists.
 
 use ledgerline_api::erased::TableId;
-use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout};
+use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::layer::LayerName;
+use super::part::part_name;
 use super::topics::TopicsFile;
 use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result, document};
 
@@ -31,6 +33,12 @@ impl Manifest {
     /// The last epoch that the checkpoint includes.
     pub fn epoch(&self) -> Epoch {
         self.checkpoint.epoch
+    }
+
+    /// What a shard's parts up to this checkpoint are called, newest first, if it has always had
+    /// its present slots. That spares a reader the listing of every shard's parts.
+    pub(super) fn expected_parts(&self, shard: ShardId) -> impl Iterator<Item = LayerName> + '_ {
+        self.lineage.steps().map(move |(from, to)| part_name(self, shard, from, to))
     }
 
     /// Retries may need the keys, results and producers of the parts from this epoch on.

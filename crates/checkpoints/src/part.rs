@@ -15,7 +15,7 @@ use futures::future::{OptionFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{KeyRecords, Part, TopicsPart};
 use ledgerline_protocol::topics::PartitionId;
-use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneState, Results, ShardId};
+use ledgerline_protocol::{Build, Checkpoint, Epoch, LaneId, LaneState, Results, ShardId};
 use ledgerline_support::background;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,13 @@ pub(super) struct PartRecord {
     pub keys: Vec<KeysFile>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     topics: Option<TopicsFile>,
+}
+
+impl PartRecord {
+    /// Whether its shard was that lane's sequencer.
+    pub fn has_lane(&self, lane: LaneId) -> bool {
+        self.summary.lanes.iter().any(|state| state.lane == lane)
+    }
 }
 
 /// What all replicas must agree on.
@@ -262,18 +269,25 @@ impl CheckpointStore {
     }
 
     async fn complete(&self, previous: Manifest, own: ShardId, part: &SortedPart) -> Result<bool> {
-        if !self.has_all(&part_paths(&previous, part.epoch), own).await? {
+        // Events wait for a configuration's last checkpoint, so that waits for no listing, and for
+        // no claim to lapse.
+        let paths = part_paths(&previous, part.epoch);
+        if !self.has_likely_late(&paths, own).await?
+            || !(part.ends_configuration || self.has_all(&paths).await?)
+        {
             return Ok(false);
         }
-        // Events wait for a configuration's last checkpoint, so that waits for no claim to lapse.
         let claims = previous.layout.shards > MOST_SHARDS_UNCLAIMED && !part.ends_configuration;
         if claims && !self.claim_joining(part.epoch).await? {
             return Ok(false);
         }
         // Only the parts of a complete checkpoint are ever deleted.
         match self.join_parts(previous, part.epoch, Some(part.ends_configuration)).await {
-            Ok(None) => Ok(true),
+            Ok(None) => Ok(!part.ends_configuration),
             Ok(Some(manifest)) => {
+                if part.ends_configuration {
+                    self.objects.settle(PARTS).await?;
+                }
                 let path = manifest_path(part.epoch);
                 self.objects.create(&path, document::encode(&manifest)).await?;
                 if claims && let Err(error) = self.clear_claims(part.epoch).await {
@@ -326,9 +340,9 @@ impl CheckpointStore {
         }
     }
 
-    /// Whether every shard's part is there, and durable. A listing grows with the shards and every
-    /// uploader asks, so a few parts that may well be missing are tried first.
-    async fn has_all(&self, paths: &[String], own: ShardId) -> Result<bool> {
+    /// Whether a few parts are there that may well be missing. Every uploader asks, and asking for
+    /// them all grows with the shards.
+    async fn has_likely_late(&self, paths: &[String], own: ShardId) -> Result<bool> {
         let neighbours = (1..paths.len()).map(|step| usize::from(own.0) + step);
         for shard in iter::once(self.late_shard.load(Relaxed)).chain(neighbours).take(PARTS_TRIED) {
             if self.objects.get(&paths[shard % paths.len()]).await?.is_none() {
@@ -336,6 +350,11 @@ impl CheckpointStore {
                 return Ok(false);
             }
         }
+        Ok(true)
+    }
+
+    /// Whether every shard's part is there, and durable.
+    async fn has_all(&self, paths: &[String]) -> Result<bool> {
         let listed = self.objects.list(PARTS).await?;
         let is_missing = |path: &String| listed.binary_search_by(|it| it.path.cmp(path)).is_err();
         let late_shard = paths.iter().position(is_missing);
@@ -344,7 +363,7 @@ impl CheckpointStore {
     }
 }
 
-fn part_name(manifest: &Manifest, shard: ShardId, from: Epoch, to: Epoch) -> LayerName {
+pub(super) fn part_name(manifest: &Manifest, shard: ShardId, from: Epoch, to: Epoch) -> LayerName {
     name_of(manifest.layout.slots_of(shard), from, to)
 }
 

@@ -116,15 +116,20 @@ impl CheckpointStore {
 
     /// As [`Self::plan`], for tables that each start from a checkpoint of their own.
     ///
-    /// It takes no more requests than a plan from the oldest of those. That matters when every
-    /// node starts at once, as they all list the parts of all shards in one location.
+    /// It takes no more requests than a plan from the oldest of those, and lists the parts only if
+    /// some are not as the manifest suggests. That matters when every node starts at once.
     pub async fn plan_by_table(
         &self,
         slots: Range<u16>,
         from: impl Fn(TableId) -> Option<Epoch>,
         to: &Manifest,
     ) -> Result<Plan> {
-        let (chains, pin) = self.chains(slots, from, to).await?;
+        let expected =
+            self.chains_among(slots.clone(), &from, to, self.expected_layers(&slots, to));
+        let (chains, pin) = match expected.await {
+            Err(error) if error.is_damage() => self.chains(slots, from, to).await?,
+            found => found?,
+        };
         Ok(Plan { pieces: chains.iter().flat_map(Chain::pieces).collect(), pin })
     }
 
@@ -133,6 +138,33 @@ impl CheckpointStore {
         slots: Range<u16>,
         from: impl Fn(TableId) -> Option<Epoch>,
         to: &Manifest,
+    ) -> Result<(Vec<Chain>, Pin)> {
+        let listed = async { Ok(self.objects.catalog(&(0..SLOTS)).await?.layers) };
+        self.chains_among(slots, from, to, listed).await
+    }
+
+    /// The merged layers, and those of the [expected parts](Manifest::expected_parts) of `slots`
+    /// that a plan could use.
+    async fn expected_layers(&self, slots: &Range<u16>, to: &Manifest) -> Result<Vec<LayerName>> {
+        let mut all = self.objects.catalog_with(Vec::new(), &(0..SLOTS)).await?.layers;
+        let oldest_kept = self.checkpoints().await?.first().copied().unwrap_or(to.epoch());
+        let is_unmerged = |name: &LayerName| {
+            let mut tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
+            tables.any(|table| !name.is_superseded(table, &all, oldest_kept.min(to.epoch())))
+        };
+        let shards = to.layout.all_shards().filter(|&it| overlap(&to.layout.slots_of(it), slots));
+        let parts =
+            Vec::from_iter(shards.flat_map(|it| to.expected_parts(it).take_while(is_unmerged)));
+        all.extend(parts);
+        Ok(all)
+    }
+
+    async fn chains_among(
+        &self,
+        slots: Range<u16>,
+        from: impl Fn(TableId) -> Option<Epoch>,
+        to: &Manifest,
+        layers: impl Future<Output = Result<Vec<LayerName>>>,
     ) -> Result<(Vec<Chain>, Pin)> {
         let epoch = to.epoch();
         let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
@@ -145,7 +177,7 @@ impl CheckpointStore {
         let horizon = |table| from(table).map_or(epoch, |from| oldest_kept.clamp(from, epoch));
         let pin =
             Pin::new(&self.objects, tables.clone().map(horizon).fold(epoch, Epoch::min)).await;
-        let all = self.layers_around(&slots).await?;
+        let all = around(&slots, layers.await?);
         let is_useful = |name: &LayerName, table| {
             let is_in_range = name.holds(table) && from(table) < Some(name.to) && name.to <= epoch;
             is_in_range
@@ -173,17 +205,6 @@ impl CheckpointStore {
         Ok((chains, pin))
     }
 
-    /// The layers that overlap `slots`, and all that may help to stand in for one of those.
-    async fn layers_around(&self, slots: &Range<u16>) -> Result<Vec<LayerName>> {
-        let mut all = self.objects.catalog(&(0..SLOTS)).await?.layers;
-        let touching = all.iter().map(|name| &name.slots).filter(|other| overlap(other, slots));
-        let around = touching.fold(slots.clone(), |around, other| {
-            around.start.min(other.start)..around.end.max(other.end)
-        });
-        all.retain(|name| overlap(&name.slots, &around));
-        Ok(all)
-    }
-
     async fn files_of_all(
         &self,
         names: Vec<LayerName>,
@@ -193,6 +214,16 @@ impl CheckpointStore {
         });
         reads.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
+}
+
+/// The layers that overlap `slots`, and all that may help to stand in for one of those.
+fn around(slots: &Range<u16>, mut all: Vec<LayerName>) -> Vec<LayerName> {
+    let touching = all.iter().map(|name| &name.slots).filter(|other| overlap(other, slots));
+    let around = touching.fold(slots.clone(), |around, other| {
+        around.start.min(other.start)..around.end.max(other.end)
+    });
+    all.retain(|name| overlap(&name.slots, &around));
+    all
 }
 
 /// Cuts `slots` so that each layer covers each range wholly or not at all.

@@ -161,6 +161,13 @@ impl StateStore {
         }
     }
 
+    /// Builds the filters that are not in memory yet, which the first change would wait for. This blocks.
+    pub fn load_filters(&self) {
+        if self.epoch().is_some() {
+            self.tables.fit_filters();
+        }
+    }
+
     /// Shrinks the cache to its share now, and has resident tables leave if need be. This blocks.
     pub fn trim_cache(&self) {
         self.tables.fit_filters();

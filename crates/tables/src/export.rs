@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema};
-use ledgerline_checkpoints::{CheckpointStore, Manifest, Piece, Plan, block_on};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, Piece, Plan, Row, block_on};
 use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
 
@@ -91,7 +91,7 @@ fn write(
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
         checkpoint_store.url(),
     );
-    let mut plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
+    let plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     let origin = block_on(Origin::of(checkpoint_store, manifest))?;
     let replaced = match earlier_export(application, out, (&origin.ledger, manifest.epoch())) {
@@ -106,25 +106,21 @@ fn write(
     for table in application.tables() {
         progress.set_message(format!("exporting {}", table.name()));
         let path = format.path(&draft.dir(), table.name());
-        for restarts in 0.. {
-            let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
-            let source =
-                Source { checkpoint_store, table, pieces, progress: &progress, rows: 0.into() };
-            match source.write(&path, format) {
-                // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
-                Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => {
-                    plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
-                }
-                written => {
-                    written
-                        .with_context(|| format!("table `{}`", table.name()))
-                        .with_context(|| unwritable(out))?;
-                    rows.insert(table.name().to_owned(), source.rows.into_inner());
-                    checksums.insert(table.name().to_owned(), checksum_of(&path)?);
-                    break;
-                }
-            }
-        }
+        let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
+        let source = Source {
+            checkpoint_store,
+            manifest,
+            table,
+            pieces,
+            progress: &progress,
+            rows: 0.into(),
+        };
+        source
+            .write(&path, format)
+            .with_context(|| format!("table `{}`", table.name()))
+            .with_context(|| unwritable(out))?;
+        rows.insert(table.name().to_owned(), source.rows.into_inner());
+        checksums.insert(table.name().to_owned(), checksum_of(&path)?);
     }
     block_on(plan.finish());
     let sources = source_positions(application, &identity, &manifest.checkpoint);
@@ -138,7 +134,7 @@ fn write(
 /// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.
 pub struct CsvStream {
     checkpoint_store: CheckpointStore,
-    epoch: Epoch,
+    manifest: Manifest,
     plan: Plan,
 }
 
@@ -147,12 +143,12 @@ impl CsvStream {
     pub async fn open(checkpoint_store: CheckpointStore) -> Result<Self> {
         let manifest = checkpoint_store.newest_manifest().await?;
         let plan = checkpoint_store.plan(0..SLOTS, None, &manifest).await?;
-        Ok(Self { checkpoint_store, epoch: manifest.epoch(), plan })
+        Ok(Self { checkpoint_store, manifest, plan })
     }
 
     /// The last epoch that it includes.
     pub fn epoch(&self) -> Epoch {
-        self.epoch
+        self.manifest.epoch()
     }
 
     /// Calls `visit` on many threads with blocks of a table's lines, from about one in `one_in` of
@@ -167,9 +163,15 @@ impl CsvStream {
         let pieces: Vec<_> = pieces.step_by(one_in).collect();
         let progress = progress_bar(pieces.iter().map(|piece| piece.bytes).sum());
         progress.set_message(format!("reading {}", table.name()));
-        let checkpoint_store = &self.checkpoint_store;
-        let source =
-            Source { checkpoint_store, table, pieces, progress: &progress, rows: 0.into() };
+        let Self { checkpoint_store, manifest, .. } = self;
+        let source = Source {
+            checkpoint_store,
+            manifest,
+            table,
+            pieces,
+            progress: &progress,
+            rows: 0.into(),
+        };
         source.scan_csv(workers::cores(), visit)
     }
 }
@@ -182,6 +184,7 @@ fn export_threads() -> usize {
 /// One table's rows in the checkpoint store.
 struct Source<'a> {
     checkpoint_store: &'a CheckpointStore,
+    manifest: &'a Manifest,
     table: &'a TableSchema,
     pieces: Vec<&'a Piece>,
     progress: &'a ProgressBar,
@@ -242,15 +245,44 @@ impl Source<'_> {
         visit: impl Fn(&mut State, &[u8], &[u8]) -> Result<()> + Sync,
     ) -> Result<Vec<State>> {
         workers::run(threads, self.pieces.iter(), |state, piece| {
-            let (mut rows, mut count) = (self.checkpoint_store.read(piece), 0);
-            while let Some((key, value)) = rows.next_row()? {
+            let mut count = 0;
+            self.read(piece, |(key, value)| {
                 let row = value.and_then(|stored| self.table.live_row(stored, LedgerTime::START));
-                visit(state, key, row.expect("a plan from nothing has only live rows"))?;
                 count += 1;
-            }
+                visit(state, key, row.expect("a plan from nothing has only live rows"))
+            })?;
             self.rows.fetch_add(count, Ordering::Relaxed);
             self.progress.inc(piece.bytes);
             Ok(())
         })
+    }
+
+    /// Visits each row of a piece once. A pin keeps the checkpoint, but a merge may replace its
+    /// layers, and then the rest of the piece is read from the new ones.
+    fn read(&self, piece: &Piece, mut visit: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        let (mut last_key, mut restarts) = (Vec::new(), 0);
+        let mut read_on = |piece: &Piece| {
+            let mut rows = self.checkpoint_store.read(piece);
+            while let Some(row @ (key, _)) = rows.next_row()? {
+                if *key > *last_key {
+                    key.clone_into(&mut last_key);
+                    visit(row)?;
+                }
+            }
+            Ok(())
+        };
+        let mut outcome = read_on(piece);
+        while outcome.as_ref().is_err_and(is_missing) && restarts < MAX_RESTARTS {
+            restarts += 1;
+            let from = |table| (table != piece.table).then_some(self.manifest.epoch());
+            let plan = block_on(self.checkpoint_store.plan_by_table(
+                piece.slots.clone(),
+                from,
+                self.manifest,
+            ))?;
+            outcome = plan.pieces.iter().try_for_each(&mut read_on);
+            block_on(plan.finish());
+        }
+        outcome
     }
 }

@@ -39,7 +39,7 @@ pub use self::origin::Origin;
 pub use self::out_folder::commit_generated;
 pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
 
-/// How often an export or a copy, or one of its tables, starts again after files were collected.
+/// How often an export or a copy, or one of its pieces, starts again after files were collected.
 const MAX_RESTARTS: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 

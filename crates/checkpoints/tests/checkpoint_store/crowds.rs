@@ -59,3 +59,17 @@ fn one_node_joins_the_parts_of_many_shards_and_another_takes_over_if_it_dies() {
     }));
     assert!(files_under(&claims).is_empty());
 }
+
+#[test]
+fn a_restore_does_not_list_the_parts_of_all_shards() {
+    let mut ledger = Ledger::in_folder(3, 1);
+    ledger.run(12);
+    ledger.compact_and_collect(PATIENT);
+    ledger.run(2);
+    let parts = ledger.folder().join("parts");
+    std::os::unix::fs::symlink(&parts, parts.join("endless")).unwrap();
+    assert!(wait(ledger.checkpoint_store.oldest_results()).is_err(), "a listing still works");
+    for from in ledger.history.keys().copied().map(Some).chain([None]) {
+        ledger.assert_restores(1000..2000, from, ledger.newest());
+    }
+}

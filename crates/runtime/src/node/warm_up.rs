@@ -9,6 +9,7 @@ use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Epoch, NodeId};
 use ledgerline_state::StateStore;
+use ledgerline_support::background;
 use tokio::time::{sleep, timeout};
 
 use super::Ledger;
@@ -54,7 +55,11 @@ async fn warm_small_tables(
     identity: &Identity,
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
-    checkpoint::restore(state_store, checkpoint_store, identity.configuration.number).await?;
+    // Building a huge table's filter takes the cores, while restoring mostly waits for the store.
+    let filtered = state_store.clone();
+    let filters = background::run("filter", move || filtered.load_filters());
+    let restore = checkpoint::restore(state_store, checkpoint_store, identity.configuration.number);
+    tokio::join!(filters, restore).1?;
     let warm = async {
         while state_store.is_worth_waiting_for() {
             sleep(STATE_STORE_POLL).await;

@@ -1,5 +1,6 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
+mod merged_meanwhile;
 mod ordinary_files;
 mod own_exports;
 mod rich_columns;
@@ -70,13 +71,11 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
     entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Starts a ledger from a folder and exports it.
-fn convert(
+fn start(
     application: &Arc<Application>,
     from: &Path,
-    to: Format,
-) -> Result<(TempDir, Snapshot), String> {
-    let (store, out) = (tempdir().unwrap(), tempdir().unwrap());
+) -> Result<(TempDir, CheckpointStore), String> {
+    let store = tempdir().unwrap();
     let config =
         CheckpointsConfig { url: store.path().display().to_string(), ..Default::default() };
     let (checkpoint_store, layout) =
@@ -95,6 +94,16 @@ fn convert(
     };
     futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &starting))
         .unwrap();
+    Ok((store, checkpoint_store))
+}
+
+/// Starts a ledger from a folder and exports it.
+fn convert(
+    application: &Arc<Application>,
+    from: &Path,
+    to: Format,
+) -> Result<(TempDir, Snapshot), String> {
+    let ((_store, checkpoint_store), out) = (start(application, from)?, tempdir().unwrap());
     let snapshot = tables::export_newest(application, &checkpoint_store, out.path(), to)
         .map_err(|error| format!("{error:#}"))?;
     Ok((out, snapshot))

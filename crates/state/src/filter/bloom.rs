@@ -1,9 +1,12 @@
 //! A Bloom filter that says "absent" in one cache line, and that is read while it is added to.
 
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The size of what is kept of a key's hash.
 pub(super) const FINGERPRINT_BYTES: usize = 5;
+/// So many blocks go to a file, or come from one, at a time.
+const COPIED_BLOCKS: usize = 4096;
 
 /// A key sets one bit in each word of one block.
 #[derive(Default)]
@@ -22,6 +25,27 @@ impl Bloom {
 
     pub fn bits(&self) -> u64 {
         8 * size_of_val(&*self.blocks) as u64
+    }
+
+    /// The filter of so many bits that [`Self::write`] gave out.
+    pub fn read(bits: u64, mut fill: impl FnMut(&mut [u8]) -> io::Result<()>) -> io::Result<Bloom> {
+        let (mut bloom, mut bytes) = (Bloom::with_bits(bits), Vec::new());
+        for blocks in bloom.blocks.chunks_mut(COPIED_BLOCKS) {
+            bytes.resize(blocks.len(), [[0; 8]; 8]);
+            fill(bytes.as_flattened_mut().as_flattened_mut())?;
+            for (block, words) in blocks.iter_mut().zip(&bytes) {
+                *block = Block(words.map(|word| u64::from_le_bytes(word).into()));
+            }
+        }
+        Ok(bloom)
+    }
+
+    /// Gives out its bits, a piece at a time.
+    pub fn write(&self, mut put: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        self.blocks.chunks(COPIED_BLOCKS).try_for_each(|blocks| {
+            let bytes = |block: &Block| block.0.each_ref().map(|it| it.load(Relaxed).to_le_bytes());
+            put(Vec::from_iter(blocks.iter().map(bytes)).as_flattened().as_flattened())
+        })
     }
 
     /// Returns how many of the keys were new. Only one thread may insert at a time.

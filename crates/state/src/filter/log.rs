@@ -12,14 +12,16 @@
 //! What follows may be lost, as a restore writes the rows after the label's checkpoint again.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 
 use ledgerline_support::disk::BackgroundFile;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::bloom::FINGERPRINT_BYTES;
+use super::SECTIONS;
+use super::bloom::{Bloom, FINGERPRINT_BYTES};
+use super::built::Built;
 
 const HEADER_BYTES: usize = 11;
 
@@ -27,7 +29,7 @@ const HEADER_BYTES: usize = 11;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub bytes: u64,
-    digest: u64,
+    pub(super) digest: u64,
 }
 
 impl Extent {
@@ -72,6 +74,26 @@ impl Log {
         (self.extent, self.unsynced) = Default::default();
         // What stays is cut off by the next write.
         let _ = std::fs::remove_file(&self.path);
+        (0..SECTIONS).for_each(|section| _ = std::fs::remove_file(self.built_path(section)));
+    }
+
+    /// Where a section is kept as it was [built](super::built).
+    pub fn built_path(&self, section: usize) -> PathBuf {
+        self.path.with_extension(section.to_string())
+    }
+
+    /// A section as it was kept, with the keys since then, if it is intact and its size `fits`.
+    pub fn resume(&self, section: usize, fits: impl Fn(u64) -> bool) -> Option<Bloom> {
+        let path = self.built_path(section);
+        let built = Built::open(&path).ok().filter(|built| fits(built.bits));
+        let resumed = built.and_then(|built| {
+            let (from, bloom) = (built.extent, built.read(section).ok()?);
+            self.read(section, from, |later| _ = bloom.insert_all(later)).ok().map(|()| bloom)
+        });
+        if resumed.is_none() {
+            let _ = std::fs::remove_file(path);
+        }
+        resumed
     }
 
     /// Adds fingerprints by section, fewer than 65,536 in each. After an error it must be cleared.
@@ -103,12 +125,19 @@ impl Log {
         self.unsynced.take().map_or(Ok(()), |mut file| file.sync())
     }
 
-    /// Gives `each` the fingerprints of one section. They count only if this then succeeds.
-    pub fn read(&self, section: usize, mut each: impl FnMut(&[u64])) -> io::Result<()> {
-        if self.extent.bytes == 0 {
+    /// Gives `each` the fingerprints of one section that follow `seen`. They count only if this
+    /// then succeeds.
+    pub fn read(
+        &self,
+        section: usize,
+        mut seen: Extent,
+        mut each: impl FnMut(&[u64]),
+    ) -> io::Result<()> {
+        if self.extent == seen {
             return Ok(());
         }
-        let (mut file, mut seen) = (self.open()?, Extent::default());
+        let mut file = self.open()?;
+        file.seek(SeekFrom::Start(seen.bytes))?;
         while seen.bytes < self.extent.bytes {
             each(&read_block(&mut file, &mut seen, |of| usize::from(of) == section)?);
         }

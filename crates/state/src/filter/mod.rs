@@ -9,6 +9,7 @@
 //! deleted or written again, is scanned. Without a filter, every lookup goes to RocksDB.
 
 mod bloom;
+mod built;
 mod log;
 mod scanner;
 
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::bloom::{Bloom, FINGERPRINT_BYTES};
+use self::built::Built;
 use self::log::{Extent, Log};
 
 /// A filter is cut by hash into sections that are rebuilt one by one, so that it never needs its
@@ -307,8 +309,17 @@ impl Filters {
         let threads = if self.memory_bytes(table) > 0 { threads.min(2) } else { threads };
         let threads = threads.min(rebuilt.len()).min(1 + (saving.log.extent.bytes >> 24) as usize);
         let outcome = background::share(threads, rebuilt, |(section, bits)| {
+            let fits = |kept| (bits.min(keys * FULL_BITS_PER_KEY)..=most_bits).contains(&kept);
+            if self.blooms.get(table, section).is_none()
+                && let Some(bloom) = saving.log.resume(section, fits)
+            {
+                self.blooms.set(table, section, Some(bloom));
+                return Ok(());
+            }
             let bloom = Bloom::with_bits(bits);
-            let read = saving.log.read(section, |fingerprints| _ = bloom.insert_all(fingerprints));
+            let read = saving.log.read(section, Extent::default(), |fingerprints| {
+                _ = bloom.insert_all(fingerprints)
+            });
             if !planted!("a-damaged-filter-is-trusted") {
                 read?;
             }
@@ -320,6 +331,25 @@ impl Filters {
             let mut saving = self.of(table).saving.write();
             if saving.state == State::Complete {
                 saving.give_up(table, error);
+            }
+        }
+    }
+
+    /// Writes out each section that a start would have to add many keys to: an eighth of the log,
+    /// and over `least_bytes` of it.
+    fn keep_built(&self, table: TableId, least_bytes: u64, is_stopped: &AtomicBool) {
+        for section in (0..SECTIONS).take_while(|_| !is_stopped.load(Relaxed)) {
+            let saving = self.of(table).saving.read();
+            let (extent, path) = (saving.log.extent, saving.log.built_path(section));
+            let bloom = self.blooms.get(table, section).filter(|_| saving.state == State::Complete);
+            drop(saving);
+            let Some(bloom) = bloom.filter(|_| extent.bytes > least_bytes) else { continue };
+            let kept_bytes = Built::open(&path).map_or(0, |built| built.extent.bytes);
+            if extent.bytes.abs_diff(kept_bytes) > least_bytes.max(extent.bytes / 8)
+                && let Err(error) =
+                    background::at_low_priority(|| Built::write(&path, section, extent, &bloom))
+            {
+                return tracing::debug!(%error, "the next start builds a filter from its log");
             }
         }
     }

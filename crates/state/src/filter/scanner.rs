@@ -8,8 +8,12 @@ use ledgerline_support::background;
 use crate::error::{Result, StateStoreError};
 use crate::tables::Tables;
 
+/// So much of a log takes a start about 0.4 s of CPU.
+const QUICK_LOG_BYTES: u64 = 64 << 20;
+
 impl Tables {
-    /// Scans each table whose saved filter is of no use, or is mostly of keys that are gone.
+    /// Scans each table whose saved filter is of no use, or is mostly of keys that are gone, and
+    /// keeps large filters ready for the next start.
     pub fn renew_filters(&self, is_stopped: &AtomicBool) {
         for table in self.database.tables() {
             if self.filters.begin_scan(table, self.database.size(table).rows as u64) {
@@ -21,6 +25,7 @@ impl Tables {
                     Err(error) => tracing::warn!(%error, "a filter waits for the next checkpoint"),
                 }
             }
+            self.filters.keep_built(table, QUICK_LOG_BYTES, is_stopped);
         }
     }
 }

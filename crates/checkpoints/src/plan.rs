@@ -133,6 +133,20 @@ impl CheckpointStore {
         Ok(Plan { pieces: chains.iter().flat_map(Chain::pieces).collect(), pin })
     }
 
+    /// Plans one piece anew, after a merge has replaced some of its layers. Its table started `from`
+    /// that checkpoint. The other pieces stay as good as they were.
+    pub async fn plan_again(
+        &self,
+        piece: &Piece,
+        from: Option<Epoch>,
+        to: &Manifest,
+    ) -> Result<Plan> {
+        let from = |table| {
+            if table == piece.table { from.filter(|_| !piece.replaces) } else { Some(to.epoch()) }
+        };
+        self.plan_by_table(piece.slots.clone(), from, to).await
+    }
+
     pub(super) async fn chains(
         &self,
         slots: Range<u16>,

@@ -274,12 +274,7 @@ impl Source<'_> {
         let mut outcome = read_on(piece);
         while outcome.as_ref().is_err_and(is_missing) && restarts < MAX_RESTARTS {
             restarts += 1;
-            let from = |table| (table != piece.table).then_some(self.manifest.epoch());
-            let plan = block_on(self.checkpoint_store.plan_by_table(
-                piece.slots.clone(),
-                from,
-                self.manifest,
-            ))?;
+            let plan = block_on(self.checkpoint_store.plan_again(piece, None, self.manifest))?;
             outcome = plan.pieces.iter().try_for_each(&mut read_on);
             block_on(plan.finish());
         }

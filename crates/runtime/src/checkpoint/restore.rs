@@ -30,6 +30,7 @@ const LONG_ROUND: Duration = Duration::from_secs(5);
 /// Garbage collection may delete a file in mid-restore. Repeated misses on one checkpoint mean that
 /// the file is lost.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
+const PLANS_FOR_A_PIECE: u32 = 2;
 /// About what one thread holds while it writes a piece's file, on top of what reading it takes.
 const WRITER_BYTES: u64 = 16 << 20;
 /// The restoring threads together may use 1/N of the state store's memory. The share is small
@@ -248,12 +249,16 @@ async fn reach(
         let threads =
             resources.cores.min((resources.memory_bytes / MEMORY_PARTS / thread_bytes) as usize);
         let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
+        let target = target.clone();
         let load_all = move || {
             if priority == Priority::Low {
                 background::lower_priority();
             }
             let plan = plan;
-            let load = |piece| load_patiently(&writer, &checkpoint_store, piece, &cancelled);
+            let load = |piece: &Piece| {
+                let way = (starts[usize::from(piece.table.0)], &target);
+                load_patiently(&writer, &checkpoint_store, piece, way, &cancelled)
+            };
             background::share(threads.min(plan.pieces.len()), &plan.pieces, load)
         };
         background::run("restore", load_all).await?;
@@ -293,17 +298,30 @@ async fn write<T: Send + 'static>(
     background::run("restore", move || write(&writer)).await
 }
 
-/// Each piece is retried on its own, so that an outage does not cost the pieces that are done.
+/// Each piece is retried on its own, so that neither an outage nor a merge costs the pieces that
+/// are done. Loading those again would also take their room on the disk again.
 fn load_patiently(
     writer: &Writer,
     checkpoint_store: &CheckpointStore,
     piece: &Piece,
+    (from, to): (Option<Epoch>, &Manifest),
     cancelled: &CancellationToken,
 ) -> Result<(), Failure> {
     let mut backoff = Backoff::new(STEP);
+    let load = |piece: &Piece| load(writer, checkpoint_store, piece);
+    let load_anew =
+        || block_on(checkpoint_store.plan_again(piece, from, to))?.pieces.iter().try_for_each(load);
+    let mut misses = 0;
     while !cancelled.is_cancelled() {
-        match load(writer, checkpoint_store, piece) {
+        match if misses == 0 { load(piece) } else { load_anew() } {
             Ok(()) => return Ok(()),
+            Err(Failure::CheckpointStore(CheckpointStoreError::Missing { what }))
+                if misses < PLANS_FOR_A_PIECE
+                    && !planted!("a-restore-gives-up-on-a-collected-file") =>
+            {
+                tracing::info!("planning one piece of a restore again, for want of {what}");
+                misses += 1;
+            }
             Err(failure) => std::thread::sleep(backoff.after(failure)?),
         }
     }

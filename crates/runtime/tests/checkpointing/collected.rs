@@ -23,20 +23,40 @@ async fn merge_and_collect(ledger: &Ledger) {
 
 #[tokio::test]
 async fn a_restore_plans_again_when_a_merge_replaces_its_layers() {
+    restore_through_a_merge(false).await;
+}
+
+#[tokio::test]
+async fn a_restore_starts_again_when_its_checkpoint_is_collected() {
+    restore_through_a_merge(true).await;
+}
+
+async fn restore_through_a_merge(loses_its_pin: bool) {
     let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload(1..=EPOCHS).await;
     let (state_store, own) = (ledger.store("own"), folder.path().join("own"));
+    let last = if loses_its_pin { 4 * EPOCHS } else { EPOCHS };
     // This holds the restore up once it has planned, and before it has stored any piece.
     let obstacle = Obstacle::at(own.join("staging"));
     let interfere = async {
         warnings.wait_on_any_thread_for(&format!("a checkpoint in {}", own.display())).await;
         merge_and_collect(&ledger).await;
+        if loses_its_pin {
+            for epoch in EPOCHS + 1..=last {
+                ledger.upload(epoch..=epoch).await;
+                let _ = fs::remove_dir_all(ledger.folder.join("pins"));
+                ledger.compact_and_collect().await;
+            }
+        }
         drop(obstacle);
     };
     tokio::join!(ledger.restore(&state_store), interfere);
-    warnings.wait_for("is missing").await;
-    check_holds(&state_store, EPOCHS);
+    check_holds(&state_store, last);
+    let store = ledger.checkpoint_store.url();
+    warnings.wait_on_any_thread_for(&format!("again, for want of {store}")).await;
+    let restart = warnings.niceness_of(&format!("epoch {EPOCHS}, in {store} is missing"));
+    assert_eq!(restart.is_some(), loses_its_pin);
 }
 
 #[tokio::test]

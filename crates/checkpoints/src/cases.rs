@@ -43,7 +43,7 @@ struct BuildRecord {
     replaced_at: Option<Epoch>,
 }
 
-fn case_path(number: usize, kind: &str) -> String {
+pub(super) fn case_path(number: usize, kind: &str) -> String {
     format!("{POISON}/{number:010}.{kind}.json")
 }
 

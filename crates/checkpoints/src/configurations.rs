@@ -63,11 +63,11 @@ pub enum Verdict {
     Cancelled,
 }
 
-fn proposal_path(configuration: u32) -> String {
+pub(super) fn proposal_path(configuration: u32) -> String {
     format!("{CONFIGURATIONS}/{configuration:010}.proposal.json")
 }
 
-fn verdict_path(configuration: u32) -> String {
+pub(super) fn verdict_path(configuration: u32) -> String {
     format!("{CONFIGURATIONS}/{configuration:010}.verdict.json")
 }
 

@@ -11,13 +11,15 @@ use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
+use super::configurations::{proposal_path, verdict_path};
 use super::layer::LayerName;
+use super::losses::LOSSES;
 use super::manifest::manifest_path;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
-    CheckpointStore, CheckpointStoreError, GENESIS, IDENTITY, Manifest, PARTS, Result, StagedTable,
-    document,
+    CheckpointStore, CheckpointStoreError, Contents, Documents, GENESIS, IDENTITY, LogLosses,
+    Manifest, PARTS, Proposal, Result, StagedTable, Verdict, document,
 };
 
 /// Epoch 0's bases: written to the checkpoint store, and waiting for
@@ -51,6 +53,9 @@ struct Root {
 struct Genesis {
     manifest: Manifest,
     bases: Vec<(LayerName, Vec<RowFile>)>,
+    /// What else a ledger that is restored from a backup begins with.
+    #[serde(default, skip_serializing_if = "Documents::is_empty")]
+    documents: Documents,
 }
 
 fn genesis_path(attempt: u64) -> String {
@@ -141,22 +146,63 @@ impl CheckpointStore {
             tables: tables.clone(),
             expiring: expiring.clone(),
         };
-        let genesis = Genesis { manifest, bases: bases.clone() };
+        let genesis = Genesis { manifest, bases: bases.clone(), documents: Documents::new() };
+        self.create(identity, (*attempt, *digest), genesis).await
+    }
+
+    /// As [`Self::create_ledger`], from a checkpoint whose files have been copied here. That begins
+    /// configuration 1, which `identity` describes, as its parts were written under other layouts.
+    pub async fn create_restored_ledger(
+        &self,
+        identity: &Identity,
+        contents: Contents,
+        losses: u64,
+    ) -> Result<()> {
+        let Manifest { tables, expiring, layout, configuration, .. } = contents.manifest.clone();
+        assert!(
+            (configuration, identity.configuration.number) == (1, 1) && identity.layout == layout
+        );
+        let (starts, replacements) = Default::default();
+        let proposal =
+            Proposal { identity: identity.clone(), tables, expiring, starts, replacements };
+        let own = [
+            (proposal_path(1), document::encode_identity(&proposal)),
+            (verdict_path(1), document::encode(&Verdict::Approved)),
+            (
+                LOSSES.into(),
+                document::encode(&LogLosses { accepted: losses, ..Default::default() }),
+            ),
+        ];
+        let own = own.map(|(path, bytes)| (path, String::from_utf8_lossy(&bytes).into_owned()));
+        let documents = contents.documents().chain(own).collect();
+        let mut first = identity.clone();
+        first.configuration.number = 0;
+        let genesis = Genesis { manifest: contents.manifest, bases: Vec::new(), documents };
+        self.create(&first, (rand::random(), identity.ledger), genesis).await
+    }
+
+    /// Makes an identity that was copied from another store fit this one, which has one location.
+    pub(super) async fn forget_other_locations(&self) -> Result<()> {
+        let root = Root { locations: 1, ..self.objects.read(IDENTITY).await? };
+        self.objects.put(IDENTITY, document::encode_identity(&root)).await
+    }
+
+    async fn create(
+        &self,
+        identity: &Identity,
+        (attempt, digest): (u64, u64),
+        genesis: Genesis,
+    ) -> Result<()> {
         let locations = self.objects.apart().len();
         if locations > 1 {
             self.claim().await?;
-            self.objects.mark_locations(*attempt).await?;
+            self.objects.mark_locations(attempt).await?;
         }
-        self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;
-        let root = Root {
-            identity: identity.clone(),
-            attempt: *attempt,
-            locations,
-            loaded: Some(*digest),
-        };
+        self.objects.put(&genesis_path(attempt), document::encode(&genesis)).await?;
+        let root = Root { identity: identity.clone(), attempt, locations, loaded: Some(digest) };
         let root = document::encode_identity(&root);
         if self.objects.create(IDENTITY, root.clone()).await? != root {
-            self.objects.delete(vec![genesis_path(*attempt)]).await?;
+            self.objects.delete(vec![genesis_path(attempt)]).await?;
             return Err(self.already_holds_a_ledger());
         }
         self.newest_manifest().await?;
@@ -184,22 +230,27 @@ impl CheckpointStore {
     /// Writes epoch 0's indexes and manifest. They are determined by the identity, so any process
     /// may finish a creation that was interrupted.
     pub(super) async fn finish_creating(&self) -> Result<Manifest> {
-        let Some(Root { attempt, .. }) = self.objects.find(IDENTITY).await? else {
+        let Some(Root { attempt, identity, .. }) = self.objects.find(IDENTITY).await? else {
             return Err(self.holds_no_ledger());
         };
-        if !self.objects.list(PARTS).await?.is_empty() {
+        let restored_at = identity.configuration.ancestry.map(|it| it.epoch);
+        let is_inherited =
+            |stem| LayerName::parse(stem).is_some_and(|it| Some(it.to) <= restored_at);
+        if !self.objects.list(PARTS).await?.iter().all(|part| is_inherited(part.stem())) {
             // The ledger has run, so starting from epoch 0 could forget what it did.
             let newest = self.checkpoints().await?.pop();
             let newest = newest.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
             return self.manifest(newest).await;
         }
-        let Genesis { manifest, bases } = self.objects.read(&genesis_path(attempt)).await?;
+        let Genesis { manifest, bases, documents } =
+            self.objects.read(&genesis_path(attempt)).await?;
         self.release_claims().await?;
         let indexes = stream::iter(bases).map(|(name, files)| async move {
             self.objects.put(&name.index_path(), document::encode(&files)).await
         });
         indexes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
-        self.objects.put(&manifest_path(Epoch(0)), document::encode(&manifest)).await?;
+        self.put_documents(documents).await?;
+        self.objects.put(&manifest_path(manifest.epoch()), document::encode(&manifest)).await?;
         Ok(manifest)
     }
 }

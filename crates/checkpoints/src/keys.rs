@@ -24,7 +24,7 @@ const FILES_AT_ONCE: usize = 4;
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeysFile {
     lane: LaneId,
-    path: String,
+    pub path: String,
     range: Range<u64>,
     checksum: u64,
 }

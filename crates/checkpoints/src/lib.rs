@@ -41,6 +41,7 @@
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
+//! backups/       how far each backup reaches, and the trimmed order log that one still lacks
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
@@ -57,6 +58,7 @@ mod answers;
 mod cases;
 mod columns;
 mod configurations;
+mod contents;
 mod coordinators;
 mod credentials;
 mod damage;
@@ -65,6 +67,7 @@ mod depositions;
 mod disputes;
 mod document;
 mod error;
+mod files;
 mod folder;
 mod forms;
 mod garbage;
@@ -118,12 +121,14 @@ use tokio::time::Instant;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
+pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};
 pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
 pub use self::damage::Salvage;
 pub use self::delta::Delta;
 pub use self::depositions::{Deposition, KnownDepositions};
 pub use self::error::{CheckpointStoreError, Result};
+pub use self::files::Files;
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
 use self::layer::LayerName;
@@ -134,7 +139,7 @@ pub use self::manifest::Manifest;
 use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
-pub use self::objects::block_on;
+pub use self::objects::{Listed, block_on};
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
 pub use self::patrol::Patrol;
@@ -201,10 +206,20 @@ pub struct CheckpointStore {
 impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
-        let objects = Objects::open(config)?;
+        Objects::open(config).map(Self::of)
+    }
+
+    /// The same objects, with none of what one node remembers of them.
+    pub fn for_another_node(&self) -> Self {
+        let mut objects = self.objects.clone();
+        objects.outbox = Default::default();
+        Self::of(objects)
+    }
+
+    fn of(objects: Objects) -> Self {
         let (released, awaited, marks, bases_asked, late_shard, damage, spares) =
             Default::default();
-        Ok(Self {
+        Self {
             objects,
             released,
             awaited,
@@ -218,7 +233,7 @@ impl CheckpointStore {
             spares,
             topic_notes: Arc::default(),
             threads: 1,
-        })
+        }
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.

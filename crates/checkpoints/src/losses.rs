@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::objects::Objects;
 use super::{CheckpointStore, HALTED, Result, TOPICS, document};
 
-const LOSSES: &str = "losses.json";
+pub(super) const LOSSES: &str = "losses.json";
 /// How the reason for such a halt begins.
 pub(super) const ORDER_LOG_IN_DOUBT: &str = "its order log may have lost batches that were run";
 const COPIES_AT_ONCE: usize = 8;

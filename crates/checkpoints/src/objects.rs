@@ -3,7 +3,7 @@
 //! Requests run on threads of their own, so that signing and copying large files never delays the
 //! node's runtime, and so that blocking code can make them too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::Future;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -87,8 +87,10 @@ impl<T> Drop for Task<T> {
 }
 
 /// One object in a listing.
-pub(super) struct Listed {
+pub struct Listed {
+    /// Where it is in the store.
     pub path: String,
+    /// Its size.
     pub bytes: u64,
     /// By the checkpoint store's clock, which is never compared with a node's.
     pub written: SystemTime,
@@ -123,6 +125,14 @@ pub(super) struct Objects {
     pub outbox: Outbox,
     /// If there is one, uploads go there and not to the store.
     pub parcel: Option<Arc<Parcel>>,
+    pub underlay: Option<Arc<Underlay>>,
+}
+
+/// Files of another store that show in this one. They are read there, and never changed.
+pub(super) struct Underlay {
+    pub objects: Objects,
+    /// By path. Only those of row files are known.
+    pub sizes: BTreeMap<String, u64>,
 }
 
 impl Objects {
@@ -133,8 +143,8 @@ impl Objects {
         let locations: Arc<[Location]> =
             config.locations().map(Location::open).collect::<Result<_>>()?;
         let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
-        let (patience, outbox, parcel) = Default::default();
-        Ok(Self { locations, uploads, ranges, patience, outbox, parcel })
+        let (patience, outbox, parcel, underlay) = Default::default();
+        Ok(Self { locations, uploads, ranges, patience, outbox, parcel, underlay })
     }
 
     /// The first location's.
@@ -150,8 +160,8 @@ impl Objects {
 
     /// A whole object, or `None` if there is none.
     pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
-        let get =
-            self.request(path, |store, path| async move { store.get(&path).await?.bytes().await });
+        let get = (self.holder(path))
+            .request(path, |store, path| async move { store.get(&path).await?.bytes().await });
         match get.await {
             Ok(bytes) => Ok(Some(bytes)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
@@ -167,7 +177,9 @@ impl Objects {
             return read.map_err(|error| self.unavailable("read", path, error));
         }
         let (Range { start, end }, _turn) = (range.clone(), self.ranges.acquire().await);
-        let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });
+        let holder = self.holder(path);
+        let get =
+            holder.request(path, |store, at| async move { store.get_range(&at, range).await });
         let error = match get.await {
             Ok(bytes) if bytes.len() as u64 == end - start => return Ok(bytes),
             Ok(_) => return Err(self.corrupt(path, "it is truncated")),
@@ -176,7 +188,7 @@ impl Objects {
         };
         // A range that starts past the object's end gives the same error as an outage. The object's
         // size tells the two apart.
-        match self.request(path, |store, path| async move { store.head(&path).await }).await {
+        match holder.request(path, |store, path| async move { store.head(&path).await }).await {
             Ok(object) if object.size < end => Err(self.corrupt(path, "it is truncated")),
             _ => Err(self.unavailable("read", path, error)),
         }
@@ -185,11 +197,12 @@ impl Objects {
     /// Whether every location is a folder.
     pub fn are_folders(&self) -> bool {
         self.locations.iter().all(|location| location.folder.is_some())
+            && self.underlay.as_ref().is_none_or(|it| it.objects.are_folders())
     }
 
     /// As [`Self::get_range`], where the locations [are folders](Self::are_folders). This blocks.
     pub fn read_range_in_folder(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let file = self.in_a_folder(path).expect("the location is a folder");
+        let file = self.holder(path).in_a_folder(path).expect("the location is a folder");
         folder::read(&file, range).map(Bytes::from).map_err(|error| match error.kind() {
             ErrorKind::NotFound => self.missing(path),
             ErrorKind::UnexpectedEof => self.corrupt(path, "it is truncated"),
@@ -238,7 +251,25 @@ impl Objects {
     /// The objects under `prefix`, in order of their paths. All of them are durable.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
         let lists = self.ask_all(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
-        let lists: Vec<Vec<ObjectMeta>> = lists.await?;
+        self.join_lists(prefix, lists.await?).await
+    }
+
+    /// Those of them whose paths lie in this range, whose start is no object's path.
+    pub async fn list_between(&self, prefix: &str, paths: Range<String>) -> Result<Vec<Listed>> {
+        let Range { start, end } = paths.clone();
+        // A bucket lists in order, and a folder does not.
+        let is_sorted = self.locations.iter().all(|location| location.folder.is_none());
+        let lists = self.ask_all(prefix, move |store, prefix| {
+            let is_early = move |it: &ObjectMeta| !is_sorted || it.location.as_ref() < end.as_str();
+            let listed = store.list_with_offset(Some(&prefix), &start.into());
+            listed.try_take_while(move |it| future::ok(is_early(it))).try_collect()
+        });
+        let mut listed = self.join_lists(prefix, lists.await?).await?;
+        listed.retain(|object| paths.contains(&object.path));
+        Ok(listed)
+    }
+
+    async fn join_lists(&self, prefix: &str, lists: Vec<Vec<ObjectMeta>>) -> Result<Vec<Listed>> {
         let mut objects = Vec::new();
         for (list, location) in lists.into_iter().zip(&*self.locations) {
             // Ignore a file that lies in the wrong location for its path, since reads would not
@@ -251,13 +282,18 @@ impl Objects {
             objects.retain(|object| !is_unfinished_upload(&object.location));
         }
         self.settle(prefix).await?;
-        objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         let listed = objects.into_iter().map(|object| Listed {
             path: object.location.into(),
             bytes: object.size,
             written: object.last_modified.into(),
         });
-        Ok(listed.collect())
+        let below = self.underlay.iter().flat_map(|it| it.sizes.range(format!("{prefix}/")..));
+        let below = below.take_while(|(path, _)| path.starts_with(prefix)).map(|(path, &bytes)| {
+            Listed { path: path.clone(), bytes, written: SystemTime::UNIX_EPOCH }
+        });
+        let mut listed = Vec::from_iter(listed.chain(below));
+        listed.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        Ok(listed)
     }
 
     /// The paths of the folders directly under `prefix`.
@@ -342,7 +378,13 @@ impl Objects {
 
     /// An object's full address, for people.
     pub fn locate(&self, path: &str) -> String {
-        location::holding(&self.locations, path).locate(path)
+        location::holding(&self.holder(path).locations, path).locate(path)
+    }
+
+    /// The store from which an object is read.
+    fn holder(&self, path: &str) -> &Objects {
+        let underlay = self.underlay.as_ref().filter(|it| it.sizes.contains_key(path));
+        underlay.map_or(self, |it| &it.objects)
     }
 
     /// An object's file, if its location is a folder.
@@ -358,7 +400,7 @@ impl Objects {
         path: &str,
         why: impl ToString,
     ) -> CheckpointStoreError {
-        location::holding(&self.locations, path).unavailable(action, path, why)
+        location::holding(&self.holder(path).locations, path).unavailable(action, path, why)
     }
 
     fn request<T: Send + 'static, F>(

@@ -196,7 +196,7 @@ impl CheckpointStore {
 }
 
 /// Cuts `slots` so that each layer covers each range wholly or not at all.
-fn cut(slots: &Range<u16>, layers: &[&LayerName]) -> Vec<Range<u16>> {
+pub(super) fn cut(slots: &Range<u16>, layers: &[&LayerName]) -> Vec<Range<u16>> {
     let edges = layers.iter().flat_map(|name| [name.slots.start, name.slots.end]);
     let edges = edges.filter(|edge| slots.contains(edge)).chain([slots.start, slots.end]);
     let edges: BTreeSet<u16> = edges.collect();
@@ -204,7 +204,11 @@ fn cut(slots: &Range<u16>, layers: &[&LayerName]) -> Vec<Range<u16>> {
 }
 
 /// The chain from one epoch to another that takes the fewest bytes to read.
-fn cheapest(mut layers: Vec<Layer>, from: Option<Epoch>, to: Epoch) -> Option<Vec<Layer>> {
+pub(super) fn cheapest(
+    mut layers: Vec<Layer>,
+    from: Option<Epoch>,
+    to: Epoch,
+) -> Option<Vec<Layer>> {
     layers.sort_by_key(|layer| layer.name.to);
     // For each epoch, the least cost of reaching it, and the last step: a layer, and where it began.
     let mut reached = BTreeMap::from([(from, (0, None))]);

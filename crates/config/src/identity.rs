@@ -48,6 +48,21 @@ pub struct Configuration {
     /// Whether the ledger has ended with the configuration before this one. No event runs in it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_ended: bool,
+    /// Where the ledger came from, if it was restored from a backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ancestry: Option<Ancestry>,
+}
+
+/// A restored ledger has an id of its own, so that no process, disk or backup of the original takes
+/// it for that. Its epochs and offsets go on from the original's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The id of the ledger that was backed up.
+    pub parent: u64,
+    /// The last epoch that the two share.
+    pub epoch: Epoch,
+    /// The id of the first ledger in the line, by which Kafka clients know the topics.
+    pub founder: u64,
 }
 
 /// One node of a configuration.
@@ -226,6 +241,11 @@ impl Identity {
             kafka,
             configuration: Configuration::default().with_version(application).with_members(config),
         }
+    }
+
+    /// The ledger's id, or that of the first ledger from which it descends through backups.
+    pub fn founder(&self) -> u64 {
+        self.configuration.ancestry.map_or(self.ledger, |it| it.founder)
     }
 
     /// Whether the ledger is a cluster's, and not an embedded one.

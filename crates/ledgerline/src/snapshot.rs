@@ -17,6 +17,7 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::Epoch;
 use ledgerline_runtime::log::order::last_whole_epoch;
+use ledgerline_runtime::replay::{lock, temporary_folder, until_ended};
 use ledgerline_runtime::status::{accepted, addressed_to, listening};
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot, scan_starting_table};
@@ -25,7 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Application;
 use crate::ending::{Goal, Results, Unpublished, approve_end};
-use crate::replay::{lock, replay, temporary_folder, until_ended};
+use crate::replay::replay;
 
 pub(crate) const MAY_LACK_EVENTS: &str = "The last checkpoint may lack events that were \
     acknowledged. To copy it without them, pass --accept-missing-events";
@@ -259,7 +260,7 @@ pub(crate) async fn open(
     Ok((checkpoint_store, identity))
 }
 
-async fn write(
+pub(crate) async fn write(
     application: Arc<Application>,
     checkpoint_store: CheckpointStore,
     out: &Path,

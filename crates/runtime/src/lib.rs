@@ -6,6 +6,7 @@
 #[macro_use]
 extern crate ledgerline_planted;
 
+pub mod backup;
 mod calendar;
 pub mod checkpoint;
 mod driver;
@@ -17,6 +18,7 @@ pub mod metrics;
 mod node;
 pub mod poison;
 mod reconfiguration;
+pub mod replay;
 pub mod samples;
 mod spill;
 mod state_stores;

@@ -11,6 +11,7 @@ pub mod disk;
 pub mod folders;
 mod inputs;
 mod output_pages;
+pub mod packing;
 mod tasks;
 mod time_split;
 mod versioned;

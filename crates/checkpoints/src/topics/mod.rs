@@ -19,6 +19,7 @@
 
 mod cache;
 mod catalog;
+mod linked;
 mod log;
 mod retention;
 mod saved;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 use self::cache::Cache;
 pub use self::catalog::Catalog;
 use self::catalog::Link;
+pub use self::linked::FollowedLinks;
 pub use self::log::TopicLog;
 pub use self::retention::TopicRetention;
 pub use self::saved::TopicsFile;

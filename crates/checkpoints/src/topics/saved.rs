@@ -33,12 +33,12 @@ const MOST_THREADS: usize = 4;
 /// One shard's catalogs and producers at a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicsFile {
-    path: String,
+    pub(crate) path: String,
     checksum: u64,
     /// The outputs that it covers. One of results stands for its source too.
-    partitions: Vec<Partition>,
+    pub(crate) partitions: Vec<Partition>,
     /// None of its catalogs needs a segment of an earlier checkpoint than this.
-    cut: Epoch,
+    pub(crate) cut: Epoch,
     /// As [`TopicsPart::time_ms`].
     time_ms: u64,
 }

@@ -14,10 +14,12 @@ use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
 use ledgerline_protocol::{Checkpoint, Partition, Position};
+use ledgerline_runtime::backup::check_restored;
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
 
 use super::checkpoints::open_store;
+use super::from_backup::{self, FromBackup};
 use super::origin::{Origin, Past};
 use crate::snapshot::MAY_LACK_EVENTS;
 use crate::{Application, snapshot};
@@ -29,16 +31,15 @@ pub struct Init {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// A folder with the starting tables, as CSV or Parquet. Without it, all are empty.
-    #[arg(long, value_name = "TABLES")]
+    #[arg(long, value_name = "TABLES", conflicts_with = "from_backup")]
     from: Option<PathBuf>,
     /// Starts from the tables of another ledger, named by its configuration file. They are first
     /// brought up to date, as by `snapshot export`. With --accept-missing-events, the URL or folder
-    /// of its checkpoint store will do.
-    #[arg(long, value_name = "STORE", conflicts_with = "from")]
+    /// of its checkpoint store will do, and --epoch may name one that `checkpoints` lists.
+    #[arg(long, value_name = "STORE", conflicts_with_all = ["from", "from_backup"])]
     from_store: Option<String>,
-    /// Which of that ledger's checkpoints, as `checkpoints` lists them. By default, the newest.
-    #[arg(long, requires = "from_store")]
-    epoch: Option<u64>,
+    #[command(flatten)]
+    backup: FromBackup,
     /// Goes on from a ledger that was not ended by `snapshot export --final`, though its export may
     /// lack events that were acknowledged. With --from-store, it copies the checkpoint as it is.
     #[arg(long)]
@@ -63,6 +64,10 @@ impl Init {
         if config.log_servers.is_empty() {
             tracing::warn!("no node can run yet: {NO_LOG_SERVERS}");
         }
+        let backup = match self.from_store {
+            Some(_) => None,
+            None => self.backup.resolve(Some(&config.checkpoints))?,
+        };
         config.check_stream_names(&application)?;
         let layout = config.layout(&application);
         check_topics((&application, &layout), None)?;
@@ -73,11 +78,19 @@ impl Init {
             changed.iter().for_each(|it| println!("Set {it}"));
         }
         if checkpoint_store.identity().await?.is_none() {
-            let made = self.make(&application, &config, &checkpoint_store).await;
+            let target = (&config, &checkpoint_store);
+            let made = match &backup {
+                Some(backup) => from_backup::init(&application, target, backup, self.start).await,
+                None => self.make(&application, &config, &checkpoint_store).await,
+            };
             // The last request of an `init` that was killed may have reached the store only now.
             if made.is_ok() || !matches!(checkpoint_store.identity().await, Ok(Some(_))) {
                 return made;
             }
+        }
+        if let Some((location, moment)) = &backup {
+            let epoch = check_restored(&checkpoint_store, (location, *moment), false).await?.epoch;
+            println!("It was restored before, as of epoch {epoch}.");
         }
         self.check_existing(&application, &config, &checkpoint_store).await
     }
@@ -123,14 +136,14 @@ impl Init {
                 let old = open_store(named, &config.checkpoints)?.for_a_long_command();
                 if !self.accept_missing_events && snapshot::has_run(&old).await? {
                     ensure!(
-                        Path::new(named).is_file() && self.epoch.is_none(),
+                        Path::new(named).is_file() && self.backup.epoch.is_none(),
                         "name the old ledger's configuration file and no --epoch, and the copy \
                          will hold every event. {MAY_LACK_EVENTS}"
                     );
                     snapshot::open_up_to_date(application, &Config::load(Path::new(named))?, false)
                         .await?;
                 }
-                Origin::Store(old, self.epoch)
+                Origin::Store(old, self.backup.epoch)
             }
             None => Origin::Folder(self.from.clone()),
         };

@@ -1,8 +1,10 @@
 //! The commands that every application gets, one file each.
 
+mod backup;
 mod certificates;
 mod checkpoints;
 mod doctor;
+mod from_backup;
 mod init;
 mod kafka;
 mod local;
@@ -38,7 +40,7 @@ pub enum Command {
     #[command(subcommand)]
     Local(local::Local),
     /// Runs a durable ledger in this process, behind the HTTP API. It needs no other server.
-    Serve(crate::embedded::Options),
+    Serve(serve::Serve),
     /// Runs one node of a cluster.
     Node(node::Node),
     /// Runs one of the servers that hold a cluster's order log.
@@ -53,6 +55,9 @@ pub enum Command {
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Keeps a backup in a second store, from which any moment can be restored.
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Copies the tables that have a change feed into another database.
     #[command(subcommand)]
     Sink(sink::Sink),
@@ -100,7 +105,8 @@ impl Command {
             Self::Poison(command) => command.run(application).await,
             Self::Results(command) => command.run().await,
             Self::Topics(command) => command.run(application).await,
-            Self::Serve(options) => serve::run(options, application).await,
+            Self::Backup(command) => command.run(application).await,
+            Self::Serve(command) => serve::run(command, application).await,
             Self::Node(command) => command.run(application).await,
             Self::LogServer(command) => command.run().await,
             Self::OrderLog(command) => command.run(application).await,

@@ -2,13 +2,25 @@
 
 use std::sync::Arc;
 
+use super::from_backup::FromBackup;
 use crate::embedded::{EmbeddedLedger, Options};
 use crate::reconfiguration::apply_change_feed;
 use crate::{Application, shutdown_signal};
 
-pub(super) async fn run(options: Options, application: Arc<Application>) -> anyhow::Result<()> {
+/// The arguments of `serve`.
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("origin").args(["from", "from_backup"]))]
+pub struct Serve {
+    #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
+    backup: FromBackup,
+}
+
+pub(super) async fn run(command: Serve, application: Arc<Application>) -> anyhow::Result<()> {
+    let (options, backup) = (command.options, command.backup.resolve(None)?);
     let name = application.name().to_owned();
-    let ledger = EmbeddedLedger::open(application.clone(), &options).await?;
+    let ledger = EmbeddedLedger::open_or_restore(application.clone(), &options, backup).await?;
     let url = ledger.config().security.url(ledger.address());
     tracing::info!("serving {name} from {} at {url}", options.dir.display());
     if let Some(kafka) = &ledger.config().nodes[0].kafka {

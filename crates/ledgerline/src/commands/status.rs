@@ -77,6 +77,7 @@ fn describe(overview: &Overview, accepted_risks: &[String]) -> String {
         text += TIMES_LEGEND;
     }
     text.extend(overview.zones.iter().map(|zone| format!("{zone}.\n")));
+    text.extend(backup_lines(overview));
     let nodes = overview.nodes.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     let servers = overview.log_servers.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     text += &match nodes.chain(servers).collect::<Vec<_>>().join(", ").as_str() {
@@ -95,6 +96,18 @@ fn describe(overview: &Overview, accepted_risks: &[String]) -> String {
         Flow::Partial(reason) => format!("Results do not all flow: {reason}.\n"),
         Flow::Stopped(reason) => format!("Results do not flow: {reason}.\n"),
     }
+}
+
+/// Each backup, as the node with the newest report of it tells it.
+fn backup_lines(overview: &Overview) -> impl Iterator<Item = String> {
+    let statuses = overview.nodes.iter().flat_map(|node| &node.status);
+    let mut backups = Vec::from_iter(statuses.flat_map(|status| &status.backups));
+    backups.sort_by_key(|it| (&it.url, std::cmp::Reverse(it.epoch), it.lag_ms));
+    backups.dedup_by_key(|it| &it.url);
+    backups.into_iter().map(|it| {
+        let lag = it.lag_ms as f64 / 1000.0;
+        format!("The backup {} lags {lag:.1} s, and has epoch {}.\n", it.url, it.epoch)
+    })
 }
 
 pub(super) fn table<const N: usize>(

@@ -121,6 +121,7 @@ pub struct Gateway {
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
+    pub(crate) backups: Arc<crate::backup::Backups>,
     stored: StoredAnswers,
     clocks: Clocks,
     pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
@@ -166,6 +167,7 @@ impl Gateway {
             topics: Arc::default(),
             window: Arc::default(),
             disk: Arc::default(),
+            backups: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             calendar: Arc::default(),
@@ -215,8 +217,9 @@ impl Gateway {
         }
     }
 
-    /// Has the node look for a proposed reconfiguration or its verdict now.
+    /// Has the node look for a proposed reconfiguration or its verdict now, and for a new backup.
     pub fn prompt(&self) {
+        self.backups.prompt();
         self.prompt.notify_one();
     }
 
@@ -400,6 +403,7 @@ impl Gateway {
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());
         self.disk.describe(&mut status);
+        self.backups.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {

@@ -111,7 +111,7 @@ impl View {
         });
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
         Cluster {
-            ledger: identity.ledger,
+            ledger: identity.founder(),
             own: number_of(&self.name),
             nodes: nodes.collect(),
             topics: self.topics(standing, &numbers),

@@ -62,8 +62,10 @@ pub struct Replay {
     pub at_hand: Vec<String>,
     /// Whether an operator has accepted that it goes on without hearing Kafka.
     pub spares_kafka: bool,
-    /// If the ledger is halted, the last epoch to replay. Nothing is then checked or appended.
-    pub halted_after: Option<Epoch>,
+    /// For a halted ledger or a backup, the last epoch to replay. Nothing is then appended.
+    pub ends_after: Option<Epoch>,
+    /// What takes the places of the checkpoint store and the order log, in the replay of a backup.
+    pub backup: Option<(CheckpointStore, crate::backup::BackedUp)>,
 }
 
 struct ClusterOrder {

@@ -25,6 +25,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
     add_kafka(&status.kafka, &mut registry);
+    add_backups(status, &mut registry);
     add_common(&status.alerts, &mut registry);
     let node = Gauges::default();
     let labels = vec![("node", label(&status.name)), ("shard", status.shard.to_string())];
@@ -112,6 +113,19 @@ fn add_activity(activity: &Activity, registry: &mut Registry) {
         shares.get_or_create(&labels).set(hot.share);
     }
     registry.register("hot_key_share", "The share of recent events that write a hot key", shares);
+}
+
+fn add_backups(status: &Status, registry: &mut Registry) {
+    let lags = Gauges::default();
+    for backup in &status.backups {
+        lags.get_or_create(&vec![("backup", label(&backup.url))])
+            .set(backup.lag_ms as f64 / 1000.0);
+    }
+    registry.register(
+        "backup_lag_seconds",
+        "How much of the ledger's past a backup may lack",
+        lags,
+    );
 }
 
 /// Adds what log servers report too: these alerts, and this process's certificates.

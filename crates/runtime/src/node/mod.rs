@@ -166,6 +166,7 @@ impl Node {
         let outcome = tokio::select! {
             outcome = self.run_replicas(&ledger, stopping) => outcome,
             never = samples.keep_in(store), if !self.only_replays => match never {},
+            never = self.gateway.backups.watch(store), if !self.only_replays => match never {},
         };
         self.gateway.close(Phase::Stopping);
         self.gateway.tickets.abandon_all();
@@ -191,7 +192,10 @@ impl Node {
     }
 
     async fn open(&self) -> Result<Ledger> {
-        let checkpoint_store = CheckpointStore::open(&self.config.checkpoints)?;
+        let checkpoint_store = match &self.replay.backup {
+            Some((scratch, _)) => scratch.for_another_node(),
+            None => CheckpointStore::open(&self.config.checkpoints)?,
+        };
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         self.gateway.ledger.get_or_init(|| first.ledger);
@@ -347,7 +351,8 @@ impl Node {
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
-                () = watch.until_configuration_ends() => {}
+                // A backup's log says by itself where a configuration ends.
+                () = watch.until_configuration_ends(), if self.replay.backup.is_none() => {}
                 () = self.gateway.quarantine.until_outdated(&sentry) => {}
             }
         };

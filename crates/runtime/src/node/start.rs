@@ -21,6 +21,7 @@ use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER, expiring, placements};
+use crate::backup::archiver::Archiver;
 use crate::calendar::{Duty, Timekeeper};
 use crate::checkpoint::Checkpointer;
 use crate::driver::{Driver, Imager, Shell, SlowEpochs, Workers, start_threads};
@@ -57,6 +58,7 @@ impl Node {
         let configuration = identity.configuration.number;
         if self.config.layout(application).after(&identity.layout).outputs
             != identity.layout.outputs
+            && self.replay.backup.is_none()
         {
             tracing::warn!(
                 "the ledger has other outputs than the file that this node started with. If you have \
@@ -209,6 +211,11 @@ impl Node {
         bulletins: &Bulletins,
         inputs: &Inputs,
     ) -> Result<Arc<Log>> {
+        if let Some((_, epochs)) = &self.replay.backup {
+            return Ok(Arc::new(Log::of(
+                epochs.open((identity, id.shard), checkpoint, inputs).await?,
+            )));
+        }
         if self.config.is_cluster() {
             let setup = cluster::Setup {
                 config: self.config.clone(),
@@ -224,7 +231,7 @@ impl Node {
                 checkpoint_store: checkpoint_store.clone(),
                 inputs: inputs.clone(),
             };
-            return Ok(match self.replay.halted_after {
+            return Ok(match self.replay.ends_after {
                 Some(last) => Arc::new(Log::of(HaltedLog::start(setup, last).await?)),
                 None => Arc::new(cluster::start(setup).await?),
             });
@@ -243,8 +250,15 @@ impl Node {
         log: &Arc<Log>,
         inputs: &Inputs,
     ) -> Checkpointer {
-        // The checkpointer's tasks end a moment after the replica, and the log must not linger.
-        let log = Arc::downgrade(log);
+        let archiver = Archiver {
+            config: self.config.clone(),
+            ledger: role.identity.ledger,
+            layout: role.identity.layout.clone(),
+            shard: role.id.shard,
+            store: checkpoint_store.clone(),
+            backups: self.gateway.backups.clone(),
+            log: Arc::downgrade(log),
+        };
         let (topics, room_bytes) = (self.gateway.topics.clone(), self.budget(role).topics_bytes());
         Checkpointer::start(checkpoint::Setup {
             state_store: role.state_store.clone(),
@@ -256,11 +270,7 @@ impl Node {
             adopt_catalogs: Box::new(move |epoch, all| topics.adopt(epoch, true, all, room_bytes)),
             retention: Retention::default(),
             inputs: inputs.clone(),
-            retire: Box::new(move |oldest_kept| {
-                if let Some(log) = log.upgrade() {
-                    log.order.retire(oldest_kept);
-                }
-            }),
+            retire: archiver.start(),
         })
     }
 

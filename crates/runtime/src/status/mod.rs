@@ -71,6 +71,9 @@ pub struct Status {
     /// Its Kafka clients, if the ledger serves its own topics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listener: Option<ListenerReport>,
+    /// How far the ledger's backups reach.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backups: Vec<crate::backup::BackupStatus>,
     /// How far it is behind each source that its shard reads, on a cluster.
     pub sources: Vec<SourceLag>,
     /// The brokers' probes, and where the time of the events that it reads from Kafka goes.
@@ -116,6 +119,7 @@ impl Status {
             activity: Activity::default(),
             admission: WindowReport::default(),
             listener: None,
+            backups: Vec::new(),
             sources: Vec::new(),
             kafka: KafkaTimes::default(),
             problems: Vec::new(),

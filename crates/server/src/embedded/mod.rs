@@ -17,11 +17,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use ledgerline_api::Application;
+use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, StartingTables};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
 use ledgerline_protocol::Checkpoint;
+use ledgerline_runtime::backup::{Restore, check_restored};
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
 use ledgerline_tables::{self as tables, Snapshot};
@@ -75,8 +77,17 @@ pub struct EmbeddedLedger {
 impl EmbeddedLedger {
     /// Opens the ledger in a folder, or makes it. If making it fails, the folder is left as it was.
     pub async fn open(application: Arc<Application>, options: &Options) -> Result<Self> {
+        Self::open_or_restore(application, options, None).await
+    }
+
+    /// As [`Self::open`], but a new ledger is restored from a moment of a backup, if one is named.
+    pub async fn open_or_restore(
+        application: Arc<Application>,
+        options: &Options,
+        backup: Option<(CheckpointsConfig, Moment)>,
+    ) -> Result<Self> {
         let folder = Folder::lock(&options.dir)?;
-        match Self::open_in(&folder, application, options).await {
+        match Self::open_in(&folder, application, options, backup).await {
             Ok((node, config, address)) => Ok(Self { node, config, address, _folder: folder }),
             Err(error) => {
                 folder.leave_as_found();
@@ -109,6 +120,7 @@ impl EmbeddedLedger {
         folder: &Folder,
         application: Arc<Application>,
         options: &Options,
+        backup: Option<(CheckpointsConfig, Moment)>,
     ) -> Result<(Server, Config, SocketAddr)> {
         let found = folder.read_config()?;
         let mut wanted = found.clone().unwrap_or_else(first_config);
@@ -156,7 +168,10 @@ impl EmbeddedLedger {
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
         kafka_listener.map(|listener| node.serve_topics(listener)).transpose()?;
         if identity.is_none() {
-            create(application, &config, checkpoint_store, options.from.clone()).await?;
+            create(application, &config, checkpoint_store, (options.from.clone(), backup)).await?;
+        } else if let Some((location, moment)) = &backup {
+            let epoch = check_restored(&checkpoint_store, (location, *moment), true).await?.epoch;
+            tracing::info!("the ledger exists already, and was restored as of epoch {epoch}");
         } else if let Some(from) = &options.from {
             // A restart repeats the first command, whatever has become of its tables since. So only
             // a ledger that was made without any shows that they are meant to be loaded now.
@@ -203,7 +218,7 @@ async fn create(
     application: Arc<Application>,
     config: &Config,
     checkpoint_store: CheckpointStore,
-    from: Option<PathBuf>,
+    (from, backup): (Option<PathBuf>, Option<(CheckpointsConfig, Moment)>),
 ) -> Result<()> {
     let folder = &config.nodes[0].dir;
     let order_log = folder.join(ORDER_LOG_FOLDER);
@@ -215,11 +230,12 @@ async fn create(
         checkpoint_store.url(),
     );
     let loading = folder.join(LOADING_FILE);
-    match &from {
-        Some(_) => File::create(&loading).and_then(|_| File::open(folder)?.sync_all())?,
-        None => ensure!(
+    match from.is_some() || backup.is_some() {
+        true => File::create(&loading).and_then(|_| File::open(folder)?.sync_all())?,
+        false => ensure!(
             !loading.exists(),
-            "{} was interrupted while it loaded its starting tables; pass --from again",
+            "{} was interrupted while it loaded its starting tables; pass --from again, or \
+             --from-backup",
             folder.display(),
         ),
     }
@@ -228,6 +244,39 @@ async fn create(
     ledgerline_config::check_topics((&application, &identity.layout), None)?;
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
+    match backup {
+        Some(backup) => {
+            restore(application, (config, &checkpoint_store), identity.ledger, backup).await?
+        }
+        None => import(application, config, &checkpoint_store, &identity, from).await?,
+    }
+    // Once the ledger exists, nothing looks at this file.
+    let _ = fs::remove_file(loading);
+    Ok(())
+}
+
+async fn restore(
+    application: Arc<Application>,
+    (config, target): (&Config, &CheckpointStore),
+    ledger: u64,
+    (location, moment): (CheckpointsConfig, Moment),
+) -> Result<()> {
+    let mut restore = Restore::find(&application, Backup::open(&location).await?, moment).await?;
+    restore.layout(config).await?;
+    target.claim().await?;
+    restore.replay(&config.tuning, Some(target)).await?;
+    restore.create_ledger((config, target), ledger, None).await?;
+    tracing::info!("restored {}", restore.describe());
+    Ok(())
+}
+
+async fn import(
+    application: Arc<Application>,
+    config: &Config,
+    checkpoint_store: &CheckpointStore,
+    identity: &Identity,
+    from: Option<PathBuf>,
+) -> Result<()> {
     let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());
     let key_window = config.idempotency_window();
     let import = move || {
@@ -243,8 +292,5 @@ async fn create(
         anyhow::Ok((tables, genesis))
     };
     let (tables, genesis) = spawn_blocking(import).await??;
-    checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
-    // Once the ledger exists, nothing looks at this file.
-    let _ = fs::remove_file(loading);
-    Ok(())
+    Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
 }

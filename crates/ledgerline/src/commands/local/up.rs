@@ -13,12 +13,14 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::{CheckpointStore, block_on};
 use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
+use ledgerline_runtime::backup::check_restored;
 use ledgerline_security::TestFiles;
 
 use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
 use super::shape::ShapeFlags;
 use super::{order_log, resize};
+use crate::commands::from_backup::FromBackup;
 use crate::commands::reconfiguration::show_progress;
 use crate::reconfiguration::apply_change_feed;
 use crate::{Application, shutdown_signal};
@@ -34,8 +36,10 @@ pub struct Up {
     #[command(flatten)]
     shape: ShapeFlags,
     /// A folder of starting tables, loaded when the cluster is created
-    #[arg(long, value_name = "TABLES")]
+    #[arg(long, value_name = "TABLES", conflicts_with = "from_backup")]
     from: Option<PathBuf>,
+    #[command(flatten)]
+    backup: FromBackup,
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     change_feed: Vec<String>,
@@ -67,6 +71,7 @@ impl Up {
     fn start(self, application: &Arc<Application>) -> Result<()> {
         application.check_overflow()?;
         ChangeFeedConfig::of(self.change_feed.clone()).check_tables(application)?;
+        self.backup.resolve(None)?;
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
@@ -115,6 +120,7 @@ impl Up {
         check_controllers(&cluster)?;
         let started = give_up_lost_disks(&cluster).and_then(|()| cluster.start_servers());
         let started = started.and_then(|()| self.confirm_unchanged(&cluster, application));
+        let started = started.and_then(|()| self.check_restored(&cluster));
         let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),
@@ -128,6 +134,13 @@ impl Up {
             tokio::runtime::Handle::current().block_on(applied)?;
         }
         Ok(cluster)
+    }
+
+    fn check_restored(&self, cluster: &Cluster) -> Result<()> {
+        let own = Config::load(&cluster.config_file())?.checkpoints;
+        let Some((location, moment)) = self.backup.resolve(Some(&own))? else { return Ok(()) };
+        let store = CheckpointStore::open(&own)?.for_a_long_command();
+        block_on(check_restored(&store, (&location, moment), true)).map(drop)
     }
 
     fn confirm_unchanged(&self, cluster: &Cluster, application: &Arc<Application>) -> Result<()> {
@@ -182,6 +195,7 @@ impl Up {
             // A trial cluster is a copy, and replaces no ledger.
             init.arg("--from").arg(tables).arg("--accept-missing-events");
         }
+        self.backup.pass_to(&mut init);
         let status =
             Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");

@@ -54,12 +54,13 @@ impl Header {
         bytes
     }
 
-    fn decode(segment: &[u8], salt: Salt, position: usize) -> Option<Self> {
-        let bytes = segment.get(position..)?.get(..HEADER_BYTES)?;
+    /// `rest` is the segment from `position` on.
+    fn decode(rest: &[u8], salt: Salt, position: u64) -> Option<Self> {
+        let bytes = rest.get(..HEADER_BYTES)?;
         let (fields, mut checksum) = bytes.split_at(HEADER_BYTES - 8);
         let (magic, mut rest) = fields.split_at(4);
         let known = magic == BATCH_MAGIC || magic == SYNC_MARKER_MAGIC;
-        (known && checksum.get_u64_le() == salt.checksum(fields, position as u64)).then(|| Self {
+        (known && checksum.get_u64_le() == salt.checksum(fields, position)).then(|| Self {
             is_sync_marker: magic == SYNC_MARKER_MAGIC,
             batch_bytes: rest.get_u32_le(),
             batch_checksum: rest.get_u64_le(),
@@ -101,19 +102,26 @@ pub(super) fn parse(segment: &Bytes, salt: Salt) -> Option<Contents> {
     if !segment.starts_with(&salt.label()) {
         return None;
     }
-    let mut batches = Vec::new();
-    let (mut position, mut synced_bytes) = (LABEL_BYTES, LABEL_BYTES as u64);
-    while let Some(header) = Header::decode(segment, salt, position).filter(|it| !it.is_sync_marker)
-    {
-        let batch = position + HEADER_BYTES..position + HEADER_BYTES + header.batch_bytes as usize;
-        if segment.get(batch.clone()).map(xxh3_64) != Some(header.batch_checksum) {
-            break;
-        }
-        synced_bytes = header.synced_bytes;
-        position = batch.end;
-        batches.push(segment.slice(batch));
+    let (mut batches, mut rest) = (Vec::new(), segment.slice(LABEL_BYTES..));
+    let (mut position, mut synced_bytes) = (LABEL_BYTES as u64, LABEL_BYTES as u64);
+    while let Some((batch, synced)) = take(&mut rest, salt, &mut position) {
+        batches.push(batch);
+        synced_bytes = synced;
     }
-    let witnesses = (position..segment.len()).filter_map(|at| Header::decode(segment, salt, at));
-    let synced_bytes = witnesses.map(|header| header.synced_bytes).fold(synced_bytes, u64::max);
-    Some(Contents { batches, intact_bytes: position as u64, synced_bytes })
+    let later =
+        (0..rest.len()).filter_map(|at| Header::decode(&rest[at..], salt, position + at as u64));
+    let synced_bytes = later.map(|header| header.synced_bytes).fold(synced_bytes, u64::max);
+    Some(Contents { batches, intact_bytes: position, synced_bytes })
+}
+
+/// Takes a whole frame off the `rest` of a segment, which begins at `position`. It returns the batch,
+/// and how much of the file its header calls synced.
+pub(super) fn take(rest: &mut Bytes, salt: Salt, position: &mut u64) -> Option<(Bytes, u64)> {
+    let header = Header::decode(rest, salt, *position).filter(|it| !it.is_sync_marker)?;
+    let end = HEADER_BYTES + header.batch_bytes as usize;
+    if rest.get(HEADER_BYTES..end).map(xxh3_64) != Some(header.batch_checksum) {
+        return None;
+    }
+    *position += end as u64;
+    Some((rest.split_to(end).slice(HEADER_BYTES..), header.synced_bytes))
 }

@@ -8,6 +8,7 @@ mod frame;
 mod order_log;
 mod segments;
 mod synced_end;
+mod tail;
 
 use std::path::Path;
 
@@ -18,6 +19,7 @@ use ledgerline_support::Inputs;
 use self::order_log::OrderLog;
 pub use self::segments::{AppendError, Segments};
 use self::synced_end::SyncedEnd;
+pub(crate) use self::tail::Tail;
 use super::Order;
 
 /// One lane, and no sources.

@@ -230,11 +230,11 @@ impl Segments {
     }
 }
 
-fn segment_path(folder: &Path, first_offset: u64) -> PathBuf {
+pub(super) fn segment_path(folder: &Path, first_offset: u64) -> PathBuf {
     folder.join(format!("{first_offset:020}.log"))
 }
 
-fn list(folder: &Path) -> io::Result<VecDeque<u64>> {
+pub(super) fn list(folder: &Path) -> io::Result<VecDeque<u64>> {
     let mut first_offsets = Vec::new();
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();

@@ -9,7 +9,6 @@ mod halted;
 mod judge;
 mod last_read;
 mod lookout;
-mod packing;
 mod reader;
 mod recover;
 mod replicas;
@@ -34,6 +33,7 @@ use ledgerline_engine::Input;
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, ClockReadings, Plan};
 use ledgerline_protocol::{Checkpoint, Epoch, LaneId};
+pub use ledgerline_support::packing::{Packer, Unpacker};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
 
@@ -41,7 +41,6 @@ pub(crate) use self::halted::HaltedLog;
 pub use self::halted::{last_whole_epoch, read_halted_lane};
 pub use self::last_read::LAST_READ_FILE;
 use self::last_read::{LastRead, Notes};
-pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub(crate) use self::recover::check_log_holds_newest;
 pub use self::recover::{Recovery, recover};
@@ -253,7 +252,7 @@ async fn find_or_create(
     identity: &Identity,
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
-    let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes };
+    let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes_ever() };
     let mut servers = LogServers::default();
     servers.replace(config.log_servers.clone());
     servers.replication = Some(plan.group_size);

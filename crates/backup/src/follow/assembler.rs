@@ -1,0 +1,177 @@
+//! Making whole epochs of the lanes' records. It accepts the same batches and receipts as a replica.
+//!
+//! An epoch is whole once every lane has its batch, and each batch that ran anything has its receipt.
+//! So a restore can check all of it, and never meets an event on which the ledger itself was stuck.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::boundary::Boundary;
+use ledgerline_protocol::{
+    Build, Checkpoint, Claim, Epoch, LaneId, LaneState, Malformed, Receipt, Receipts,
+};
+
+use crate::chunk::Cursor;
+use crate::{LoggedBatch, LoggedEpoch};
+
+/// Far more epochs than a replica appends beyond the last that it has done.
+const WIDEST_WINDOW: usize = 512;
+
+pub(super) struct Assembler {
+    ledger: u64,
+    /// After the last epoch that was handed out.
+    pub cursor: Cursor,
+    lanes: Vec<Lane>,
+    /// The newest checkpoint that the ledger is known to have.
+    checkpoint: Epoch,
+}
+
+struct Lane {
+    /// After the last record that was read.
+    state: LaneState,
+    batches: VecDeque<Waiting>,
+    receipts: BTreeMap<Epoch, (Receipt, Build)>,
+    /// Every receipt up to this epoch has been read.
+    settled: Epoch,
+}
+
+struct Waiting {
+    record: Bytes,
+    log_offset: i64,
+    digest: u64,
+    claim: Claim,
+    time_ms: u64,
+    ends_configuration: bool,
+    receipt: Expected,
+}
+
+#[derive(PartialEq)]
+enum Expected {
+    No,
+    /// It holds only producers' batches. If they were all repeats, it ran nothing.
+    Perhaps,
+    Yes,
+}
+
+impl Assembler {
+    pub fn new(ledger: u64, cursor: Cursor) -> Assembler {
+        let lanes = cursor.checkpoint.lanes.iter().cloned().map(|state| {
+            let (batches, receipts, settled) = Default::default();
+            Lane { state, batches, receipts, settled }
+        });
+        Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint: Epoch(0) }
+    }
+
+    /// Takes a lane's next record, as it is `stored` and as it is `unpacked`.
+    pub fn take(
+        &mut self,
+        (id, offset): (LaneId, i64),
+        stored: Bytes,
+        unpacked: &Bytes,
+    ) -> Result<(), Malformed> {
+        let (done, lane) = (self.cursor.epoch(), &mut self.lanes[usize::from(id.0)]);
+        lane.state.log_offset = offset + 1;
+        if let Some(receipts) = Receipts::decode(self.ledger, id, unpacked)? {
+            let counts = receipts.enter(&mut lane.state.claim);
+            for &receipt in receipts.list.iter().filter(|it| counts && it.epoch > done) {
+                let round = |it: Receipt| (it.round.waivers, it.round.verdicts);
+                let own = (receipt, receipts.claim.build);
+                let known = lane.receipts.entry(receipt.epoch).or_insert(own);
+                if round(receipt) > round(known.0) {
+                    *known = own;
+                }
+            }
+            return Ok(());
+        }
+        let (place, last) = ((id, lane.state.dealt_in), Epoch(done.0 + lane.batches.len() as u64));
+        let batch = Batch::decode(self.ledger, unpacked)?;
+        let Some(batch) = batch.filter(|it| it.follows(place, last, lane.state.digest)) else {
+            return Ok(());
+        };
+        lane.state.digest = batch.digest;
+        lane.batches.push_back(Waiting {
+            record: stored,
+            log_offset: offset + 1,
+            digest: batch.digest,
+            claim: lane.state.claim,
+            time_ms: batch.calendar.0,
+            ends_configuration: batch.header.boundary == Boundary::Configuration,
+            receipt: match (batch.events() + batch.reads.len(), batch.produced().len()) {
+                _ if planted!("a-backup-waits-for-no-receipt") => Expected::No,
+                (0, 0) => Expected::No,
+                (0, _) => Expected::Perhaps,
+                _ => Expected::Yes,
+            },
+        });
+        Ok(())
+    }
+
+    /// Takes the ledger's newest checkpoint. The error names a lane that was read up to there without
+    /// reaching its epoch, so that the ledger's log is not the one that the backup has followed.
+    pub fn note_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), LaneId> {
+        self.checkpoint = checkpoint.epoch;
+        let strays = self.lanes.iter().zip(&checkpoint.lanes).find(|(own, saved)| {
+            own.state.dealt_in == saved.dealt_in
+                && own.state.log_offset >= saved.log_offset
+                && self.cursor.epoch().0 + (own.batches.len() as u64) < checkpoint.epoch.0
+        });
+        strays.map_or(Ok(()), |(_, saved)| Err(saved.lane))
+    }
+
+    /// Says that a lane was found to have no more records, well after the last checkpoint was noted.
+    pub fn note_quiet(&mut self, lane: LaneId) {
+        self.lanes[usize::from(lane.0)].settled = self.checkpoint;
+    }
+
+    /// The lanes that must be read further before the next epoch is whole.
+    pub fn wanted(&self) -> impl Iterator<Item = LaneId> {
+        let (epoch, verdicts) = (self.cursor.epoch().next(), self.verdicts());
+        let is_ready = move |lane: &Lane| {
+            let Some(batch) = lane.batches.front() else { return false };
+            let receipt = lane.receipts.get(&epoch);
+            let is_passed_over = receipt.is_none() && !lane.receipts.is_empty();
+            batch.receipt == Expected::No
+                || receipt.is_some_and(|(it, _)| it.round.verdicts == verdicts)
+                || batch.receipt == Expected::Perhaps && is_passed_over
+                || epoch <= lane.settled
+                || lane.batches.len() > WIDEST_WINDOW
+        };
+        self.lanes.iter().filter(move |lane| !is_ready(lane)).map(|lane| lane.state.lane)
+    }
+
+    /// Whether a lane has no batch beyond the cursor.
+    pub fn is_drained(&self, lane: LaneId) -> bool {
+        self.lanes[usize::from(lane.0)].batches.is_empty()
+    }
+
+    /// After a verdict an epoch runs again, and all its lanes get new receipts.
+    fn verdicts(&self) -> u64 {
+        let epoch = self.cursor.epoch().next();
+        let receipts = self.lanes.iter().filter_map(|lane| lane.receipts.get(&epoch));
+        receipts.map(|(it, _)| it.round.verdicts).fold(self.cursor.verdicts, u64::max)
+    }
+
+    /// The next epoch, if it is whole.
+    pub fn next_epoch(&mut self) -> Option<LoggedEpoch> {
+        if self.wanted().next().is_some() {
+            return None;
+        }
+        let (epoch, cursor) = (self.cursor.epoch().next(), &mut self.cursor);
+        let follows = cursor.checkpoint.lanes[0].digest;
+        let (mut batches, mut ends_configuration) = (Vec::new(), false);
+        for (lane, state) in self.lanes.iter_mut().zip(&mut cursor.checkpoint.lanes) {
+            let batch = lane.batches.pop_front().expect("a lane without a batch is wanted");
+            (state.log_offset, state.digest, state.claim) =
+                (batch.log_offset, batch.digest, batch.claim);
+            cursor.time_ms = cursor.time_ms.max(batch.time_ms);
+            ends_configuration |= batch.ends_configuration;
+            batches
+                .push(LoggedBatch { record: batch.record, receipt: lane.receipts.remove(&epoch) });
+        }
+        let verdicts = batches.iter().filter_map(|it| Some(it.receipt?.0.round.verdicts)).max();
+        (cursor.checkpoint.epoch, cursor.verdicts) = (epoch, verdicts.unwrap_or(cursor.verdicts));
+        let (time_ms, digest) = (cursor.time_ms, cursor.checkpoint.lanes[0].digest);
+        Some(LoggedEpoch { time_ms, follows, digest, ends_configuration, batches })
+    }
+}

@@ -1,0 +1,254 @@
+//! Copying the order log. Several chunks are on their way at once, so a distant store adds its round
+//! trip to the lag, and does not limit the rate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::select_all;
+use futures::stream::{BoxStream, FuturesOrdered};
+use ledgerline_checkpoints::Manifest;
+use ledgerline_order_log::{ReadError, Records};
+use ledgerline_protocol::{Chain, LaneId};
+use ledgerline_support::packing::Unpacker;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::assembler::Assembler;
+use super::{Ending, Follower, RETRY_AFTER, Session};
+use crate::chunk::{Chunk, Cursor, Head, MOST_EPOCHS};
+use crate::log::chunk_path;
+use crate::{LoggedEpoch, archive, now_ms};
+
+/// An epoch waits this long for others to share its request.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
+/// One connection carries this much across a continent in a few round trips.
+const CHUNK_BYTES: usize = 2 << 20;
+const CHUNKS_AT_ONCE: usize = 24;
+/// A lane that has been at its end for this long had no more records when that time began.
+const QUIET: Duration = Duration::from_millis(150);
+
+struct Lane {
+    records: BoxStream<'static, Result<Records>>,
+    /// Whether the first record must be the last batch that the backup has.
+    is_unchecked: bool,
+    is_at_end: bool,
+}
+
+struct Copier<'a> {
+    session: &'a Session,
+    assembler: Assembler,
+    lanes: Vec<Lane>,
+    unpacker: Unpacker,
+    /// The next chunk. It lacks its last cursor.
+    draft: Chunk,
+    draft_bytes: usize,
+    sent_at: Instant,
+    /// Each gives the cursor after its chunk, or `None` if another follower has taken its name.
+    under_way: FuturesOrdered<AbortOnDropHandle<Option<Cursor>>>,
+}
+
+/// Copies epochs from the session's cursor on, for as long as its stretch lasts.
+pub(super) async fn copy(
+    session: &Session,
+    mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
+) -> Result<Ending> {
+    let (follower, after) = (&session.follower, session.reach.borrow().cursor.clone());
+    let (ledger, documents) = (follower.backup.ledger(), follower.copy_documents().await?);
+    let (first, configuration) = (after.epoch().next(), after.configuration);
+    let mut copier = Copier {
+        session,
+        lanes: open_lanes(follower, &after),
+        assembler: Assembler::new(ledger, after.clone()),
+        unpacker: Unpacker::default(),
+        draft: Chunk {
+            head: Head { ledger, stretch: session.stretch, first, configuration, documents, after },
+            epochs: Vec::new(),
+        },
+        draft_bytes: 0,
+        sent_at: Instant::now(),
+        under_way: FuturesOrdered::new(),
+    };
+    let cause = loop {
+        copier.gather().await?;
+        let newest = checkpoints.borrow_and_update().clone();
+        if let Some(Err(lane)) = newest.map(|it| copier.assembler.note_checkpoint(&it.checkpoint)) {
+            break other_history(lane);
+        }
+        let wanted = Vec::from_iter(copier.assembler.wanted());
+        let (reads, began_ms) = (!copier.is_full(), now_ms());
+        let may_send = !copier.draft.epochs.is_empty() && copier.under_way.len() < CHUNKS_AT_ONCE;
+        let send_at = if reads { copier.sent_at + CHUNK_INTERVAL } else { copier.sent_at };
+        tokio::select! {
+            biased;
+            Some(sent) = copier.under_way.next() => match sent? {
+                Some(cursor) => session.advance(cursor),
+                None => return Ok(Ending::Overtaken),
+            },
+            () = sleep_until(send_at), if may_send => copier.send(),
+            (lane, read) = read_any(&mut copier.lanes, &wanted), if reads => {
+                if let Some(cause) = copier.take(lane, read)? {
+                    break cause;
+                }
+            }
+            () = sleep(QUIET), if reads => copier.note_quiet(&wanted, began_ms),
+        }
+    };
+    copier.send();
+    while let Some(sent) = copier.under_way.next().await {
+        let Some(cursor) = sent? else { return Ok(Ending::Overtaken) };
+        session.advance(cursor);
+    }
+    Ok(Ending::Broken(cause))
+}
+
+fn other_history(lane: LaneId) -> String {
+    format!("lane {lane} of the ledger's order log had lost records that the backup holds")
+}
+
+fn open_lanes(follower: &Follower, cursor: &Cursor) -> Vec<Lane> {
+    let lanes = cursor.checkpoint.lanes.iter();
+    lanes.map(|it| open_lane(follower, it.lane, it.log_offset, it.log_offset > 0)).collect()
+}
+
+fn open_lane(follower: &Follower, lane: LaneId, offset: i64, is_unchecked: bool) -> Lane {
+    let source = (follower.log.clone(), follower.store.files());
+    let records = archive::read(source, lane, offset - i64::from(is_unchecked));
+    Lane { records, is_unchecked, is_at_end: false }
+}
+
+async fn read_any(lanes: &mut [Lane], wanted: &[LaneId]) -> (LaneId, Result<Records>) {
+    let lanes = (0..).map(LaneId).zip(lanes).filter(|(id, _)| wanted.contains(id));
+    let reads = Vec::from_iter(lanes.map(|(_, lane)| lane.records.next()));
+    let (read, index, _) = select_all(reads).await;
+    (wanted[index], read.context("a lane can no longer be read").and_then(|read| read))
+}
+
+impl Copier<'_> {
+    fn is_full(&self) -> bool {
+        let epochs: &[LoggedEpoch] = &self.draft.epochs;
+        self.draft_bytes >= CHUNK_BYTES
+            || epochs.len() as u64 >= MOST_EPOCHS
+            || epochs.last().is_some_and(|epoch| epoch.ends_configuration)
+    }
+
+    /// Moves whole epochs into the draft, each after the documents that it needs.
+    async fn gather(&mut self) -> Result<()> {
+        let mut verdicts = self.assembler.cursor.verdicts;
+        while !self.is_full()
+            && let Some(epoch) = self.assembler.next_epoch()
+        {
+            let before = std::mem::replace(&mut verdicts, self.assembler.cursor.verdicts);
+            if (epoch.ends_configuration || before != verdicts)
+                && !planted!("a-backup-keeps-old-documents")
+            {
+                self.draft.head.documents = self.session.follower.copy_documents().await?;
+            }
+            if epoch.ends_configuration {
+                self.begin_next_configuration().await?;
+            }
+            self.draft_bytes += epoch.batches.iter().map(|it| it.record.len()).sum::<usize>();
+            self.draft.epochs.push(epoch);
+        }
+        Ok(())
+    }
+
+    /// Batches that were logged beyond the end are read again, and count unless lanes are dealt anew.
+    async fn begin_next_configuration(&mut self) -> Result<()> {
+        let (follower, mut cursor) = (&self.session.follower, self.assembler.cursor.clone());
+        let before = follower.store.identity_in(cursor.configuration).await?.layout;
+        let next = follower.store.proposal_after(cursor.configuration).await?;
+        let next = next.context("the checkpoint store lacks the ledger's next configuration")?;
+        cursor.configuration = next.configuration();
+        cursor.checkpoint.deal_lanes(&before, &next.identity.layout, cursor.configuration);
+        self.lanes = open_lanes(follower, &cursor);
+        self.assembler = Assembler::new(follower.backup.ledger(), cursor);
+        Ok(())
+    }
+
+    /// Returns why the stretch ends here, if it does.
+    fn take(&mut self, id: LaneId, read: Result<Records>) -> Result<Option<String>> {
+        let (follower, lane) = (&self.session.follower, &mut self.lanes[usize::from(id.0)]);
+        let Records { records, at_end, .. } = match read.map_err(anyhow::Error::downcast) {
+            Ok(read) => read,
+            // The log may have been trimmed just after the backup's last batch.
+            Err(Ok(ReadError::Trimmed { .. })) if lane.is_unchecked => {
+                let offset = self.assembler.cursor.checkpoint.lanes[usize::from(id.0)].log_offset;
+                *lane = open_lane(follower, id, offset, false);
+                return Ok(None);
+            }
+            Err(Ok(ReadError::Trimmed { .. })) => {
+                return Ok(Some(
+                    "the ledger dropped them before a follower had copied them".into(),
+                ));
+            }
+            Err(Ok(ReadError::Lost { .. })) => return Ok(Some(other_history(id))),
+            Err(Err(error)) => return Err(error),
+        };
+        lane.is_at_end = at_end;
+        for (offset, stored) in records {
+            let unpacked = self.unpacker.unpack(stored.clone());
+            if std::mem::take(&mut lane.is_unchecked) {
+                let chain =
+                    Chain::after(follower.backup.ledger(), &self.assembler.cursor.checkpoint, id);
+                if !chain.ends_with(&unpacked) {
+                    return Ok(Some(other_history(id)));
+                }
+            }
+            self.assembler.take((id, offset), stored, &unpacked).with_context(|| {
+                format!("cannot read offset {offset} of lane {id}; run the ledger's own release")
+            })?;
+        }
+        Ok(None)
+    }
+
+    /// These lanes have given nothing since `since_ms`.
+    fn note_quiet(&mut self, wanted: &[LaneId], since_ms: u64) {
+        for &id in wanted {
+            if self.lanes[usize::from(id.0)].is_at_end && self.session.follower.log.is_in_reach(id)
+            {
+                self.assembler.note_quiet(id);
+                let is_saved = self.draft.epochs.is_empty() && self.under_way.is_empty();
+                if is_saved && self.assembler.is_drained(id) {
+                    self.session.note_current(since_ms);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self) {
+        if self.draft.epochs.is_empty() {
+            return;
+        }
+        let after = self.assembler.cursor.clone();
+        self.draft.head.after = after.clone();
+        let (first, configuration) = (after.epoch().next(), after.configuration);
+        let head = Head { first, configuration, ..self.draft.head.clone() };
+        let chunk = std::mem::replace(&mut self.draft, Chunk { head, epochs: Vec::new() });
+        (self.draft_bytes, self.sent_at) = (0, Instant::now());
+        let follower = self.session.follower.clone();
+        let sent = tokio::spawn(async move {
+            let (path, bytes) = (chunk_path(chunk.head.stretch, chunk.head.first), chunk.encode());
+            drop(chunk);
+            write(&follower, &path, bytes).await.then_some(after)
+        });
+        self.under_way.push_back(AbortOnDropHandle::new(sent));
+    }
+}
+
+/// Writes a chunk through any outage, and says whether the name holds this one.
+async fn write(follower: &Follower, path: &str, bytes: Bytes) -> bool {
+    loop {
+        match follower.backup.files.create(path, bytes.clone()).await {
+            Ok(stored) => {
+                follower.totals.lock().log.add(bytes.len());
+                return stored == bytes;
+            }
+            Err(error) => tracing::warn!("waiting for the backup's store: {error}"),
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}

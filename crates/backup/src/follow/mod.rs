@@ -1,0 +1,369 @@
+//! Keeping a backup current.
+//!
+//! A follower has no state but the backup. It finds the end of the newest stretch, and copies epochs
+//! and checkpoints side by side. The ledger never waits for it. Of two followers, the one that loses
+//! the name of a chunk stands by for as long as the other makes progress.
+
+mod assembler;
+mod checkpoints;
+mod epochs;
+mod totals;
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files, Manifest};
+use ledgerline_config::CheckpointsConfig;
+use ledgerline_protocol::{Epoch, Malformed};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::totals::Totals;
+use crate::chunk::Cursor;
+use crate::points::documents_path;
+use crate::stretches::{Reach, Stretch, reach_path};
+use crate::{Backup, Damage, LogSource, Report, millis, now_ms, shown};
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const NOTE_EVERY: Duration = Duration::from_secs(1);
+const LAG_SAMPLE_EVERY: Duration = Duration::from_millis(37);
+/// A follower that stands by takes over once the other has noted nothing for one to two of these.
+const TAKE_OVER_AFTER: Duration = Duration::from_millis(2500);
+/// How long a follower that is asked to stop tries to copy what the ledger had by then.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const NO_POINT: &str = "its first checkpoint is still being copied";
+
+/// What an operator chooses.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// For how long every moment stays restorable.
+    pub keep: Duration,
+    /// As [`Report::archive_seconds`].
+    pub archive_for: Duration,
+    /// As [`Report::archive_bytes`].
+    pub archive_bytes: u64,
+}
+
+/// Keeps one backup current.
+pub struct Follower {
+    store: CheckpointStore,
+    log: Arc<dyn LogSource>,
+    backup: Backup,
+    settings: Settings,
+    /// Whether the ledger publishes to an outside Kafka, which may lack any results that it keeps.
+    publishes: bool,
+    totals: Mutex<Totals>,
+    has_reported: CancellationToken,
+}
+
+/// Why a follower stops adding to a stretch.
+enum Ending {
+    /// Another follower is at work.
+    Overtaken,
+    /// Its next epoch is not to be had, for this reason.
+    Broken(String),
+    /// It was asked to.
+    Stopped,
+}
+
+/// The stretch, and the epoch after which it is broken, with the reason.
+type Break = ((u32, Epoch), String);
+
+/// A follower's work on one stretch.
+struct Session {
+    follower: Arc<Follower>,
+    stretch: u32,
+    start: Cursor,
+    /// What is durable in the backup.
+    reach: watch::Sender<Reach>,
+    problem: Mutex<Option<String>>,
+}
+
+impl Follower {
+    /// A follower of the ledger that has this store and this order log. It refuses a location that is
+    /// neither empty nor this ledger's backup.
+    pub async fn new(
+        (store, log): (CheckpointStore, Arc<dyn LogSource>),
+        location: &CheckpointsConfig,
+        settings: Settings,
+    ) -> Result<Arc<Follower>> {
+        let identity = store.identity_in(0).await?;
+        let backup = Backup::open_or_begin(location, &identity).await?;
+        let (publishes, (totals, has_reported)) = (identity.kafka.is_some(), Default::default());
+        Ok(Arc::new(Follower { store, log, backup, settings, publishes, totals, has_reported }))
+    }
+
+    /// Returns once the ledger's store holds a [`Report`] of this backup.
+    pub async fn until_reported(&self) {
+        self.has_reported.cancelled().await;
+    }
+
+    /// Runs until `shutdown`, or an error that waiting does not cure.
+    pub async fn run(self: &Arc<Self>, shutdown: impl Future<Output = ()>) -> Result<Totals> {
+        let (stopping, began) = (CancellationToken::new(), Instant::now());
+        let mut work = pin!(self.work(&stopping));
+        tokio::select! {
+            ended = &mut work => ended?,
+            () = shutdown => {
+                stopping.cancel();
+                match timeout(STOP_PATIENCE, work).await {
+                    Ok(ended) => ended?,
+                    Err(_) => tracing::warn!("stopping, though the backup is not known to be current"),
+                }
+            }
+        }
+        let mut totals = self.totals.lock().clone();
+        totals.ran_for = began.elapsed();
+        Ok(totals)
+    }
+
+    async fn work(self: &Arc<Self>, stopping: &CancellationToken) -> Result<()> {
+        let mut broken = None;
+        loop {
+            let attempt = async {
+                let session = self.resume(broken.as_ref()).await?;
+                anyhow::Ok((session.run(stopping).await?, session))
+            };
+            match attempt.await {
+                Ok((Ending::Stopped, _)) => return Ok(()),
+                Ok((Ending::Broken(cause), session)) => {
+                    broken =
+                        Some(((session.stretch, session.reach.borrow().cursor.epoch()), cause));
+                }
+                Ok((Ending::Overtaken, session)) => {
+                    tracing::info!("another follower is at work on this backup; standing by");
+                    if stopping.run_until_cancelled(self.stand_by(session.stretch)).await.is_none()
+                    {
+                        return Ok(());
+                    }
+                }
+                Err(error) if is_lasting(&error) => return Err(error),
+                Err(error) => {
+                    tracing::warn!("the backup waits: {error:#}");
+                    broken = None;
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    /// Goes on where the backup ends, or else begins a stretch at the ledger's newest checkpoint.
+    async fn resume(self: &Arc<Self>, broken: Option<&Break>) -> Result<Arc<Session>> {
+        let (mut number, mut cause, mut end) = (0, None, None);
+        let (stretches, points) = tokio::try_join!(self.backup.stretches(), self.backup.points())?;
+        if let Some(newest) = stretches.last().copied().max(points.last().map(|it| it.stretch)) {
+            let found = tokio::try_join!(self.backup.stretch(newest), self.backup.end_of(newest));
+            cause = Some(match found {
+                Ok((stretch, (mut reach, None))) => {
+                    let Some((_, cause)) =
+                        broken.filter(|it| it.0 == (newest, reach.cursor.epoch()))
+                    else {
+                        reach.point = points.last().copied().filter(|it| it.stretch == newest);
+                        return self.session(stretch, reach).await;
+                    };
+                    end = Some(reach.cursor);
+                    cause.clone()
+                }
+                Ok((_, (_, Some(damage)))) | Err(damage) => {
+                    damage.downcast::<Damage>()?.to_string()
+                }
+            });
+            number = newest + 1;
+        }
+        // The halt is no lasting error of the backup's.
+        self.store.check_not_halted().await.map_err(|halt| anyhow!("{halt}"))?;
+        let manifest = self.store.newest_manifest().await?;
+        let start = Cursor::at(&manifest, self.time_of(&manifest).await?);
+        if let Some(cause) = &cause {
+            ensure!(end.is_none_or(|end| end.checkpoint != start.checkpoint), "{cause}");
+            let (epoch, time) = (start.epoch(), shown(start.time_ms));
+            tracing::warn!(
+                "the backup may lack some moments before epoch {epoch}, at {time}: {cause}"
+            );
+        }
+        let stretch = self.backup.begin_stretch(&Stretch { number, start, cause }).await?;
+        let cursor = stretch.start.clone();
+        self.session(stretch, Reach { current_to_ms: cursor.time_ms, cursor, point: None }).await
+    }
+
+    /// A ledger that has had no epoch has no calendar time yet.
+    async fn time_of(&self, manifest: &Manifest) -> Result<u64> {
+        Ok(match manifest.checkpoint.calendar().0 {
+            0 => millis(self.store.completed_at(manifest.epoch()).await?).min(now_ms()),
+            time_ms => time_ms,
+        })
+    }
+
+    async fn session(self: &Arc<Self>, stretch: Stretch, reach: Reach) -> Result<Arc<Session>> {
+        tracing::info!(
+            "following the ledger into {}, after epoch {}",
+            self.backup.url(),
+            reach.cursor.epoch()
+        );
+        // A point is written only once this exists, so that its loss shows.
+        self.backup.files.create(&reach_path(stretch.number), Files::encode(&reach)).await?;
+        Ok(Arc::new(Session {
+            follower: self.clone(),
+            stretch: stretch.number,
+            start: stretch.start,
+            reach: watch::Sender::new(reach),
+            problem: Mutex::default(),
+        }))
+    }
+
+    async fn stand_by(&self, stretch: u32) {
+        let look = async || self.backup.files.get(&reach_path(stretch)).await.ok();
+        let mut seen = look().await;
+        loop {
+            sleep(TAKE_OVER_AFTER.mul_f64(rand::random_range(1.0..1.2))).await;
+            let now = look().await;
+            if std::mem::replace(&mut seen, now.clone()) == now {
+                return;
+            }
+        }
+    }
+
+    /// Copies the ledger's documents as they are now, and returns the name of their bundle.
+    async fn copy_documents(&self) -> Result<u64> {
+        let ledger = self.store.identity_in(0).await.map_err(|error| anyhow!("{error}"))?.ledger;
+        if ledger != self.backup.ledger() {
+            let problem = format!("{} now holds another ledger than the backup", self.store.url());
+            return Err(CheckpointStoreError::Refused(problem).into());
+        }
+        let bytes = Files::encode(&self.store.documents().await?);
+        let checksum = xxh3_64(&bytes);
+        self.totals.lock().others.add(bytes.len());
+        self.backup.files.put(&documents_path(checksum), bytes).await?;
+        Ok(checksum)
+    }
+
+    async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
+        self.totals.lock().checkpoints.add(bytes.len());
+        Ok(self.backup.files.upload(path, bytes).await?)
+    }
+}
+
+fn is_lasting(error: &anyhow::Error) -> bool {
+    error.is::<Malformed>()
+        || matches!(error.downcast_ref(), Some(CheckpointStoreError::Refused(_)))
+}
+
+impl Session {
+    async fn run(self: &Arc<Self>, stopping: &CancellationToken) -> Result<Ending> {
+        let (newest, checkpoints) = watch::channel(None);
+        // Epochs have a task of their own, so that no work on a checkpoint delays them.
+        let (session, seen) = (self.clone(), checkpoints.clone());
+        let epochs = tokio::spawn(async move { epochs::copy(&session, seen).await });
+        tokio::select! {
+            ending = AbortOnDropHandle::new(epochs) => ending?,
+            ending = checkpoints::copy(self, checkpoints) => Ok(ending),
+            never = self.watch_checkpoints(newest) => match never {},
+            never = self.keep_noting(|| self.note_reach()) => match never {},
+            never = self.keep_noting(|| self.report()) => match never {},
+            never = self.sample_lag() => match never {},
+            finished = self.finish(stopping) => finished.map(|()| Ending::Stopped),
+        }
+    }
+
+    async fn finish(&self, stopping: &CancellationToken) -> Result<()> {
+        stopping.cancelled().await;
+        let asked_ms = now_ms();
+        let is_current = |reach: &Reach| reach.point.is_some() && reach.current_to_ms >= asked_ms;
+        self.reach.subscribe().wait_for(is_current).await?;
+        _ = tokio::join!(self.note_reach(), self.report());
+        Ok(())
+    }
+
+    fn advance(&self, cursor: Cursor) {
+        self.reach.send_modify(|reach| {
+            reach.current_to_ms = reach.current_to_ms.max(cursor.time_ms);
+            reach.cursor = cursor;
+        });
+    }
+
+    fn note_current(&self, time_ms: u64) {
+        self.reach.send_modify(|reach| reach.current_to_ms = reach.current_to_ms.max(time_ms));
+    }
+
+    async fn watch_checkpoints(&self, newest: watch::Sender<Option<Arc<Manifest>>>) -> Infallible {
+        let store = &self.follower.store;
+        loop {
+            let known = newest.borrow().as_ref().map(|manifest| manifest.epoch());
+            let look = async {
+                let epoch = store.checkpoints().await?.pop().filter(|&epoch| Some(epoch) != known);
+                let Some(epoch) = epoch else { return Ok(()) };
+                store.manifest(epoch).await.map(|it| _ = newest.send_replace(Some(Arc::new(it))))
+            };
+            if let Err(error) = look.await {
+                tracing::warn!("cannot look for the ledger's checkpoints: {error}");
+            }
+            sleep(NOTE_EVERY).await;
+        }
+    }
+
+    /// A follower that makes no progress notes nothing. So the ledger sees its lag grow, and a second
+    /// follower takes over.
+    async fn keep_noting<F: Future<Output = Result<()>>>(
+        &self,
+        note: impl Fn() -> F,
+    ) -> Infallible {
+        let mut progress = self.reach.subscribe();
+        loop {
+            let (noted, ()) = tokio::join!(note(), sleep(NOTE_EVERY));
+            match noted {
+                Ok(()) => _ = progress.changed().await,
+                Err(error) => tracing::warn!("cannot note how far the backup reaches: {error}"),
+            }
+        }
+    }
+
+    async fn note_reach(&self) -> Result<()> {
+        let bytes = Files::encode(&*self.reach.borrow());
+        self.follower.totals.lock().others.add(bytes.len());
+        Ok(self.follower.backup.files.put(&reach_path(self.stretch), bytes).await?)
+    }
+
+    async fn report(&self) -> Result<()> {
+        let Follower { store, backup, settings, has_reported, .. } = &*self.follower;
+        let Reach { cursor, current_to_ms, point } = self.reach.borrow().clone();
+        let mut offsets = Vec::new();
+        for state in &cursor.checkpoint.lanes {
+            offsets.push((state.lane, state.log_offset));
+            offsets.extend(state.retired.iter().map(|it| (it.lane, it.log_offset)));
+        }
+        offsets.sort();
+        let problem = self.problem.lock().clone();
+        let report = Report {
+            url: backup.url().into(),
+            epoch: cursor.epoch(),
+            offsets: offsets.into_iter().map(|(_, offset)| offset).collect(),
+            current_to_ms,
+            written_ms: now_ms(),
+            problem: problem.or(point.is_none().then(|| NO_POINT.into())),
+            archive_seconds: settings.archive_for.as_secs(),
+            archive_bytes: settings.archive_bytes,
+        };
+        store.files().put(&report.path(), Files::encode(&report)).await?;
+        has_reported.cancel();
+        Ok(())
+    }
+
+    /// What a disaster would cost at any instant, once the backup has first been current.
+    async fn sample_lag(&self) -> Infallible {
+        let began_ms = now_ms();
+        _ = self.reach.subscribe().wait_for(|reach| reach.current_to_ms >= began_ms).await;
+        loop {
+            let lag_ms = now_ms().saturating_sub(self.reach.borrow().current_to_ms);
+            self.follower.totals.lock().note_lag(lag_ms);
+            sleep(LAG_SAMPLE_EVERY).await;
+        }
+    }
+}

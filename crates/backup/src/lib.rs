@@ -1,0 +1,191 @@
+//! A ledger's backup in a second store.
+//!
+//! A checkpoint, the order log after it and a few documents determine everything. So a backup holds
+//! all of the order log, and a checkpoint now and then. Any moment is a replay away from one of those.
+//!
+//! ```text
+//! backup.json   whose backup it is
+//! stretches/    where each unbroken stretch of the order log begins, and why
+//! log/          each stretch's epochs, in chunks
+//! reach/        how far each stretch is known to go, and up to what time nothing else had happened
+//! points/       the checkpoints that a restore can start from
+//! indexes/      their parts' and layers' documents
+//! data/ topics/ their files, under the names that they have in the ledger's store
+//! documents/    the identity, configurations and verdicts, in bundles that chunks and points name
+//! ```
+//!
+//! Whatever is named is written before what names it. Only `reach/` is ever overwritten, and it only
+//! saves a search. So a [`Follower`] may be killed at any point, and two may run at once.
+
+#[macro_use]
+extern crate ledgerline_planted;
+
+pub mod archive;
+mod chunk;
+mod follow;
+mod log;
+mod moments;
+mod points;
+mod report;
+mod retention;
+mod stretches;
+mod verify;
+
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use futures::stream::BoxStream;
+use ledgerline_api::Timestamp;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
+use ledgerline_config::CheckpointsConfig;
+use ledgerline_config::identity::Identity;
+use ledgerline_order_log::Records;
+use ledgerline_protocol::LaneId;
+use serde::{Deserialize, Serialize};
+
+pub use self::chunk::{LoggedBatch, LoggedEpoch};
+pub use self::follow::{Follower, Settings, Totals};
+pub use self::log::LogReader;
+pub use self::moments::{Moment, Route, Span};
+pub use self::points::Point;
+pub use self::report::Report;
+pub use self::verify::Findings;
+
+const ROOT: &str = "backup.json";
+/// Raise it in each release that stores anything here which the one before would misread.
+const FORMAT: u32 = 1;
+/// How many files are read or copied at a time. Each takes up to about 16 MiB of memory.
+pub const FILES_AT_ONCE: usize = 16;
+
+/// A running ledger's order log.
+pub trait LogSource: Send + Sync {
+    /// A lane's durable records as they are stored, from an offset on. It waits through outages. An
+    /// error is a [`ReadError`](ledgerline_order_log::ReadError) if the records are gone.
+    fn read(&self, lane: LaneId, offset: i64) -> BoxStream<'static, anyhow::Result<Records>>;
+
+    /// Whether a new record of the lane would be seen.
+    fn is_in_reach(&self, lane: LaneId) -> bool;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Root {
+    format: u32,
+    ledger: u64,
+    application: String,
+}
+
+/// One ledger's backup. Cloning is cheap.
+#[derive(Clone)]
+pub struct Backup {
+    /// The files of checkpoints lie where a checkpoint store has them, so that one can read them.
+    store: CheckpointStore,
+    files: Files,
+    root: Root,
+}
+
+impl Backup {
+    /// Opens a backup that exists, for a command that may take long. It writes nothing.
+    pub async fn open(location: &CheckpointsConfig) -> anyhow::Result<Backup> {
+        let url = &location.url;
+        let lacking = || format!("{url} holds no backup; name what `backup follow --to` was given");
+        ensure!(url.contains("://") || Path::new(url).is_dir(), lacking());
+        let store = CheckpointStore::open(location)?.for_a_long_command();
+        let root = store.files().find(ROOT).await.map_err(of_backup)?;
+        Backup::of(store, root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?)
+    }
+
+    /// Opens this ledger's backup, or begins one in an empty location.
+    pub async fn open_or_begin(
+        location: &CheckpointsConfig,
+        identity: &Identity,
+    ) -> anyhow::Result<Backup> {
+        let (store, url) = (CheckpointStore::open(location)?, &location.url);
+        let files = store.files();
+        // The root is read last, as a second follower may be beginning the same backup.
+        let (found, root) = (files.any().await?, files.find(ROOT).await.map_err(of_backup)?);
+        let root = match (root, found) {
+            (Some(root), _) => root,
+            (None, Some(path)) => anyhow::bail!(
+                "{url} is not empty, and is no backup: it holds {path}. Name an empty location"
+            ),
+            (None, None) => {
+                store.check_servers().await?;
+                let Identity { ledger, application, .. } = identity.clone();
+                let own = Files::encode(&Root { format: FORMAT, ledger, application });
+                files.decode(ROOT, &files.create(ROOT, own).await?)?
+            }
+        };
+        let backup = Backup::of(store, root)?;
+        ensure!(
+            backup.ledger() == identity.ledger,
+            "{url} holds the backup of another ledger, {:016x}, and this one is {:016x}. Each needs a \
+             location of its own, also one that was restored from the other. Name an empty location",
+            backup.ledger(),
+            identity.ledger
+        );
+        Ok(backup)
+    }
+
+    fn of(store: CheckpointStore, root: Root) -> anyhow::Result<Backup> {
+        ensure!(
+            root.format <= FORMAT,
+            "the backup {} is in format {}, but this binary reads only up to {FORMAT}; run the \
+             release that wrote it, or a newer one",
+            store.url(),
+            root.format
+        );
+        Ok(Backup { files: store.files(), store, root })
+    }
+
+    /// Where it is, for messages.
+    pub fn url(&self) -> &str {
+        self.store.url()
+    }
+
+    /// The id of its ledger.
+    pub fn ledger(&self) -> u64 {
+        self.root.ledger
+    }
+
+    /// The name of that ledger's application.
+    pub fn application(&self) -> &str {
+        &self.root.application
+    }
+
+    /// Where the files of its [points](Point) are read.
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+}
+
+/// A file of a backup is missing or damaged.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damage(String);
+
+/// A store's error, without the advice to turn to a backup.
+pub fn of_backup(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let error = error.into();
+    match error.downcast_ref() {
+        Some(CheckpointStoreError::Missing { what }) => Damage(format!("{what} is missing")).into(),
+        Some(CheckpointStoreError::Corrupt { object, problem }) => {
+            Damage(format!("{object} is damaged: {problem}")).into()
+        }
+        _ => error,
+    }
+}
+
+/// This machine's clock, in milliseconds since 1970.
+pub fn now_ms() -> u64 {
+    millis(SystemTime::now())
+}
+
+fn millis(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A time in milliseconds since 1970, as people write it.
+pub fn shown(time_ms: u64) -> Timestamp {
+    Timestamp::from_unix_millis(time_ms.try_into().unwrap_or(i64::MAX))
+}

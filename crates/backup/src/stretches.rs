@@ -1,0 +1,94 @@
+//! A *stretch* is a run of epochs that the backup holds without a break. It begins at a checkpoint.
+//!
+//! The next one begins when the ledger has dropped records that the backup lacks, which leaves a
+//! gap, or when the ledger's log has itself lost its end. The two stretches then share some numbers
+//! of epochs, and the later one holds what the ledger went on with.
+
+use anyhow::Result;
+use ledgerline_checkpoints::{CheckpointStoreError, Files};
+use ledgerline_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Cursor;
+use crate::log::log_folder;
+use crate::points::PointName;
+use crate::{Backup, of_backup};
+
+const STRETCHES: &str = "stretches";
+/// Far more than a follower has under way, so the chain has no hole before that many from its end.
+const CHUNKS_IN_DOUBT: usize = 128;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    pub number: u32,
+    pub start: Cursor,
+    /// Why the one before it ended.
+    pub cause: Option<String>,
+}
+
+/// How far a stretch goes.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub cursor: Cursor,
+    /// The ledger had no later epoch up to this time.
+    pub current_to_ms: u64,
+    /// The stretch's newest point.
+    pub point: Option<PointName>,
+}
+
+pub(crate) fn stretch_path(number: u32) -> String {
+    format!("{STRETCHES}/{number:06}.json")
+}
+
+pub(crate) fn reach_path(stretch: u32) -> String {
+    format!("reach/{stretch:06}.json")
+}
+
+impl Backup {
+    /// Their numbers, oldest first.
+    pub(crate) async fn stretches(&self) -> Result<Vec<u32>> {
+        let listed = self.files.list(STRETCHES).await?;
+        Ok(listed.iter().filter_map(|object| object.stem().parse().ok()).collect())
+    }
+
+    pub(crate) async fn stretch(&self, number: u32) -> Result<Stretch> {
+        self.files.read(&stretch_path(number)).await.map_err(of_backup)
+    }
+
+    /// Begins a stretch unless another follower has, and returns the one that has that number.
+    pub(crate) async fn begin_stretch(&self, stretch: &Stretch) -> Result<Stretch> {
+        let path = stretch_path(stretch.number);
+        let stored = self.files.create(&path, Files::encode(stretch)).await?;
+        self.files.decode(&path, &stored).map_err(of_backup)
+    }
+
+    /// Follows a stretch's chain of chunks to its end. The error beside that is of a damaged chunk
+    /// that hides the rest.
+    pub(crate) async fn end_of(&self, number: u32) -> Result<(Reach, Option<anyhow::Error>)> {
+        let mut reach = match self.files.read(&reach_path(number)).await {
+            Err(error) if error.is_damage() => {
+                Reach { cursor: self.near_end_of(number).await?, current_to_ms: 0, point: None }
+            }
+            read => read?,
+        };
+        let damage = loop {
+            match self.chunk(number, reach.cursor.epoch().next()).await {
+                Ok(_) if planted!("a-restore-trusts-the-noted-end") => break None,
+                Ok(chunk) => reach.cursor = chunk.head.after,
+                Err(CheckpointStoreError::Missing { .. }) => break None,
+                Err(error) if error.is_damage() => break Some(of_backup(error)),
+                Err(error) => return Err(error.into()),
+            }
+        };
+        reach.current_to_ms = reach.current_to_ms.max(reach.cursor.time_ms);
+        Ok((reach, damage))
+    }
+
+    async fn near_end_of(&self, number: u32) -> Result<Cursor> {
+        let names: Vec<Epoch> = self.chunks_in(&log_folder(number)).await?;
+        match names.iter().rev().nth(CHUNKS_IN_DOUBT) {
+            Some(&first) => Ok(self.chunk(number, first).await.map_err(of_backup)?.head.after),
+            None => Ok(self.stretch(number).await?.start),
+        }
+    }
+}

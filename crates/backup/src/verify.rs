@@ -1,0 +1,196 @@
+//! Reading everything that some moment needs, against its checksums.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use ledgerline_checkpoints::DataFile;
+use ledgerline_checkpoints::topics::FollowedLinks;
+use ledgerline_protocol::{Build, Epoch};
+
+use crate::log::chunk_path;
+use crate::points::{INDEXES_AT_ONCE, PointName};
+use crate::stretches::{Reach, reach_path};
+use crate::{Backup, Damage, FILES_AT_ONCE, Span, of_backup};
+
+/// What reading a whole backup has shown.
+#[derive(Default)]
+pub struct Findings {
+    /// The moments that it should have.
+    pub spans: Vec<Span>,
+    /// Each file that is missing or damaged, with what is wrong.
+    pub problems: BTreeSet<String>,
+    /// The builds that gave the receipts, each with the first epoch of its turn.
+    pub builds: Vec<(Epoch, Build)>,
+    /// How many checkpoints it holds.
+    pub points: usize,
+    /// How many files of checkpoints and chunks of the order log are whole.
+    pub files: u64,
+    /// About how large those are.
+    pub bytes: u64,
+}
+
+struct Check<'a> {
+    backup: &'a Backup,
+    findings: Findings,
+    files: HashSet<String>,
+    documents: HashSet<u64>,
+    indexes: HashMap<u64, Bytes>,
+    links: FollowedLinks,
+}
+
+impl Backup {
+    /// Reads every file that some moment needs. It fails only if the store does.
+    pub async fn verify(&self) -> Result<Findings> {
+        let (findings, files, documents, indexes, links) = Default::default();
+        let mut check = Check { backup: self, findings, files, documents, indexes, links };
+        check.catalog().await?;
+        let spans = check.note(self.spans().await)?.unwrap_or_default();
+        for span in &spans {
+            check.span(span).await?;
+        }
+        Ok(Findings { spans, ..check.findings })
+    }
+}
+
+impl Check<'_> {
+    fn note<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
+        match read.map_err(of_backup) {
+            Err(error) if error.is::<Damage>() => {
+                self.findings.problems.insert(error.root_cause().to_string());
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
+    }
+
+    /// Looks for the small documents whose loss would only make the backup seem to have less.
+    async fn catalog(&mut self) -> Result<()> {
+        let (backup, points) = (self.backup, self.backup.points().await?);
+        let mut expected = Vec::new();
+        if let Some(&newest) = points.last() {
+            expected = self.note(backup.point(newest).await)?.map_or_else(Vec::new, |it| it.kept);
+        }
+        let used = BTreeSet::from_iter(points.iter().map(|point| point.stretch));
+        for number in &used | &backup.stretches().await?.into_iter().collect() {
+            self.note(backup.stretch(number).await)?;
+            let reach = backup.files.read::<Reach>(&reach_path(number)).await;
+            if used.contains(&number) || reach.is_ok() {
+                let named = self.note(reach.map_err(Into::into))?.and_then(|reach| reach.point);
+                expected.extend(named.filter(|name| Some(name) > points.last()));
+            }
+        }
+        // A follower may have written one since they were listed.
+        let now = backup.points().await?;
+        for lost in expected.iter().filter(|it| !points.contains(it) && !now.contains(it)) {
+            self.note::<()>(Err(backup.files.missing(&lost.path()).into()))?;
+        }
+        Ok(())
+    }
+
+    async fn span(&mut self, span: &Span) -> Result<()> {
+        self.findings.problems.extend(span.damage.as_ref().map(ToString::to_string));
+        let mut digests = BTreeMap::new();
+        for &name in &span.points {
+            let before = self.findings.problems.clone();
+            digests.extend(self.point(name).await?.map(|digest| (name.epoch, (name, digest))));
+            self.findings.points += 1;
+            // A follower may have let it go meanwhile.
+            if self.findings.problems != before && !self.backup.points().await?.contains(&name) {
+                self.findings.problems = before;
+            }
+        }
+        self.log(span, &digests).await
+    }
+
+    /// Returns the digest of lane 0's last batch.
+    async fn point(&mut self, name: PointName) -> Result<Option<u64>> {
+        let backup = self.backup;
+        let Some(point) = self.note(backup.point(name).await)? else { return Ok(None) };
+        self.bundle(point.documents).await?;
+        let (mut contents, mut reads) = (point.contents, Vec::new());
+        for index in &mut contents.indexes {
+            match self.indexes.get(&index.checksum) {
+                Some(bytes) => index.bytes = bytes.clone(),
+                None => reads.push(backup.read_index(index)),
+            }
+        }
+        for read in stream::iter(reads).buffered(INDEXES_AT_ONCE).collect::<Vec<_>>().await {
+            self.note(read)?;
+        }
+        contents.indexes.retain(|index| !index.bytes.is_empty());
+        self.indexes = contents.indexes.iter().map(|it| (it.checksum, it.bytes.clone())).collect();
+
+        let files = self.note(contents.files(&backup.files).map_err(Into::into))?;
+        self.read(files.unwrap_or_default()).await?;
+        let segments = backup.store.linked_segments(&contents.manifest, &mut self.links).await;
+        let segments = self.note(segments.map_err(Into::into))?;
+        self.read(segments.unwrap_or_default()).await?;
+        Ok(contents.manifest.checkpoint.lanes.first().map(|lane| lane.digest))
+    }
+
+    async fn read(&mut self, mut files: Vec<DataFile>) -> Result<()> {
+        files.retain(|file| !self.files.contains(&file.path));
+        let from = &self.backup.files;
+        let reads = stream::iter(files).map(|file| async move {
+            file.read(from).await.map(|bytes| (file.path, bytes.len() as u64))
+        });
+        let mut reads = reads.buffer_unordered(FILES_AT_ONCE);
+        while let Some(read) = reads.next().await {
+            if let Some((path, bytes)) = self.note(read.map_err(Into::into))? {
+                self.files.insert(path);
+                self.count(bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn count(&mut self, bytes: u64) {
+        self.findings.files += 1;
+        self.findings.bytes += bytes;
+    }
+
+    async fn bundle(&mut self, checksum: u64) -> Result<()> {
+        if self.documents.insert(checksum) {
+            self.note(self.backup.documents(checksum).await)?;
+        }
+        Ok(())
+    }
+
+    /// Each epoch must follow the one before, and each point must lie on that chain.
+    async fn log(&mut self, span: &Span, points: &BTreeMap<Epoch, (PointName, u64)>) -> Result<()> {
+        let (backup, stretch, last) = (self.backup, span.points[0].stretch, *span.epochs.end());
+        let (log, mut next) = (backup.log(stretch), span.epochs.start().next());
+        let mut digest = points.get(span.epochs.start()).map(|(_, digest)| *digest);
+        while next <= last {
+            let read = log.chunk_with(next, last).await;
+            let is_needed = |it: &PointName| it.stretch == stretch && it.epoch < next;
+            let has_expired = read.is_err() && !backup.points().await?.iter().any(is_needed);
+            let Some(chunk) = (if has_expired { None } else { self.note(read)? }) else {
+                (next, digest) = (log.next_name(next, last).await?.unwrap_or(last.next()), None);
+                continue;
+            };
+            self.bundle(chunk.head.documents).await?;
+            let batches = chunk.epochs.iter().flat_map(|epoch| &epoch.batches);
+            self.count(batches.map(|batch| batch.record.len() as u64).sum());
+            while let Some(epoch) = chunk.get(next) {
+                let mut strays = Vec::new();
+                if digest.replace(epoch.digest).is_some_and(|before| before != epoch.follows) {
+                    strays.push(chunk_path(stretch, chunk.head.first));
+                }
+                let point = points.get(&next).filter(|(_, digest)| *digest != epoch.digest);
+                for path in strays.into_iter().chain(point.map(|(name, _)| name.path())) {
+                    let stray = backup.files.corrupt(&path, "it is of another history");
+                    self.note::<()>(Err(stray.into()))?;
+                }
+                let build = epoch.batches.iter().find_map(|batch| Some(batch.receipt?.1));
+                let builds = &mut self.findings.builds;
+                let new = build.filter(|&build| builds.last().is_none_or(|last| last.1 != build));
+                builds.extend(new.map(|build| (next, build)));
+                next = next.next();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! `backup follow`, `backup list` and `backup verify`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_backup::{Backup, Findings, Moment, Settings, Span};
+use ledgerline_config::{CheckpointsConfig, Config};
+use ledgerline_runtime::backup::{Restore, follow};
+
+use crate::{Application, shutdown_signal};
+
+const ARCHIVE_MIB_IN_A_BUCKET: u64 = 1 << 20;
+/// A folder may share its disk with the ledger, which stalls once that is full.
+const ARCHIVE_MIB_IN_A_FOLDER: u64 = 2048;
+
+/// What to do with a backup.
+#[derive(Debug, clap::Subcommand)]
+pub enum BackupCommand {
+    /// Keeps a backup current with the ledger's checkpoints and order log, until it is stopped. It may be
+    /// killed at any point, or run twice.
+    Follow {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Where the backup goes: a URL or a folder that is empty at first, or a file whose [checkpoints]
+        /// section describes one.
+        #[arg(long, value_name = "URL")]
+        to: String,
+        /// For how long every moment stays restorable, as a number and one of s, m, h and d.
+        #[arg(long, value_name = "TIME", default_value = "35d", value_parser = duration)]
+        keep: Duration,
+        /// For how long the ledger saves its order log in its own store while no follower copies it.
+        #[arg(long, value_name = "TIME", default_value = "12h", value_parser = duration)]
+        archive_for: Duration,
+        /// How large that archive may get [default: 1048576, or 2048 if the ledger's store is a folder]
+        #[arg(long, value_name = "MIB")]
+        archive_mib: Option<u64>,
+    },
+    /// Says which moments a backup has, and which it lacks.
+    List(Named),
+    /// Proves a backup without its ledger: reads every file against its checksum, names those that are
+    /// missing or damaged, and restores the latest moment in a temporary folder.
+    Verify {
+        #[command(flatten)]
+        named: Named,
+        /// Restores nothing, so it needs neither the ledger's application nor room for its tables.
+        #[arg(long)]
+        files_only: bool,
+    },
+}
+
+/// A backup that is only read.
+#[derive(Debug, clap::Args)]
+pub struct Named {
+    /// The backup, as `backup follow --to` names it.
+    #[arg(long, aliases = ["from-backup", "backup", "to"], value_name = "URL")]
+    from: String,
+    /// A configuration file. A bucket is then reached as its [checkpoints] section says.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl BackupCommand {
+    pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
+        match self {
+            Self::Follow { config, to, keep, archive_for, archive_mib } => {
+                ensure!(!keep.is_zero(), "--keep must be at least 1s");
+                let config = Config::load(&config)?;
+                let is_bucket = config.checkpoints.url.contains("://");
+                let usual =
+                    if is_bucket { ARCHIVE_MIB_IN_A_BUCKET } else { ARCHIVE_MIB_IN_A_FOLDER };
+                let archive_bytes = archive_mib.unwrap_or(usual).saturating_mul(1 << 20);
+                let settings = Settings { keep, archive_for, archive_bytes };
+                let to = location(&to, Some(&config.checkpoints))?;
+                println!("{}", follow(&config, &to, settings, shutdown_signal()).await?);
+                Ok(())
+            }
+            Self::List(named) => {
+                let backup = named.open().await?;
+                print_spans(&backup, &backup.spans().await?);
+                Ok(())
+            }
+            Self::Verify { named, files_only } => {
+                verify(&application, named.open().await?, files_only).await
+            }
+        }
+    }
+}
+
+impl Named {
+    async fn open(&self) -> Result<Backup> {
+        let usual = self.config.as_deref().map(CheckpointsConfig::load).transpose()?;
+        Backup::open(&location(&self.from, usual.as_ref())?).await
+    }
+}
+
+fn print_spans(backup: &Backup, spans: &[Span]) {
+    let (url, application, ledger) = (backup.url(), backup.application(), backup.ledger());
+    println!("{url} is the backup of ledger {ledger:016x} of `{application}`.");
+    match spans {
+        [] => println!("It has no moment yet."),
+        spans => println!("{}", Span::describe(spans)),
+    }
+}
+
+async fn verify(application: &Arc<Application>, backup: Backup, files_only: bool) -> Result<()> {
+    let Findings { spans, problems, builds, points, files, bytes } = backup.verify().await?;
+    print_spans(&backup, &spans);
+    builds.iter().for_each(|(epoch, build)| println!("From epoch {epoch} on, build {build} ran."));
+    println!(
+        "Read {points} checkpoints and their order log: {files} files of {} MiB.",
+        bytes >> 20
+    );
+    let problems = String::from_iter(problems.iter().map(|problem| format!("\n  {problem}")));
+    ensure!(problems.is_empty(), "the backup is damaged:{problems}");
+    ensure!(!spans.is_empty(), "the backup has no moment yet; let `backup follow` run");
+    if !files_only {
+        let mut restore = Restore::find(application, backup, Moment::Latest).await?;
+        restore.replay(&Default::default(), None).await?;
+        println!("Restored {}.", restore.describe());
+    }
+    println!("The backup is whole.");
+    Ok(())
+}
+
+/// The backup that a command line names. A bucket of the same cloud is reached as `usual` is.
+pub(super) fn location(
+    named: &str,
+    usual: Option<&CheckpointsConfig>,
+) -> Result<CheckpointsConfig> {
+    let named = named.strip_prefix("file://").unwrap_or(named);
+    let Some((cloud, _)) = named.split_once("://") else {
+        if Path::new(named).is_file() {
+            return CheckpointsConfig::load(named.as_ref());
+        }
+        let folder = std::path::absolute(named).context("the backup's URL is empty")?;
+        return Ok(CheckpointsConfig { url: folder.display().to_string(), ..Default::default() });
+    };
+    let usual = usual.filter(|it| it.url.split_once("://").is_some_and(|own| own.0 == cloud));
+    Ok(CheckpointsConfig {
+        url: named.into(),
+        more: Vec::new(),
+        ..usual.cloned().unwrap_or_default()
+    })
+}
+
+fn duration(text: &str) -> Result<Duration, &'static str> {
+    let units = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)];
+    let seconds = units.iter().find_map(|&(unit, seconds)| {
+        Some(u64::from(text.strip_suffix(unit)?.parse::<u32>().ok()?) * seconds)
+    });
+    seconds
+        .map(Duration::from_secs)
+        .ok_or("expected a whole number and a unit, as in 90s, 12h or 35d")
+}

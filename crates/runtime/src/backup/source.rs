@@ -1,0 +1,56 @@
+//! A running ledger's order log, for those who only copy it.
+
+use anyhow::Result;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt};
+use ledgerline_backup::LogSource;
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::Config;
+use ledgerline_order_log::{Client, ReadError, Reader, Records};
+use ledgerline_protocol::LaneId;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ORDER_LOG_FOLDER;
+use crate::log::embedded::Tail;
+use crate::log::order::{connect, follow_servers};
+
+pub(super) async fn open(
+    config: &Config,
+    ledger: u64,
+    store: &CheckpointStore,
+) -> Result<Box<dyn LogSource>> {
+    if !config.is_cluster() {
+        return Ok(Box::new(Tail { folder: config.nodes[0].dir.join(ORDER_LOG_FOLDER), ledger }));
+    }
+    let client = connect(config, ledger, store).await?;
+    let (own, listed, store) = (client.clone(), config.log_servers.clone(), store.clone());
+    let following = tokio::spawn(async move {
+        let configure = |servers: Option<Vec<_>>| servers.iter().for_each(|it| own.configure(it));
+        match follow_servers(&listed, &store, configure).await {}
+    });
+    Ok(Box::new(LogServers { client, _following: AbortOnDropHandle::new(following) }))
+}
+
+struct LogServers {
+    client: Client,
+    _following: AbortOnDropHandle<()>,
+}
+
+impl LogSource for LogServers {
+    fn read(&self, LaneId(lane): LaneId, offset: i64) -> BoxStream<'static, Result<Records>> {
+        let client = self.client.clone();
+        let open = async move {
+            let end = client.history(lane).await.end();
+            if end < offset {
+                return Err(ReadError::Lost { lane, wanted: offset, end }.into());
+            }
+            let next = |mut it: Reader| async move { anyhow::Ok(Some((it.next().await?, it))) };
+            Ok(stream::try_unfold(client.read(lane, offset), next))
+        };
+        open.try_flatten_stream().boxed()
+    }
+
+    fn is_in_reach(&self, lane: LaneId) -> bool {
+        self.client.reaches_leader(lane.0)
+    }
+}

@@ -1,0 +1,162 @@
+//! Making a new ledger of a restored moment.
+//!
+//! The step is that of a reconfiguration: only the checkpoint's manifest is rewritten for the new
+//! layout. So epochs, offsets, keys and sequences go on as they were, in an order log that is empty.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_backup::{Backup, Moment};
+use ledgerline_checkpoints::{CheckpointStore, KnownIndexes, Manifest};
+use ledgerline_config::identity::{Ancestry, Identity, KafkaIdentity};
+use ledgerline_config::{CheckpointsConfig, Config, check_topics};
+use ledgerline_protocol::{
+    Checkpoint, LaneState, Layout, Mark, Partition, Position, Replacement, StreamTopic,
+};
+
+use super::Restore;
+use super::restore::copy;
+
+/// That of every restored ledger's first epochs.
+const CONFIGURATION: u32 = 1;
+
+impl Restore {
+    /// The layout that `config` gives the new ledger. It keeps all lanes and outputs that there were.
+    pub async fn layout(&self, config: &Config) -> Result<Layout> {
+        let old = self.identity().await?;
+        let version = old.version_in(&self.application)?;
+        config.check_stream_names(&self.application)?;
+        config.change_feed.check_tables(version)?;
+        let layout = config.layout(version).after(&old.layout);
+        check_topics((version, &layout), None)?;
+        Ok(layout)
+    }
+
+    /// After [`Restore::replay`], creates the ledger that `config` describes in the `target`, which the
+    /// caller has claimed. One with an outside Kafka needs its topics, and where to begin its sources.
+    pub async fn create_ledger(
+        &self,
+        (config, target): (&Config, &CheckpointStore),
+        ledger: u64,
+        kafka: Option<(KafkaIdentity, Vec<(Partition, Position)>)>,
+    ) -> Result<()> {
+        let (store, old, layout) =
+            (self.store(), self.identity().await?, self.layout(config).await?);
+        let (topics, starts) = kafka.unzip();
+        let republishes = old.kafka.is_some() && topics.is_some();
+        let manifest = store.manifest(self.epoch()).await?;
+        let (mut contents, _hold) =
+            store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;
+
+        let manifest = &mut contents.manifest;
+        let histories = manifest.checkpoint.lanes.iter().filter_map(|lane| lane.topics_history);
+        let history = histories.map(u64::from).max().unwrap_or(0);
+        // The original may have given later offsets to other records. Consumers can tell by this.
+        let losses = history.max(store.log_losses().await?.accepted) + 1;
+        start_afresh(&mut manifest.checkpoint, (&old.layout, &layout));
+        (manifest.configuration, manifest.layout) = (CONFIGURATION, layout.clone());
+        if let Some(starts) = starts {
+            let oldest = if republishes { store.oldest_results().await? } else { BTreeMap::new() };
+            move_to_kafka(manifest, starts, &oldest)?;
+        }
+        for output in old.layout.live_outputs() {
+            if layout.output(output.id).is_some_and(|it| it.is_off) {
+                let name = &output.name;
+                tracing::warn!(
+                    "`{name}` gets no more records, unless you turn that change feed on"
+                );
+            }
+        }
+
+        let mut files = contents.files(&store.files())?;
+        files.extend(store.segments_of(contents.manifest.segment_epochs()).await?);
+        copy(files, store, target).await?;
+
+        let drawn = Identity::draw(old.version_in(&self.application)?, config, topics);
+        let mut identity = Identity { ledger, layout, ..drawn };
+        identity.configuration.number = CONFIGURATION;
+        identity.configuration.ancestry =
+            Some(Ancestry { parent: old.ledger, epoch: self.epoch(), founder: old.founder() });
+        Ok(target.create_restored_ledger(&identity, contents, losses).await?)
+    }
+}
+
+/// Forgets all that refers to the original's order log, configurations and topics in Kafka.
+fn start_afresh(checkpoint: &mut Checkpoint, (before, layout): (&Layout, &Layout)) {
+    checkpoint.deal_lanes(before, layout, CONFIGURATION);
+    for lane in &mut checkpoint.lanes {
+        (lane.dealt_in, lane.log_offset, lane.claim) = (CONFIGURATION, 0, Default::default());
+        lane.retired.iter_mut().for_each(|retired| retired.log_offset = 0);
+        lane.decisions.clear();
+        lane.replacements.clear();
+    }
+}
+
+/// Has new topics take each partition's results from the `oldest` that is kept, or else the next.
+fn move_to_kafka(
+    Manifest { checkpoint, layout, topics, .. }: &mut Manifest,
+    starts: Vec<(Partition, Position)>,
+    oldest: &BTreeMap<Partition, u64>,
+) -> Result<()> {
+    topics.clear();
+    let there = BTreeSet::from_iter(starts.iter().map(|(partition, _)| *partition));
+    for lane in &mut checkpoint.lanes {
+        (lane.topics_history, lane.consumer_groups) = Default::default();
+        lane.sources.retain(|source| source.results > 0 || there.contains(&source.partition));
+        if let Some(lacking) = lane.sources.iter().rfind(|it| !there.contains(&it.partition)) {
+            let Partition { stream, index, .. } = lacking.partition;
+            bail!(
+                "the ledger has read partition {index} of its stream number {}, whose source here has \
+                 fewer; add partitions to that topic, and run this command again",
+                stream.0
+            );
+        }
+    }
+    let mut origins = BTreeMap::<_, Vec<_>>::new();
+    for (partition, count) in checkpoint.lanes.iter().flat_map(LaneState::result_counts) {
+        let mark =
+            Mark { count: oldest.get(&partition).copied().unwrap_or(count), ..Mark::default() };
+        origins.entry(StreamTopic::for_results_of(partition)).or_default().push((partition, mark));
+    }
+    for (topic, origins) in origins {
+        checkpoint
+            .replace_topic(layout, &Replacement { topic, after: 0, origins, read_to: Vec::new() });
+    }
+    checkpoint.add_sources(layout, starts);
+    Ok(())
+}
+
+/// A command that has restored a ledger may be repeated. This refuses a `target` that holds any
+/// other ledger. For a `restart`, the backup may be gone, or have later epochs by now.
+pub async fn check_restored(
+    target: &CheckpointStore,
+    (location, moment): (&CheckpointsConfig, Moment),
+    is_restart: bool,
+) -> Result<Ancestry> {
+    let refusal = format!(
+        "{} is not empty: it holds a ledger, which was not restored from {moment} of {}. Nothing was \
+         restored. Name an empty location, or to use that ledger, leave out --from-backup",
+        target.url(),
+        location.url
+    );
+    let Some(ancestry) = target.identity_in(0).await?.configuration.ancestry else {
+        bail!(refusal)
+    };
+    let is_same = async {
+        let backup = Backup::open(location).await?;
+        let any_epoch = is_restart && moment == Moment::Latest;
+        anyhow::Ok(
+            backup.ledger() == ancestry.parent
+                && (any_epoch || backup.route_to(moment).await?.epoch == ancestry.epoch),
+        )
+    };
+    let is_same = match is_same.await {
+        _ if matches!(moment, Moment::Epoch(epoch) if epoch != ancestry.epoch) => false,
+        Err(_) if is_restart => true,
+        known => known?,
+    };
+    ensure!(is_same, refusal);
+    // The command that made it may have been killed before it wrote the first manifest.
+    target.newest_manifest().await?;
+    Ok(ancestry)
+}

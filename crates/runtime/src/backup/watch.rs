@@ -1,0 +1,120 @@
+//! What a node knows of the ledger's backups, from their followers' reports.
+//!
+//! A new follower prompts the nodes. So those of a ledger without a backup hardly ever look.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ledgerline_backup::{Report, now_ms};
+use ledgerline_checkpoints::{CheckpointStore, Result};
+use ledgerline_support::Alert;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
+use utoipa::ToSchema;
+
+use crate::status::Status;
+
+const LEAST_REST: Duration = Duration::from_secs(1);
+const READ_EVERY: Duration = Duration::from_secs(3);
+const LIST_EVERY: Duration = Duration::from_secs(300);
+/// A follower that makes progress reports every second.
+const REPORT_LASTS_MS: u64 = 2_500;
+const ALERT_FROM_LAG_MS: u64 = 10_000;
+
+/// How far one backup reaches.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BackupStatus {
+    /// Where it is.
+    pub url: String,
+    /// Its last epoch, as of a few seconds ago.
+    pub epoch: u64,
+    /// How much of the ledger's past it may lack.
+    pub lag_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Backups {
+    seen: Mutex<Vec<Seen>>,
+    prompt: Notify,
+}
+
+struct Seen {
+    report: Report,
+    /// Its full address.
+    object: String,
+    /// Until then, its follower counts as running.
+    live_until: Option<Instant>,
+}
+
+impl Backups {
+    pub fn prompt(&self) {
+        self.prompt.notify_one();
+    }
+
+    pub fn reports(&self) -> Vec<Report> {
+        self.seen.lock().iter().map(|seen| seen.report.clone()).collect()
+    }
+
+    pub async fn watch(&self, store: &CheckpointStore) -> Infallible {
+        let (mut paths, mut listed_at) = (Vec::new(), None::<Instant>);
+        loop {
+            let look = async {
+                if listed_at.is_none_or(|at| at.elapsed() >= LIST_EVERY) {
+                    listed_at = None;
+                    (paths, listed_at) = (Report::list(store).await?, Some(Instant::now()));
+                }
+                self.read(store, &paths).await
+            };
+            if let Err(error) = look.await {
+                tracing::debug!(%error, "cannot look for the reports of backups");
+            }
+            let rest =
+                if paths.is_empty() && listed_at.is_some() { LIST_EVERY } else { READ_EVERY };
+            if timeout(rest, self.prompt.notified()).await.is_ok() {
+                // Commands that reconfigure the ledger prompt its nodes many times a second.
+                sleep_until(listed_at.take().map_or(Instant::now(), |at| at + LEAST_REST)).await;
+            }
+        }
+    }
+
+    async fn read(&self, store: &CheckpointStore, paths: &[String]) -> Result<()> {
+        let reports = Report::read(store, paths).await?;
+        let mut seen = self.seen.lock();
+        let see = |report: Report| {
+            // A report that has changed is fresh, whatever the two machines' clocks say.
+            let is_live = match seen.iter().find(|it| it.report.url == report.url) {
+                Some(before) if before.report.written_ms != report.written_ms => true,
+                _ => now_ms().abs_diff(report.written_ms) < REPORT_LASTS_MS,
+            };
+            let live_until = is_live.then(|| Instant::now() + 2 * READ_EVERY);
+            Seen { object: store.files().locate(&report.path()), report, live_until }
+        };
+        *seen = reports.into_iter().map(see).collect();
+        Ok(())
+    }
+
+    pub fn describe(&self, status: &mut Status) {
+        for Seen { report, object, live_until } in self.seen.lock().iter() {
+            let Report { url, epoch, current_to_ms, written_ms, problem, .. } = report;
+            let as_of_ms = if *live_until > Some(Instant::now()) { *written_ms } else { now_ms() };
+            let lag_ms = as_of_ms.saturating_sub(*current_to_ms);
+            status.backups.push(BackupStatus { url: url.clone(), epoch: epoch.0, lag_ms });
+            let message = match problem {
+                _ if lag_ms >= ALERT_FROM_LAG_MS => format!(
+                    "the backup {url} may lack the last {} s. Start `backup follow`, or see its log. \
+                     If that backup is no longer wanted, delete {object}",
+                    lag_ms / 1000
+                ),
+                Some(problem) => format!("the backup {url} lacks a recent checkpoint: {problem}"),
+                None => continue,
+            };
+            status.alerts.push(Alert {
+                kind: "backup_behind".into(),
+                subject: url.clone(),
+                message,
+            });
+        }
+    }
+}

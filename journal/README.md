@@ -102,6 +102,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 ## Storage
 
+- [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
 - [one-node-watches-the-store](one-node-watches-the-store.md): requests grew as the square of the nodes; a lookout, and a cache of depositions.
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.

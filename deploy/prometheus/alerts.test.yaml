@@ -287,6 +287,16 @@ tests:
 
   - interval: 15s
     input_series:
+      - series: ledgerline_alert{kind="backup_behind",subject="s3://far",job="ledgerline",instance="a"}
+        values: _x19 1x20
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
+      - eval_time: 7m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineBackupBehind"}', value: 1 }]
+
+  - interval: 15s
+    input_series:
       - series: ledgerline_alert{kind="slow_broker",subject="broker 4",job="ledgerline",instance="a"}
         values: _x40 1 stale _x40
       - series: ledgerline_alert{kind="slow_broker",subject="broker 4",job="ledgerline",instance="b"}

@@ -269,6 +269,14 @@ groups:
           summary: "{{ $labels.subject }} lacks idempotency keys that the checkpoint store has lost."
           runbook: docs/operations.md#ledgerlinestoredkeyslost
 
+      - alert: LedgerlineBackupBehind
+        expr: max by (job, subject) (ledgerline_alert{kind="backup_behind"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup {{ $labels.subject }} is behind."
+          runbook: docs/operations.md#ledgerlinebackupbehind
+
       - alert: LedgerlineTablesCorrupt
         expr: max by (job, subject) (ledgerline_alert{kind="tables_corrupt"}) == 1
         labels: { severity: warning }

@@ -51,6 +51,9 @@ struct Arguments {
     /// Puts the machines in three zones, which the storm cuts off and crashes. One is then done without.
     #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
     zones: bool,
+    /// Keeps a backup, and restores new ledgers from what it holds at random moments of the storm.
+    #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
+    backup: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

@@ -73,6 +73,7 @@ impl Run {
         command.args(arguments.without_faults.then_some("--without-faults")).env_clear();
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LEDGERLINE_PLANTED_BUG"));
         command.args(arguments.native.then_some("--native"));
+        command.args(arguments.backup.then_some("--backup"));
         command.args(arguments.flawed.then_some("--flawed"));
         command.args(arguments.liveness.then_some("--liveness"));
         command.args(arguments.change_lanes.then_some("--change-lanes"));
@@ -81,6 +82,7 @@ impl Run {
         command.args(arguments.zones.then_some("--zones"));
         command.env(TRACE_VARIABLE, if arguments.trace || first.is_some() { "1" } else { "0" });
         command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
+        command.envs(arguments.backup.then_some(("TMPDIR", ".")));
         // With a larger cache in glibc's allocator, runs are faster.
         command.env("GLIBC_TUNABLES", "glibc.malloc.tcache_count=256");
         if !arguments.trace {

@@ -118,6 +118,14 @@ fn results_flow_and_every_promise_holds_for_real_nodes_without_any_one_zone() {
 }
 
 #[test]
+fn a_backup_restores_the_serial_run_whenever_all_else_is_destroyed() {
+    for mode in ["--pages", "--native", "--change-lanes"] {
+        let text = simulate(&["0..20", "--backup", mode]);
+        expect_paths(&text, &["moments restored", "followers killed", "followers overtaken"], 5);
+    }
+}
+
+#[test]
 fn an_application_that_is_not_deterministic_stops_every_real_node() {
     simulate(&["0..100", "--flawed"]);
 }

@@ -112,7 +112,9 @@ impl Kernel {
     }
 
     pub fn connect(&mut self, id: ObjectId, port: u16) -> Outcome {
-        let machine = *self.network.routes.get(&port).ok_or(ECONNREFUSED)?;
+        // A port that the system chose is known only on its own machine.
+        let own = (usize::from(port) >= FIRST_FREE_PORT).then_some(self.socket(id).machine);
+        let machine = self.network.routes.get(&port).copied().or(own).ok_or(ECONNREFUSED)?;
         let socket = self.socket(id);
         (socket.peer_machine, socket.peer_port) = (machine, port);
         self.transmit(id, Packet::Open);

@@ -10,7 +10,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_protocol::{Checkpoint, LaneId, Layout, ShardId};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Backups, source};
@@ -19,6 +19,7 @@ use crate::log::Log;
 
 /// The log grows meanwhile, so after this long it is trimmed anyway.
 const PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Archiver {
     pub config: Config,
@@ -40,10 +41,14 @@ impl Archiver {
             let mut holds = None;
             while wishes.changed().await.is_ok() {
                 let Some(oldest_kept) = wishes.borrow_and_update().clone() else { continue };
-                match timeout(PATIENCE, self.archive(&oldest_kept, &mut holds)).await {
-                    Ok(Ok(())) => {}
-                    Ok(Err(error)) => tracing::warn!("a backup may get a gap: {error:#}"),
-                    Err(_) => tracing::warn!("a backup may get a gap, as archiving took too long"),
+                let tries = async {
+                    while let Err(error) = self.archive(&oldest_kept, &mut holds).await {
+                        tracing::warn!("cannot archive the order log for a backup: {error:#}");
+                        sleep(RETRY_AFTER).await;
+                    }
+                };
+                if timeout(PATIENCE, tries).await.is_err() {
+                    tracing::warn!("a backup may get a gap, as archiving took too long");
                 }
                 self.log.upgrade().inspect(|log| log.order.retire(&oldest_kept));
             }

@@ -15,7 +15,7 @@ use ledgerline_simulator::{Coverage, Promise};
 use super::object_store::{EVER, PAST};
 use super::scenario::Scenario;
 use super::story::{reach, work_left};
-use super::{World, world};
+use super::{World, backup, world};
 
 /// How many moments of the checkpoint store's past are restored from, beside its last.
 const MOMENTS: usize = 10;
@@ -27,6 +27,9 @@ pub async fn check(scenario: &'static Scenario) {
     let results = take_saved_results(scenario).await;
     results.unwrap_or_else(|error: anyhow::Error| fail(Promise::ExactlyOnce, error));
     reach("publishing what the last checkpoint holds", work_left).await;
+    if scenario.has_backup {
+        backup::finish(scenario).await;
+    }
 
     os::set_weather(Weather { window_bytes: 1 << 20, ..Weather::default() });
     let moments = world(|world| {
@@ -43,7 +46,7 @@ pub async fn check(scenario: &'static Scenario) {
         }
         moments
     });
-    let mut checkpoints = Vec::new();
+    let mut checkpoints = backup::restore_all(scenario).await;
     for moment in moments {
         let restored = restore_any(open(scenario, &format!("{PAST}{moment}"))).await;
         checkpoints.push(restored.unwrap_or_else(|error| {
@@ -56,10 +59,13 @@ pub async fn check(scenario: &'static Scenario) {
     world(|world| world.check_serial(&checkpoints, &versions));
 }
 
-fn open(scenario: &Scenario, bucket: &str) -> CheckpointStore {
+pub fn location(scenario: &Scenario, bucket: &str) -> CheckpointsConfig {
     let own = scenario.config(scenario.shapes[0], 0, "".as_ref()).checkpoints;
-    let config = CheckpointsConfig { url: format!("s3://{bucket}"), ..own };
-    CheckpointStore::open(&config).expect("the bucket can be opened")
+    CheckpointsConfig { url: format!("s3://{bucket}"), ..own }
+}
+
+fn open(scenario: &Scenario, bucket: &str) -> CheckpointStore {
+    CheckpointStore::open(&location(scenario, bucket)).expect("the bucket can be opened")
 }
 
 /// Any result that the last checkpoint counts must have been saved, and be the one that was given.
@@ -88,7 +94,7 @@ async fn take_saved_results(scenario: &Scenario) -> Result<()> {
 }
 
 /// Reads all rows of one of the checkpoints that are kept.
-async fn restore_any(store: CheckpointStore) -> Result<(Epoch, Tables)> {
+pub async fn restore_any(store: CheckpointStore) -> Result<(Epoch, Tables)> {
     let mut kept = store.checkpoints().await?;
     kept.drain(..kept.len().saturating_sub(KEPT_CHECKPOINTS));
     let manifest = store.manifest(world(|world| world.dice.pick(&kept))).await?;

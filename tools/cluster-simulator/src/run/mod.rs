@@ -2,6 +2,7 @@
 //! [`World`]. `story.rs` has the course of a run.
 
 mod audit;
+mod backup;
 mod clients;
 mod disks;
 mod faults;
@@ -47,6 +48,7 @@ pub struct World {
     starting_rows: Vec<(Key, Row)>,
     machines: Vec<Machine>,
     bucket: Bucket,
+    followers: backup::Followers,
     kafka: Kafka,
     clients: Clients,
     history: History,
@@ -83,6 +85,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
             is_stormy: false,
             machines: machines::all(scenario),
             bucket: Bucket::default(),
+            followers: Default::default(),
             kafka: Kafka::new(scenario.brokers, seed),
             clients: Clients::default(),
             history,

@@ -1,7 +1,8 @@
 //! An S3 server, with the requests that the checkpoint store makes.
 //!
 //! It also keeps the past, for the audit. The bucket `ever` has every object that was ever written,
-//! and `past-N` is the bucket as it was just before its Nth manifest was written.
+//! and `past-N` is the bucket as it was just before its Nth manifest was written. The bucket `backup`
+//! is far away, and `disaster-N` is what it held at some moment.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -22,6 +23,9 @@ pub const PORT: u16 = 9_000;
 pub const BUCKET: &str = "ledger";
 pub const EVER: &str = "ever";
 pub const PAST: &str = "past-";
+pub const BACKUP: &str = "backup";
+pub const DISASTER: &str = "disaster-";
+const BACKUP_LATENCY: Duration = Duration::from_millis(160);
 const MANIFESTS: &str = "manifests/";
 const TAG: (header::HeaderName, &str) = (header::ETAG, "\"0\"");
 
@@ -33,6 +37,8 @@ pub struct Bucket {
     pub objects: Objects,
     pub ever: Objects,
     pub past: Vec<Objects>,
+    pub backup: Objects,
+    pub disasters: Vec<Objects>,
     /// How many faults make it refuse all requests.
     pub outages: u32,
     /// How many requests it has served.
@@ -59,16 +65,19 @@ async fn answer(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Re
     let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
     let query = url.query_pairs().into_owned().collect();
     let request = Request { method, bucket: bucket.into(), key: key.into(), query, headers, body };
-    if bucket != BUCKET {
-        return world(|world| world.bucket.read_past(&request));
-    }
-    let half_way = || sleep(world(|world| world.delay(world.scenario.store_latency / 2)));
+    let (is_backup, latency) = match bucket {
+        BUCKET => (false, world(|world| world.scenario.store_latency)),
+        BACKUP => (true, BACKUP_LATENCY),
+        _ => return world(|world| world.bucket.read_past(&request)),
+    };
+    let half_way = move || sleep(world(|world| world.delay(latency / 2)));
     let fails =
         |it: &mut World| it.bucket.outages > 0 || it.in_storm(it.scenario.failed_percent / 2);
     // As a task of its own, a request takes effect even if its sender has given up or died.
     let serve = tokio::spawn(async move {
         // S3Proxy lists an upload that is under way, under a longer name.
-        let unfinished = (request.method == Method::PUT).then(|| format!("{}-1a2b", request.key));
+        let unfinished =
+            (request.method == Method::PUT && !is_backup).then(|| format!("{}-1a2b", request.key));
         let object = (Bytes::new(), os::now());
         world(|world| world.bucket.objects.extend(unfinished.clone().map(|it| (it, object))));
         half_way().await;
@@ -82,38 +91,42 @@ async fn answer(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Re
 
 impl World {
     fn serve_object(&mut self, request: Request) -> Response {
-        self.bucket.requests += 1;
-        let (Request { key, body, .. }, bucket) = (&request, &mut self.bucket);
+        let (Request { key, body, bucket: name, .. }, bucket) = (&request, &mut self.bucket);
+        let is_own = name == BUCKET;
+        bucket.requests += u64::from(is_own);
+        let objects = if is_own { &mut bucket.objects } else { &mut bucket.backup };
         let is_create = request.headers.contains_key(header::IF_NONE_MATCH);
         match request.method {
-            Method::PUT if is_create && bucket.objects.contains_key(key) => {
+            Method::PUT if is_create && objects.contains_key(key) => {
                 StatusCode::PRECONDITION_FAILED.into_response()
             }
             Method::PUT => {
-                self.witness.say(format_args!("store: put {key}"));
+                self.witness.say(format_args!("store: put {name}/{key}"));
                 if key.starts_with(MANIFESTS) {
-                    bucket.past.push(bucket.objects.clone());
+                    bucket.past.push(objects.clone());
                     self.witness.note("checkpoints");
                 }
                 // A copy, so that the connection's buffer can be freed.
                 let object = (Bytes::copy_from_slice(body), os::now());
-                bucket.ever.entry(key.clone()).or_insert_with(|| object.clone());
-                bucket.objects.insert(key.clone(), object);
+                if is_own {
+                    bucket.ever.entry(key.clone()).or_insert_with(|| object.clone());
+                }
+                objects.insert(key.clone(), object);
                 [TAG].into_response()
             }
             Method::POST | Method::DELETE => {
                 let (text, mut deleted) = (String::from_utf8_lossy(body), String::new());
                 let listed = text.split("<Key>").skip(1).filter_map(|it| it.split('<').next());
                 for key in listed.chain((!key.is_empty()).then_some(key.as_str())) {
-                    if bucket.objects.remove(key).is_some() {
-                        self.witness.say(format_args!("store: delete {key}"));
+                    if objects.remove(key).is_some() {
+                        self.witness.say(format_args!("store: delete {name}/{key}"));
                         self.witness.note("objects collected");
                     }
                     deleted += &format!("<Deleted><Key>{key}</Key></Deleted>");
                 }
                 format!("<DeleteResult>{deleted}</DeleteResult>").into_response()
             }
-            _ => read(&bucket.objects, &request),
+            _ => read(objects, &request),
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub log_servers: usize,
     /// Whether the nodes and log servers stand in three zones.
     pub has_zones: bool,
+    /// Whether followers keep a backup. See `backup.rs`.
+    pub has_backup: bool,
     /// With none, all events are posted, unless there are native topics.
     pub brokers: usize,
     /// Whether the nodes take events from Kafka clients themselves.
@@ -167,6 +169,7 @@ impl Scenario {
             },
             log_servers,
             has_zones,
+            has_backup: arguments.backup,
             brokers,
             has_native_topics: arguments.native,
             partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),

@@ -82,6 +82,9 @@ pub async fn weather_storm(scenario: &'static Scenario) {
         world.is_stormy = true;
         world.plan_traffic(scenario.storm_events, scenario.storm);
         world.plan_faults();
+        if scenario.has_backup {
+            world.plan_backup();
+        }
         if scenario.brokers > 0 {
             operator::release_holds(world);
         }
@@ -126,7 +129,8 @@ async fn finish(scenario: &'static Scenario) {
     reach("the last traffic", work_left).await;
     if scenario.lifetime.is_none() {
         expect_rest().await;
-        if scenario.has_zones && scenario.brokers == 0 && world(|world| world.dice.one_in(2)) {
+        let is_alone = scenario.brokers == 0 && !scenario.has_backup;
+        if scenario.has_zones && is_alone && world(|world| world.dice.one_in(2)) {
             expect_few_requests(scenario).await;
         }
     } else if world(|world| world.dice.one_in(8)) {

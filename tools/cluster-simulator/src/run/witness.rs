@@ -36,6 +36,8 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("beginning a state sync", "state syncs"),
     ("restored the tables", "restores"),
     ("restoring the tables is delayed", "restores delayed"),
+    ("another follower is at work", "followers overtaken"),
+    ("a backup may get a gap", "archives given up"),
     ("merged layers", "layers merged"),
     ("waiting to learn of a newer checkpoint", "reads of a trimmed order log"),
     ("opening the state store again", "state stores reopened"),
@@ -62,8 +64,10 @@ const USUAL_EPOCH: [(&str, &str); 4] = [
     ("unplanned: false", "epochs without a plan"),
     ("held_back: 0ns", "backpressure for a checkpoint"),
 ];
-/// Alerts about a partition that Kafka denies or cannot serve, as no simulated broker does for long.
-const FALSE_ALARMS: [&str; 2] = ["and the ledger's right to read", "settings and ACLs allow"];
+/// Alerts about a partition that Kafka denies or cannot serve, as no simulated broker does for long,
+/// and about epochs that a restore could not check.
+const FALSE_ALARMS: &[&str] =
+    &["and the ledger's right to read", "settings and ACLs allow", "has no receipts to check"];
 
 pub struct Witness {
     prints_trace: bool,
@@ -203,7 +207,9 @@ impl Subscriber for Listener {
         let mut line = Line { epoch_characters, ..Line::default() };
         event.record(&mut line);
         let Line { text, is_epoch, .. } = line;
-        if is_epoch {
+        if is_epoch && name == super::backup::RESTORER {
+            return;
+        } else if is_epoch {
             let mut numbers = text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
             let [epoch, time] = [(); 2].map(|()| numbers.next().expect("it names both"));
             let mut seen = witness.seen();

@@ -1,0 +1,100 @@
+//! Damaged backups, and commands that must be refused.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use crate::site::{Site, assert_holds, eventually, files_in};
+use crate::traffic::Traffic;
+
+/// A backup of two checkpoints and the log after each, whose ledger is gone. Returns its last epoch.
+fn small_backup(site: &Site, traffic: &Traffic) -> u64 {
+    let (ledger, follower) = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    site.await_epoch("backup", traffic.send(&site.url("old"), 5));
+    traffic.checkpoint(&site.url("old"));
+    eventually("it has that checkpoint", || {
+        (files_in(&site.path("backup/points")).len() > 1).then_some(())
+    });
+    site.await_epoch("backup", traffic.send(&site.url("old"), 5));
+    drop(ledger);
+    follower.stop();
+    *site.spans("backup")[0].end()
+}
+
+#[test]
+fn verify_names_each_file_that_is_missing_or_damaged_and_no_restore_is_wrong() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let (last, mut kinds) = (small_backup(&site, &traffic), BTreeSet::new());
+    for file in files_in(&site.path("backup")) {
+        let (whole, name) = (fs::read(&file).unwrap(), file.file_name().unwrap().to_str().unwrap());
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        let top = file.strip_prefix(site.path("backup")).unwrap().iter().next().unwrap();
+        let is_new_kind = kinds.insert((top.to_owned(), file.extension().unwrap().to_owned()));
+        for left in [None, Some(&flipped[..]), Some(&whole[..whole.len() / 2])] {
+            left.map_or_else(|| fs::remove_file(&file), |left| fs::write(&file, left)).unwrap();
+            site.refuses("backup verify --from backup --files-only", name);
+            if left.is_none() || is_new_kind {
+                match site.try_export("--from-backup backup") {
+                    Ok(export) => assert_eq!(export, traffic.serial_run(last), "without {name}"),
+                    Err(error) => assert_holds(&error, name),
+                }
+            }
+        }
+        fs::write(&file, whole).unwrap();
+    }
+    assert!(kinds.len() >= 12, "{kinds:?}");
+    assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+}
+
+#[test]
+fn a_restore_goes_back_to_an_earlier_checkpoint_if_the_nearest_is_damaged() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let last = small_backup(&site, &traffic);
+    let keys = files_in(&site.path("backup/data"))
+        .into_iter()
+        .rfind(|it| it.extension().unwrap() == "keys");
+    fs::remove_file(keys.unwrap()).unwrap();
+    let _restored = site.serve("new", "--from-backup backup");
+    assert_holds(&site.read("new.log"), "replaying from an earlier checkpoint");
+    traffic.retry_all(&site.url("new"), last);
+}
+
+#[test]
+fn mistakes_are_refused_and_change_nothing() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let last = small_backup(&site, &traffic);
+    let (before, range) =
+        (files_in(&site.path("backup")), format!("It has epochs 0 to {last}, from 20"));
+    let beyond = format!("--epoch {}", last + 1);
+    for moment in [&beyond, "--at 2001-01-01T00:00:00Z", "--at 2999-01-01T00:00:00+02:00"] {
+        site.refuses(&format!("snapshot export --from-backup backup {moment} --out out"), &range);
+        site.refuses(&Site::serve_words("new", &format!("--from-backup backup {moment}")), &range);
+    }
+    site.refuses(&Site::serve_words("new", "--from-backup nowhere"), "holds no backup");
+    site.refuses(&Site::serve_words("new", "--from-backup old/checkpoints"), "holds no backup");
+    site.refuses(&Site::serve_words("new", "--epoch 1"), "needs --from-backup");
+    site.refuses(&Site::serve_words("new", "--from-backup backup --at noon"), "invalid value");
+    site.refuses(&Site::serve_words("new", "--from-backup backup --from tables"), "cannot be used");
+    assert!(["new", "out", "nowhere"].iter().all(|name| !site.path(name).exists()));
+
+    site.refuses(&Site::serve_words("old", "--from-backup backup"), "is not empty");
+    site.refuses(&Site::serve_words("tables", "--from-backup backup"), "new or empty folder");
+    drop(site.serve("new", "--from-backup backup --epoch 3"));
+    site.refuses(&Site::serve_words("new", "--from-backup backup --epoch 4"), "is not empty");
+
+    site.up(
+        "other",
+        "--brokers 0 --no-s3 --shards 1 --replicas 1 --log-servers 1 --tune memory_mib=1024",
+    );
+    let config = "--config other/ledgerline.toml";
+    site.refuses(&format!("init {config} --from-backup backup"), "is not empty");
+    site.refuses("local up --dir other --from-backup backup", "is not empty");
+    site.refuses(
+        &format!("snapshot export {config} --from-backup backup --out out"),
+        "another ledger",
+    );
+    site.refuses(&format!("backup follow {config} --to backup"), "another ledger");
+    site.refuses(&format!("backup follow {config} --to tables"), "is not empty");
+    site.refuses(&format!("backup follow {config} --to b --keep 35"), "a unit");
+    assert_eq!(files_in(&site.path("backup")), before);
+}

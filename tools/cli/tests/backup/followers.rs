@@ -1,0 +1,192 @@
+//! Followers that are killed, paused, doubled or away, and what they keep.
+
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rustix::process::Signal;
+
+use crate::site::{Process, SMALL, Site, assert_holds, eventually, files_in};
+use crate::traffic::Traffic;
+
+fn small_cluster() -> (Site, Traffic, String) {
+    let site = Site::new();
+    let shape = "--brokers 0 --no-s3 --replicas 1 --lanes 2 --log-servers 1";
+    site.up("old", &format!("{shape} --from tables {SMALL}"));
+    let url = site.url("old");
+    (site, Traffic::new(), url)
+}
+
+/// Returns once every node knows of the backup.
+fn known_follower(site: &Site, traffic: &Traffic, flags: &str) -> Process {
+    let follower = site.start_follower("old", flags);
+    site.await_epoch("backup", 0);
+    for node in site.config("old").nodes {
+        let metrics = || traffic.get(&format!("http://{}/metrics", node.http));
+        eventually("it has the metric", || metrics().find("ledgerline_backup_lag_seconds{"));
+    }
+    follower
+}
+
+/// Returns once the log servers have dropped the records that there were before the call.
+fn outrun_the_log(site: &Site, traffic: &Traffic, url: &str) {
+    let config = site.config("old");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let store = ledgerline_checkpoints::CheckpointStore::open(&config.checkpoints).unwrap();
+    traffic.send(url, 5);
+    traffic.checkpoint(url);
+    let lane = runtime.block_on(store.newest_manifest()).unwrap().checkpoint.lanes.remove(0);
+    eventually("the order log is trimmed", || {
+        traffic.send(url, 5);
+        traffic.checkpoint(url);
+        runtime.block_on(async {
+            let client = config.log_client(store.identity_in(0).await.unwrap().ledger).unwrap();
+            client.read(0, lane.log_offset).next().await.err()
+        })
+    });
+}
+
+#[test]
+fn followers_that_are_killed_paused_and_run_twice_leave_one_unbroken_backup() {
+    let ((site, traffic, url), mut dice) = (small_cluster(), StdRng::seed_from_u64(3));
+    // The first ones are killed as soon as they have written one more file.
+    while site.spans("backup").is_empty() {
+        let had = files_in(&site.path("backup")).len();
+        let mut follower = site.start_follower("old", "--to backup");
+        while files_in(&site.path("backup")).len() <= had {
+            assert_eq!(follower.0.try_wait().unwrap(), None);
+        }
+    }
+    let mut followers = vec![known_follower(&site, &traffic, "--to backup")];
+    traffic.during(&url, || {
+        for _ in 0..15 {
+            followers.push(site.start_follower("old", "--to backup"));
+            traffic.await_more(dice.random_range(1..60));
+            let victim = dice.random_range(0..followers.len());
+            if dice.random_bool(0.3) {
+                followers[victim].signal(Signal::STOP);
+                traffic.await_more(60);
+                followers[victim].signal(Signal::CONT);
+                traffic.await_more(20);
+            }
+            assert_eq!(followers.swap_remove(victim).0.try_wait().unwrap(), None);
+        }
+    });
+    let last = traffic.send(&url, 1);
+    let is_whole =
+        || site.spans("backup").into_iter().find(|it| it.contains(&0) && it.contains(&last));
+    eventually("the backup has every epoch", is_whole);
+    assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+    for epoch in [last, dice.random_range(0..last), dice.random_range(0..last)] {
+        let export = site.export(&format!("--from-backup backup --epoch {epoch}"));
+        assert_eq!(export, traffic.serial_run(epoch));
+    }
+}
+
+#[test]
+fn a_follower_that_is_away_raises_an_alert_and_then_catches_up_from_the_archive() {
+    let (site, traffic, url) = small_cluster();
+    let follower = known_follower(&site, &traffic, "--to backup");
+    assert_holds(&site.status("old"), "/backup lags ");
+    drop(follower);
+    let missed = traffic.send(&url, 10);
+    outrun_the_log(&site, &traffic, &url);
+    eventually("status warns", || site.status("old").find("Start `backup follow`"));
+    assert_holds(&traffic.get(&format!("{url}/metrics")), r#"kind="backup_behind""#);
+
+    let _follower = site.follow("old", "backup");
+    let last = traffic.send(&url, 1);
+    eventually("the alert ends", || {
+        (!site.status("old").contains("`backup follow`")).then_some(())
+    });
+    site.await_epoch("backup", last);
+    assert_eq!(site.spans("backup").len(), 1, "{}", site.succeeds("backup list --from backup"));
+    let export = site.export(&format!("--from-backup backup --epoch {missed}"));
+    assert_eq!(export, traffic.serial_run(missed));
+    let archive = std::path::Path::new(&site.config("old").checkpoints.url).join("backups/log");
+    eventually("the archive is emptied", || {
+        traffic.checkpoint(&url);
+        files_in(&archive).is_empty().then_some(())
+    });
+}
+
+#[test]
+fn a_backup_names_the_moments_that_the_ledger_dropped_meanwhile() {
+    let (site, traffic, url) = small_cluster();
+    let follower = known_follower(&site, &traffic, "--to backup --archive-mib 0");
+    let before = traffic.send(&url, 10);
+    site.await_epoch("backup", before);
+    follower.stop();
+    let missed = traffic.send(&url, 10);
+    outrun_the_log(&site, &traffic, &url);
+
+    let _follower = site.follow("old", "backup");
+    eventually("the backup goes on", || (site.spans("backup").len() == 2).then_some(()));
+    let after = traffic.send(&url, 10);
+    site.await_epoch("backup", after);
+    let refusal = site.try_export(&format!("--from-backup backup --epoch {missed}")).unwrap_err();
+    for part in ["It has epochs 0 to ", "It lacks epochs ", "the ledger dropped them"] {
+        assert_holds(&refusal, part);
+    }
+    for epoch in [before, after] {
+        let export = site.export(&format!("--from-backup backup --epoch {epoch}"));
+        assert_eq!(export, traffic.serial_run(epoch));
+    }
+    assert_holds(&site.succeeds("backup verify --from backup"), "It lacks epochs ");
+}
+
+#[test]
+fn a_backup_follows_a_ledger_that_was_put_back_from_an_older_copy_of_its_folder() {
+    for events_since in [3, 40] {
+        let (site, traffic) = (Site::new(), Traffic::new());
+        let (ledger, follower) = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+        traffic.send(&site.url("old"), 10);
+        ledger.stop();
+        let copied = std::process::Command::new("cp")
+            .arg("-r")
+            .args(["old", "copy"].map(|it| site.path(it)))
+            .status();
+        assert!(copied.unwrap().success());
+        let (ledger, forgotten) = (site.serve("old", ""), Traffic::new());
+        // Its first ten requests are retries.
+        site.await_epoch("backup", forgotten.send(&site.url("old"), 30));
+        drop((follower, ledger));
+
+        let _ledger = site.serve("copy", "");
+        traffic.checkpoint(&site.url("copy"));
+        let last = traffic.send(&site.url("copy"), events_since);
+        let _follower = site.follow("copy", "backup");
+        eventually("it begins anew", || {
+            site.spans("backup").get(1).cloned().filter(|it| it.contains(&last))
+        });
+        let export = site.export("--from-backup backup");
+        assert_eq!(export, traffic.serial_run(export.0));
+        assert_holds(&site.succeeds("backup verify --from backup"), "had lost records");
+    }
+}
+
+#[test]
+fn a_backup_keeps_every_moment_of_its_stated_time_and_drops_what_is_older() {
+    let (site, traffic, url) = small_cluster();
+    let follower = known_follower(&site, &traffic, "--to backup --keep 4s");
+    site.await_epoch("backup", traffic.send(&url, 1));
+    let oldest =
+        ["log", "points", "data"].map(|it| files_in(&site.path("backup").join(it)).remove(0));
+    traffic.during(&url, || {
+        eventually("the oldest files go", || oldest.iter().all(|it| !it.exists()).then_some(()));
+    });
+    follower.stop();
+    let verified = site.succeeds("backup verify --from backup");
+    let times = verified.split_once(", from ").unwrap().1.lines().next().unwrap();
+    let (from, to) = times.trim_end_matches('.').split_once(" to ").unwrap();
+    let [from, to] = [from, to].map(|it| it.parse::<ledgerline::Timestamp>().unwrap());
+    assert!(to.since(from).as_secs() >= 4, "{verified}");
+    let first = *site.spans("backup")[0].start();
+    assert_holds(&site.try_export("--from-backup backup --epoch 0").unwrap_err(), "lacks epoch 0");
+    let export = site.export(&format!("--from-backup backup --epoch {}", first + 1));
+    assert_eq!(export, traffic.serial_run(first + 1));
+
+    let reports = std::path::Path::new(&site.config("old").checkpoints.url).join("backups");
+    fs::remove_dir_all(reports).unwrap();
+    eventually("the ledger forgets it", || (!site.status("old").contains("backup ")).then_some(()));
+}

@@ -1,0 +1,117 @@
+//! What Kafka clients find in a restored ledger.
+
+use std::time::Duration;
+
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+
+use crate::site::{PATIENCE, SMALL, Site, assert_holds, eventually, json};
+use crate::traffic::event;
+
+const RESULTS: &str = "transfers.results";
+
+fn settings(brokers: &str) -> ClientConfig {
+    let mut settings = ClientConfig::new();
+    settings.set("bootstrap.servers", brokers).set("reconnect.backoff.max.ms", "200");
+    settings
+}
+
+fn producer(brokers: &str) -> BaseProducer {
+    settings(brokers).set("enable.idempotence", "true").create().unwrap()
+}
+
+fn produce(producer: &BaseProducer, numbers: std::ops::Range<usize>) {
+    for number in numbers {
+        let value = event(number);
+        producer.send(BaseRecord::<(), _>::to("transfers").partition(0).payload(&value)).unwrap();
+        producer.flush(PATIENCE).unwrap();
+    }
+}
+
+fn consumer(brokers: &str) -> BaseConsumer {
+    settings(brokers)
+        .set("group.id", "readers")
+        .set("enable.auto.commit", "false")
+        .create()
+        .unwrap()
+}
+
+fn at(topic: &str, offset: Offset) -> TopicPartitionList {
+    let mut list = TopicPartitionList::new();
+    list.add_partition_offset(topic, 0, offset).unwrap();
+    list
+}
+
+/// The first records of partition 0, with their offsets.
+fn consume(brokers: &str, topic: &str, count: usize) -> Vec<(i64, String)> {
+    let consumer = consumer(brokers);
+    consumer.assign(&at(topic, Offset::Beginning)).unwrap();
+    let next = || {
+        let record = consumer.poll(Duration::from_millis(100))?.ok()?;
+        Some((record.offset(), String::from_utf8_lossy(record.payload()?).into_owned()))
+    };
+    (0..count).map(|_| eventually("a record comes", next)).collect()
+}
+
+fn last_epoch(results: &[(i64, String)]) -> u64 {
+    json(&results.last().unwrap().1)["epoch"].as_u64().unwrap()
+}
+
+#[test]
+fn records_offsets_and_sequences_of_native_topics_come_along() {
+    let site = Site::new();
+    site.up(
+        "old",
+        &format!(
+            "--brokers 0 --no-s3 --shards 1 --replicas 1 --log-servers 1 --from tables {SMALL}"
+        ),
+    );
+    let brokers = site.config("old").nodes[0].kafka.clone().unwrap();
+    let producer = producer(&brokers);
+    produce(&producer, 0..10);
+    let follower = site.follow("old", "backup");
+    consumer(&brokers).commit(&at(RESULTS, Offset::Offset(7)), CommitMode::Sync).unwrap();
+    produce(&producer, 10..20);
+    let [events, results] = ["transfers", RESULTS].map(|topic| consume(&brokers, topic, 20));
+    site.await_epoch("backup", last_epoch(&results));
+    drop(follower);
+    site.destroy("old");
+
+    let words =
+        format!("serve --dir new --listen 127.0.0.1:0 --kafka-listen {brokers} --memory-mib 512");
+    let _restored = site.start("new", &format!("{words} --from-backup backup"));
+    // A ledger that did not know this producer would take only a batch with the sequence 0.
+    produce(&producer, 20..25);
+    let [all_events, all_results] =
+        ["transfers", RESULTS].map(|topic| consume(&brokers, topic, 25));
+    assert_eq!((&all_events[..20], &all_results[..20]), (&events[..], &results[..]));
+    assert_eq!(all_events, Vec::from_iter((0..25).map(|number| (number as i64, event(number)))));
+    let committed = consumer(&brokers).committed_offsets(at(RESULTS, Offset::Invalid), PATIENCE);
+    assert_eq!(committed.unwrap().elements()[0].offset(), Offset::Offset(7));
+}
+
+#[test]
+fn a_ledger_on_an_outside_kafka_goes_on_with_new_topics_from_a_backup_in_a_bucket() {
+    let site = Site::new();
+    let shape = format!("--brokers 1 --replicas 1 --log-servers 1 {SMALL}");
+    site.up("old", &format!("{shape} --shards 2 --from tables"));
+    let brokers = |ledger| site.config(ledger).kafka.unwrap().brokers.join(",");
+    let mut bucket = site.config("old").checkpoints;
+    bucket.url = format!("s3://{}/backup", ledgerline_local::BUCKET);
+    let section = format!("[checkpoints]\n{}", toml::to_string(&bucket).unwrap());
+    std::fs::write(site.path("backup.toml"), section).unwrap();
+    let follower = site.start_follower("old", &format!("--to {}", bucket.url));
+    produce(&producer(&brokers("old")), 0..10);
+    let results = consume(&brokers("old"), RESULTS, 10);
+    site.await_epoch("backup.toml", last_epoch(&results));
+    drop(follower);
+    assert_holds(&site.succeeds("backup verify --from backup.toml"), "The backup is whole");
+
+    site.up("new", &format!("{shape} --shards 1 --no-s3 --from-backup backup.toml"));
+    produce(&producer(&brokers("new")), 9..11);
+    let again = consume(&brokers("new"), RESULTS, 12);
+    assert_eq!(again[..10], results);
+    assert_eq!(json(&again[10].1)["reason"], "duplicate");
+    assert_eq!(json(&again[11].1)["id"], "t-10");
+}

@@ -267,3 +267,21 @@ pub fn an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation(
     assert_eq!(site.bump(), 3);
     assert_holds(&site.reject(&name).unwrap(), "already");
 }
+
+pub fn a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict() {
+    let site = Site::new();
+    let mut follow = site.command(&["backup", "follow", "--to", "backup"]);
+    let mut follower = follow.stderr(Stdio::null()).spawn().unwrap();
+    let restores = |rows: &str| {
+        site.run(&["snapshot", "export", "--from-backup", "backup", "--out", "then"]).ok()?;
+        (ledgerline_local::sorted_rows(&site.path("then"), "counts") == [rows]).then_some(())
+    };
+    eventually("the backup has begun", || restores("1,1"));
+    site.post(&[HEALTHY, &failing("apply", "loop")].join("\n"));
+    let name = site.suspect();
+    restores("1,1").expect("the epoch that hangs is no moment yet");
+    site.reject(&name).unwrap();
+    assert_eq!(site.bump(), 3);
+    eventually("the backup has the verdict", || restores("1,3"));
+    _ = (follower.kill(), follower.wait());
+}

@@ -43,6 +43,7 @@ fn main() -> ExitCode {
         embedded::two_hangs_in_one_large_group_are_named_and_rejected_in_turn,
         embedded::an_interrupted_command_rejects_nothing_and_can_be_repeated,
         embedded::a_slow_event_before_a_poison_one_is_waited_for,
+        embedded::a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict,
         embedded::an_event_that_passes_its_trial_is_run,
         embedded::a_slow_event_that_was_answered_is_never_rejected,
         embedded::an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected,

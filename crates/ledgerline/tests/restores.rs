@@ -104,7 +104,7 @@ async fn run<T>(
     let ledger = EmbeddedLedger::open_or_restore(Arc::new(application), &options, backup).await;
     let ledger = ledger.map_err(|error| format!("{error:#}"))?;
     let (config, mut done) = (ledger.config().clone(), None);
-    ledger.run(async { done = Some(work(&config).await) }).await.unwrap();
+    ledger.run(Box::pin(async { done = Some(work(&config).await) })).await.unwrap();
     Ok(done.unwrap())
 }
 

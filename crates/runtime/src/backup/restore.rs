@@ -121,7 +121,7 @@ impl Restore {
             move_here(&mut config, &identity, folder.path())?;
             let goal = async |_: &[_]| until_saved(store, last).await;
             let ran = run_replicas(&self.application, (&config, store), (&identity, &replay), goal);
-            ran.await.map_err(|error| explain(error, &epochs))?;
+            Box::pin(ran).await.map_err(|error| explain(error, &epochs))?;
         }
         let unchecked = std::mem::take(&mut epochs.notes.lock().unchecked);
         if let Some(first) = unchecked.first() {

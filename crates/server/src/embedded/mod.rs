@@ -246,7 +246,8 @@ async fn create(
     Segments::create(&order_log, identity.ledger)?;
     match backup {
         Some(backup) => {
-            restore(application, (config, &checkpoint_store), identity.ledger, backup).await?
+            Box::pin(restore(application, (config, &checkpoint_store), identity.ledger, backup))
+                .await?
         }
         None => import(application, config, &checkpoint_store, &identity, from).await?,
     }

@@ -11,9 +11,10 @@ use serde_json::Value;
 
 use crate::captured::Captured;
 use crate::erased::{
-    CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, LedgerTime, Metadata, RowError,
-    StreamId, TableSchema, table_of, write_headers,
+    CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, KEY_PREFIX_BYTES, LedgerTime,
+    LookUps, Metadata, RowError, Rows, StreamId, TableSchema, table_of, write_headers,
 };
+use crate::unfetched::{LookUp, Unfetched};
 use crate::{Application, Change, Emitted, Output, Record, Table, Timestamp, columns, panics};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
@@ -46,8 +47,21 @@ struct Run {
     packed: Vec<u8>,
     outcome: String,
     emitted: Vec<u8>,
-    /// Each changed row, by its index in `keys`.
-    writes: Vec<(usize, Option<Vec<u8>>)>,
+    writes: Changed,
+    /// What each attempt missed and wrote, while the rows in its scopes had yet to be fetched.
+    attempts: Vec<(BTreeSet<LookUp>, Changed)>,
+}
+
+/// Keys and their new rows, by table and then by key.
+type Changed = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+fn changed(effects: &Effects) -> Changed {
+    let copy = |(index, row): (_, Option<&[u8]>)| (effects.key(index).to_vec(), row.map(Vec::from));
+    let mut all: Changed = effects.writes().map(copy).collect();
+    all.sort_by(|(a, _), (b, _)| {
+        (a[0], &a[KEY_PREFIX_BYTES..]).cmp(&(b[0], &b[KEY_PREFIX_BYTES..]))
+    });
+    all
 }
 
 impl Run {
@@ -64,6 +78,8 @@ impl Run {
             "wrote different rows".into()
         } else if self.emitted != other.emitted {
             "emitted different records".into()
+        } else if self.attempts != other.attempts {
+            "looked up or wrote different rows before those were all fetched".into()
         } else {
             return None;
         })
@@ -174,10 +190,9 @@ impl Harness {
             result["id"] = id.into();
         }
         self.captured.note_emitted(&run.emitted);
-        for (index, row) in run.writes {
-            let key = &run.keys[index].0;
-            self.captured.note_write(key, self.rows.get(key), row.as_ref());
-            self.write(key.clone(), row);
+        for (key, row) in run.writes {
+            self.captured.note_write(&key, self.rows.get(&key), row.as_ref());
+            self.write(key, row);
         }
         result
     }
@@ -219,11 +234,23 @@ impl Harness {
         let Self { application, rows, declaration, effects, .. } = self;
         application.declare_record(stream, event, declaration);
         let keys = Vec::from_iter(declaration.keys().map(|(key, writes)| (key.to_vec(), writes)));
-        let mut writes = Vec::new();
+        let (rows, mut writes, mut attempts) = (&*rows, Vec::new(), Vec::new());
         let outcome = declaration.rejection().unwrap_or_else(|| {
             let row = |index: usize| rows.get(&keys[index].0).map(Vec::as_slice);
-            application.apply(stream, declaration.packed(), keys.len(), &row, effects);
-            writes.extend(effects.writes().map(|(index, row)| (index, row.map(Vec::from))));
+            let apply = |in_scopes: &dyn LookUps, effects: &mut Effects| {
+                let given: Rows = (&|index| row(index), None, Some(in_scopes));
+                application.apply_decoded(stream, declaration.packed(), keys.len(), given, effects);
+                changed(effects)
+            };
+            writes = apply(rows, effects);
+            let (mut unfetched, mut discarded) = (Unfetched::new(rows), Effects::default());
+            let mut may_miss = keys.iter().any(|(key, _)| application.is_scope(key));
+            discarded.now = effects.now;
+            while may_miss {
+                let guess = panics::quietly(|| apply(&unfetched, &mut discarded));
+                may_miss = unfetched.has_missed();
+                attempts.push((unfetched.fetch(), guess));
+            }
             effects.outcome()
         });
         let (id, packed) = (declaration.id().map(String::from), declaration.packed().to_vec());
@@ -235,6 +262,7 @@ impl Harness {
             outcome: outcome.members(),
             emitted: outcome.emitted.into(),
             writes,
+            attempts,
         }
     }
 

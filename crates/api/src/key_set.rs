@@ -10,7 +10,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::erased::timers::Trigger;
-use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema};
+use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema, table_of, table_scope};
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
@@ -22,6 +22,17 @@ const LONG_KEY: u8 = 63;
 pub(crate) struct Access {
     pub reads: bool,
     pub writes: bool,
+}
+
+impl Access {
+    pub const NONE: Access = Access { reads: false, writes: false };
+    pub const READ: Access = Access { reads: true, writes: false };
+    pub const WRITE: Access = Access { reads: false, writes: true };
+    pub const BOTH: Access = Access { reads: true, writes: true };
+
+    fn with(self, other: Access) -> Access {
+        Access { reads: self.reads | other.reads, writes: self.writes | other.writes }
+    }
 }
 
 struct Key {
@@ -93,14 +104,59 @@ impl KeySet {
         if let Some(order) = &schema.order {
             order.recode(&mut self.sought, 0)?;
         }
-        let table = schema.id();
+        self.position_in(schema.id(), &self.sought)
+    }
+
+    /// The position of a stored key.
+    pub fn position(&self, key: &[u8]) -> Option<usize> {
+        self.position_in(table_of(key), &key[KEY_PREFIX_BYTES..])
+    }
+
+    fn position_in(&self, table: TableId, own: &[u8]) -> Option<usize> {
         let matches = |&index: &usize| {
-            self.keys[index].table == table && self.keys[index].own(&self.bytes) == self.sought
+            self.keys[index].table == table && self.keys[index].own(&self.bytes) == own
         };
         if self.keys.len() <= SCANNED_KEYS {
             return (0..self.keys.len()).find(matches);
         }
-        self.lookup.find(xxh3_64(&self.sought), matches).copied()
+        self.lookup.find(xxh3_64(own), matches).copied()
+    }
+
+    /// Whether any of the keys is a scope in this table.
+    pub fn has_scope_in(&self, schema: &TableSchema) -> bool {
+        let mut in_table = self.keys.iter().filter(|key| key.table == schema.id());
+        in_table.any(|key| schema.is_scope(key.stored(&self.bytes)))
+    }
+
+    /// The rights that the scopes give on a stored key or prefix.
+    pub fn access_in_scopes(&self, schema: &TableSchema, key: &[u8]) -> Access {
+        let of_table = self.position(&table_scope(schema.id()));
+        let scopes = [of_table, schema.parent_of(key).and_then(|parent| self.position(parent))];
+        scopes.into_iter().flatten().fold(Access::NONE, |all, index| all.with(self.access(index)))
+    }
+
+    /// Lends `work` an empty buffer for one key.
+    #[inline]
+    pub fn with_scratch<T>(&mut self, work: impl FnOnce(&mut Self, &mut Vec<u8>) -> T) -> T {
+        let mut scratch = std::mem::take(&mut self.sought);
+        scratch.clear();
+        let done = work(self, &mut scratch);
+        self.sought = scratch;
+        done
+    }
+
+    /// As [`add`](Self::add), for a stored key or a scope. Returns its position.
+    pub fn add_stored(&mut self, key: &[u8], access: Access) -> usize {
+        if let Some(index) = self.position(key) {
+            self.keys[index].access = self.access(index).with(access);
+            return index;
+        }
+        let copy = |bytes: &mut Vec<u8>| {
+            bytes.extend_from_slice(key);
+            Ok(())
+        };
+        self.push(table_of(key), access, copy).expect("copying does not fail");
+        self.keys.len() - 1
     }
 
     /// Takes in a key, or adds to its rights if it is here already.
@@ -113,9 +169,7 @@ impl KeySet {
     ) -> Result<(), Rejection> {
         let schema = TableSchema::of(tables, table)?;
         if let Some(index) = self.find(schema, key) {
-            let known = &mut self.keys[index].access;
-            known.reads |= access.reads;
-            known.writes |= access.writes;
+            self.keys[index].access = self.access(index).with(access);
             return Ok(());
         }
         self.push(schema.id(), access, |bytes| schema.append_key::<K, R>(key, bytes))

@@ -37,19 +37,19 @@ impl<'a> Keys<'a> {
     /// The transaction may read this row. Events that only read a row don't wait for each other.
     #[inline]
     pub fn read<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
-        self.add(table, key, Access { reads: true, writes: false })
+        self.add(table, key, Access::READ)
     }
 
     /// The transaction may put or delete this row, and read back only what it wrote.
     #[inline]
     pub fn write<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
-        self.add(table, key, Access { reads: false, writes: true })
+        self.add(table, key, Access::WRITE)
     }
 
     /// The transaction may read, put and delete this row.
     #[inline]
     pub fn read_write<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
-        self.add(table, key, Access { reads: true, writes: true })
+        self.add(table, key, Access::BOTH)
     }
 
     #[inline]

@@ -40,6 +40,16 @@ pub(crate) fn reporting<T>(report: bool, code: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Runs `code`, whose outcome will be discarded, and does not report its first contained panic.
+pub fn quietly<T>(code: impl FnOnce() -> T) -> T {
+    reporting(false, code)
+}
+
+/// Says whether the running event has missed a row, so that its panic would mean nothing.
+pub(crate) fn hush(has_missed: bool) {
+    REPORT_NEXT.set(has_missed.then_some(false));
+}
+
 /// Runs application code. The caller must discard whatever that code wrote if it panics.
 #[inline]
 pub(crate) fn contain<T>(code: impl FnOnce() -> T) -> Result<T, Rejection> {

@@ -23,10 +23,12 @@ impl Rejection {
     pub const UNDECLARED_ACCESS: &'static str = "undeclared_access";
     /// The application panicked.
     pub const PANICKED: &'static str = "panicked";
-    /// The event, its id, a key, a row, all of its rows, what it emits or the result is over its limit.
+    /// The event, its id, a key, a row, a scan, all of its rows, what it emits or the result is over its limit.
     pub const TOO_LARGE: &'static str = "too_large";
-    /// The event declared more than [`MAX_KEYS`](crate::erased::MAX_KEYS) distinct keys.
+    /// The event declared or used more than [`MAX_KEYS`](crate::erased::MAX_KEYS) distinct keys.
     pub const TOO_MANY_KEYS: &'static str = "too_many_keys";
+    /// The transaction made more than [`MAX_LOOK_UPS`](crate::erased::MAX_LOOK_UPS) look-ups.
+    pub const TOO_MANY_LOOK_UPS: &'static str = "too_many_look_ups";
     /// The application's types or codec failed to write a value, or to read one back.
     pub const ENCODING_FAILED: &'static str = "encoding_failed";
     /// A timer was moved or cancelled just before its event would have run. The event has not run.

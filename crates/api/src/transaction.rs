@@ -11,13 +11,14 @@ use crate::erased::{
     Written,
 };
 use crate::key_set::KeySet;
+use crate::scopes::Reach;
 use crate::{Output, Record, Rejection, Table, columns, decoded};
 
 /// What one transaction's decoded rows may take. Any further ones are encoded at once. No row that
 /// fits is over [`MAX_ROW_BYTES`].
 const DECODED_BYTES: usize = MAX_ROW_BYTES / 2;
 
-/// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
+/// Reads and writes the rows that an event declared, by key or by scope. Reads see the transaction's own writes.
 ///
 /// Touching an undeclared key, or writing too many bytes, dooms the transaction: it is rejected
 /// for that reason and leaves nothing behind, whatever the application goes on to do or return.
@@ -27,6 +28,7 @@ pub struct Transaction<'a> {
     row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
     /// `None` if rows are to be encoded as they are put.
     decoded: Option<DecodedRows<'a>>,
+    pub(crate) reach: Reach<'a>,
     pub(crate) writes: &'a mut Writes,
     pub(crate) fault: &'a mut Option<Rejection>,
     pub(crate) now: CalendarTime,
@@ -38,7 +40,7 @@ impl<'a> Transaction<'a> {
     pub(crate) fn new(
         tables: &'a [TableSchema],
         declared: &'a mut KeySet,
-        (row, decoded): Rows<'a>,
+        (row, decoded, look_ups): Rows<'a>,
         writes: &'a mut Writes,
         fault: &'a mut Option<Rejection>,
     ) -> Self {
@@ -46,7 +48,8 @@ impl<'a> Transaction<'a> {
         if decoded.is_some() && writes.decoded.is_empty() {
             writes.decoded = vec![0; DECODED_BYTES];
         }
-        Self { tables, declared, row, decoded, writes, fault, now: CalendarTime::UNKNOWN }
+        let reach = Reach::new(look_ups, declared.len());
+        Self { tables, declared, row, decoded, reach, writes, fault, now: CalendarTime::UNKNOWN }
     }
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
@@ -60,7 +63,7 @@ impl<'a> Transaction<'a> {
             }
             self.writes.encode(index);
         }
-        let bytes = self.writes.current(index, self.row)?;
+        let bytes = self.writes.current(index, || self.stored_row(index))?;
         // A row is built field by field, and each move of it soon after stalls the processor. So it
         // passes through no helper on its way out, which is worth a tenth of an event's time.
         let mut reader = postcard::Deserializer::from_bytes(bytes);
@@ -114,6 +117,15 @@ impl<'a> Transaction<'a> {
     ) {
         if let Err(fault) = self.writes.emits.push(output, (key, value), headers) {
             fault.note_in(self.fault);
+        }
+    }
+
+    /// The row that one of its keys had before the transaction.
+    #[inline]
+    pub(crate) fn stored_row(&self, index: usize) -> Option<&'a [u8]> {
+        match index < self.reach.declared {
+            true => (self.row)(index),
+            false => self.reach.get(self.declared.stored(index)),
         }
     }
 
@@ -178,7 +190,7 @@ impl<'a> Transaction<'a> {
         index: usize,
         start: usize,
     ) -> Result<(), Rejection> {
-        let current = self.writes.current(index, self.row);
+        let current = self.writes.current(index, || self.stored_row(index));
         let current = current.filter(|_| !planted!("an-old-handler-resets-a-column"));
         let whole = schema.widen((&self.writes.bytes[start..], count), current);
         self.writes.bytes.truncate(start);
@@ -208,22 +220,19 @@ impl<'a> Transaction<'a> {
             Use::Read => self.declared.access(index).reads,
             Use::Write => self.declared.access(index).writes,
         });
-        if index.is_none() {
-            undeclared(wanted, table.name, key).note_in(self.fault);
-        }
-        Some((schema, index?))
+        Some((schema, index.or_else(|| self.find_in_scopes::<K, R>(schema, key, wanted))?))
     }
 }
 
 #[derive(Clone, Copy)]
-enum Use {
+pub(crate) enum Use {
     Read,
     Write,
 }
 
 /// Reads a row with fewer or more columns than `R` has, or else notes a fault.
 #[inline(never)]
-fn read_other_columns<K: Record, R: Record>(
+pub(crate) fn read_other_columns<K: Record, R: Record>(
     tables: &[TableSchema],
     table: Table<K, R>,
     bytes: &[u8],
@@ -245,7 +254,7 @@ fn puts_too_much() -> Rejection {
 }
 
 #[cold]
-fn undeclared(wanted: Use, table: &str, key: &impl Record) -> Rejection {
+pub(crate) fn undeclared(wanted: Use, table: &str, key: &impl Record) -> Rejection {
     let verb = if matches!(wanted, Use::Read) { "read" } else { "write" };
     let key = serde_json::to_string(key).unwrap_or_default();
     Rejection::new(Rejection::UNDECLARED_ACCESS)
@@ -312,17 +321,17 @@ impl Writes {
         self.changes[index] = Change::Put(start..self.bytes.len());
     }
 
-    /// A declared key's row as the transaction sees it, given the rows that it began with.
+    /// A key's row as the transaction sees it, given the row that it began with.
     #[inline]
-    fn current<'a, 'r: 'a>(
+    pub fn current<'a, 'r: 'a>(
         &'a self,
         index: usize,
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        before: impl FnOnce() -> Option<&'r [u8]>,
     ) -> Option<&'a [u8]> {
         match &self.changes[index] {
             Change::Put(range) => Some(&self.bytes[range.clone()]),
             Change::Deleted => None,
-            Change::Untouched => row(index),
+            Change::Untouched => before(),
             Change::Decoded { .. } => unreachable!("it has been encoded"),
         }
     }

@@ -74,7 +74,7 @@ fn compare_on<R: Sample, Other: Sample>(events: impl Iterator<Item = (u64, u64)>
         let (packed, row) = (declaration.packed(), |_| Option::<Vec<u8>>::as_deref(&stored));
         application.apply(stream, packed, 1, &row, &mut expected);
         let decoded = DecodedRows(&applied, &[0]);
-        application.apply_decoded(stream, packed, 1, (&row, Some(decoded)), &mut found);
+        application.apply_decoded(stream, packed, 1, (&row, Some(decoded), None), &mut found);
         assert_eq!(found.stored_bytes(), expected.stored_bytes(), "{event}");
         applied.push(&found, &[0]);
         assert!(applied.pop(packed, &mut found));
@@ -229,7 +229,7 @@ fn decoded_rows_leave_a_timer_no_more_room_than_stored_ones() {
     application.declare(StreamId(0), EventPayload::Value(b"{}"), &mut declaration);
     for decoded in [None, Some(DecodedRows(&applied, &[0, 1, 2]))] {
         let packed = declaration.packed();
-        application.apply_decoded(StreamId(0), packed, 3, (&|_| None, decoded), &mut effects);
+        application.apply_decoded(StreamId(0), packed, 3, (&|_| None, decoded, None), &mut effects);
         assert!(effects.outcome().read().unwrap().members().contains(Rejection::TOO_LARGE));
     }
 }

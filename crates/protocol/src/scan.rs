@@ -5,7 +5,7 @@
 //! ```
 
 use bytes::Bytes;
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, end_of};
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
@@ -97,14 +97,6 @@ impl Scan {
         };
         Some(scan).filter(Scan::is_sound).ok_or(Malformed("a scan is out of bounds"))
     }
-}
-
-/// The lowest bytes above all that begin with `prefix`. A slot's first byte is never `0xff`.
-fn end_of(prefix: &[u8]) -> Vec<u8> {
-    let mut end = prefix.to_vec();
-    while end.pop_if(|last| *last == u8::MAX).is_some() {}
-    end.last_mut().into_iter().for_each(|last| *last += 1);
-    end
 }
 
 /// What a [`Scan`] found.

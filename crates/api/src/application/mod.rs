@@ -166,7 +166,7 @@ impl Application {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        self.apply_decoded(stream, packed, keys, (&|index| row(index), None), out);
+        self.apply_decoded(stream, packed, keys, (&|index| row(index), None, None), out);
     }
 
     /// As [`apply`](Self::apply), but if it is given decoded rows, it leaves those that it puts decoded
@@ -194,6 +194,19 @@ impl Application {
         out: &mut Effects,
     ) {
         self.streams[usize::from(stream.0)].reject(packed, rejection, row, out);
+    }
+
+    /// Whether a declared key stands for a whole table or parent.
+    #[inline]
+    pub fn is_scope(&self, key: &[u8]) -> bool {
+        let table = key.first().and_then(|&id| self.tables.get(usize::from(id)));
+        table.is_some_and(|table| table.is_scope(key))
+    }
+
+    /// The bytes that a stored key shares with all others under its parent, if its table is ordered.
+    #[inline]
+    pub fn parent_of<'k>(&self, key: &'k [u8]) -> Option<&'k [u8]> {
+        self.tables.get(usize::from(*key.first()?))?.parent_of(key)
     }
 
     /// Whether a stored key is that of an id's outcome.

@@ -1,19 +1,22 @@
 //! Running an event on rows that were kept with it, to see whether the engine would reject it.
 
+use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
 use super::Application;
 use crate::erased::{
-    CalendarTime, Declaration, Effects, EventPayload, Metadata, OutcomeFrame, Outcomes, Status,
-    StreamId,
+    CalendarTime, Declaration, Effects, EventPayload, LookUps, Metadata, OutcomeFrame, Outcomes,
+    Rows, Status, StreamId,
 };
+use crate::unfetched::Unfetched;
 use crate::{Rejection, panics};
 
-const FAULTS: [&str; 5] = [
+const FAULTS: [&str; 6] = [
     Rejection::UNDECLARED_ACCESS,
     Rejection::PANICKED,
     Rejection::TOO_LARGE,
     Rejection::TOO_MANY_KEYS,
+    Rejection::TOO_MANY_LOOK_UPS,
     Rejection::ENCODING_FAILED,
 ];
 
@@ -44,8 +47,14 @@ impl Application {
         let known = |(key, _)| if self.is_outcome(key) { Some(None) } else { row(key) };
         let rows = Vec::from_iter(declaration.keys().map(known));
         let row = |index: usize| rows[index].flatten();
-        let apply = || self.apply(stream, declaration.packed(), rows.len(), &row, &mut effects);
-        panics::reporting(false, apply);
+        let (none, packed) = (BTreeMap::new(), declaration.packed());
+        let in_scopes = Unfetched::new(&none);
+        let given: Rows = (&row, None, Some(&in_scopes));
+        panics::quietly(|| self.apply_decoded(stream, packed, rows.len(), given, &mut effects));
+        // What it has looked up was not kept, so it may have gone a way that it never would.
+        if in_scopes.has_missed() {
+            return None;
+        }
         let (reason, described) = rejection_in(effects.outcome())?;
         let is_excused = reason == Rejection::PANICKED && rows.contains(&None);
         (FAULTS.contains(&reason) && !is_excused).then_some(described)

@@ -39,7 +39,7 @@ impl<'a> DecodedRows<'a> {
     /// The row of the declared key with this index, if an earlier event has written it.
     #[inline(always)]
     pub fn get(self, key: usize) -> Option<Written<'a>> {
-        self.0.row(self.1[key] as usize)
+        self.0.row(*self.1.get(key)? as usize)
     }
 }
 

@@ -9,6 +9,7 @@ mod expiry;
 mod generated;
 mod metadata;
 mod once;
+mod scope;
 mod stream;
 mod table;
 pub(crate) mod timers;
@@ -24,12 +25,14 @@ pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_headers};
 pub use self::once::Outcomes;
+pub use self::scope::{LookUps, Span, end_of, table_scope};
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
+pub use crate::panics::quietly;
 
 /// How many slots keys are spread over.
 pub const SLOTS: u16 = 4096;
@@ -41,17 +44,24 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_ID_BYTES: usize = 1024;
 /// The limit on the distinct keys of one event.
 pub const MAX_KEYS: usize = 10_000;
+/// The limit on one event's scans, and gets of keys that it has not named. So no chain is longer.
+pub const MAX_LOOK_UPS: usize = 100;
+/// The limit on the rows of one scan.
+pub const MAX_SCANNED_ROWS: usize = 1000;
 /// The limit on a stored row, not counting its deadline. A stored row is never empty.
 pub const MAX_ROW_BYTES: usize = 64 << 10;
-/// The limit on the rows that one event declares, in all, and also on all that it puts.
+/// The limit on the rows that one event declares, in all. It also limits all that the event looks
+/// up, and all that it puts.
 pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 /// The limit on an outcome.
 pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The table and slot with which every stored key starts.
 pub const KEY_PREFIX_BYTES: usize = 3;
 
-/// An event's rows in their stored form, and those of them that are also at hand decoded.
-pub type Rows<'r> = (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>);
+/// An event's rows in their stored form, those of them that are also at hand decoded, and the rows in
+/// its scopes. Without those, its scopes are empty.
+pub type Rows<'r> =
+    (&'r dyn Fn(usize) -> Option<&'r [u8]>, Option<DecodedRows<'r>>, Option<&'r dyn LookUps>);
 
 /// An event that has been [parsed ahead](crate::ApplicationBuilder::parse_ahead).
 pub type ParsedEvent = Box<dyn std::any::Any + Send>;

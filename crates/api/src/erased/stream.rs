@@ -131,7 +131,8 @@ pub struct Effects {
 }
 
 impl Effects {
-    /// The index of each declared key that changed, rising, with its new row or `None` if deleted.
+    /// The index of each key that changed, rising, with its new row or `None` if deleted. The declared
+    /// keys are followed by those that the event has used in its scopes, in the order of their use.
     pub fn writes(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.writes.iter()
     }
@@ -147,7 +148,7 @@ impl Effects {
         self.writes.stored_bytes() + self.outcome.len()
     }
 
-    /// The declared key with this index, as it is stored.
+    /// The key with this index, as it is stored.
     #[inline]
     pub fn key(&self, index: usize) -> &[u8] {
         self.keys.stored(index)
@@ -249,7 +250,7 @@ impl StreamSchema {
         tables: &[TableSchema],
         packed: &[u8],
         keys: usize,
-        rows @ (row, _): Rows<'r>,
+        rows @ (row, ..): Rows<'r>,
         out: &mut Effects,
     ) {
         out.writes.clear();
@@ -339,13 +340,18 @@ impl StreamSchema {
         let (schema, mut fault) = ((tables, self.outcomes), None);
         let applied = panics::contain(|| self.logic.apply(schema, event, rows, out, &mut fault));
         out.writes.emits.resolve(&self.outputs, &mut fault);
+        let has_missed = rows.2.is_some_and(|it| it.has_missed());
+        if has_missed {
+            panics::hush(false);
+        }
         // A fault comes first, as it may be why the application panicked or gave up.
         if let Some(rejection) = fault.or(applied.flatten().err()) {
             outcome::write_rejected(&rejection, &mut out.outcome);
             if planted!("an-abort-emits") && rejection.reason != Rejection::UNDECLARED_ACCESS {
                 out.writes.emits.attach_to(&mut out.outcome);
             }
-            if !rejection.keeps_writes {
+            // After a miss, the writes are only a guess at what later events will look up.
+            if !rejection.keeps_writes && !has_missed {
                 out.writes.clear();
             }
         }
@@ -435,7 +441,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         SourceRecord::new(metadata).show_to(event)?;
         let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
         let row = |index| rows.0(index);
-        let rows: Rows = (&row, rows.1);
+        let rows: Rows = (&row, rows.1, rows.2);
         let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
         transaction.now = out.now;
         outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)

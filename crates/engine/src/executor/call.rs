@@ -61,7 +61,7 @@ impl Caller<'_> {
         effects.now = calendar;
         match (!is_oversized).then(|| self.guard.enter(&call)) {
             Some(Ruling::Run) => {
-                application.apply_decoded(stream, event, keys, (row, decoded), effects);
+                application.apply_decoded(stream, event, keys, (row, decoded, None), effects);
                 if !self.guard.leave() {
                     return Err(Unfinished::Held);
                 }

@@ -12,13 +12,17 @@
 //!
 //! Ledgers store these bytes, so they must never change.
 
+use serde::Serialize;
+
 use super::TableSchema;
 use crate::columns::{Cell, Column, ColumnKind, RowError, StoredForm, convert};
-use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES};
-use crate::{Placement, stored};
+use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, table_scope};
+use crate::{Placement, Rejection, stored};
 
 const FROM_ZERO: u8 = 0x80;
 const UUID_BYTES: usize = 16;
+/// A key of up to this size is recoded without an allocation.
+const SHORT_KEY_BYTES: usize = 64;
 
 /// How a table's keys are recoded.
 #[derive(PartialEq, Eq)]
@@ -67,9 +71,21 @@ impl KeyOrder {
     /// Recodes the compact key, or first columns of one, that `out` holds from `start` on. Returns
     /// the placement of its parent.
     pub fn recode(&self, out: &mut Vec<u8>, start: usize) -> Option<Placement> {
-        let compact = out.split_off(start);
+        let (mut short, long);
+        let compact = match out.len() - start {
+            length @ ..=SHORT_KEY_BYTES => {
+                short = [0; SHORT_KEY_BYTES];
+                short[..length].copy_from_slice(&out[start..]);
+                &short[..length]
+            }
+            _ => {
+                long = out[start..].to_vec();
+                &long[..]
+            }
+        };
+        out.truncate(start);
         let (parent, others) = self.codings.split_at(self.parent_columns);
-        let mut rest = parent.iter().try_fold(&compact[..], |rest, it| it.to_sorting(rest, out))?;
+        let mut rest = parent.iter().try_fold(compact, |rest, it| it.to_sorting(rest, out))?;
         let placement = Placement::of_stored(&compact[..compact.len() - rest.len()]);
         let mut others = others.iter();
         while !rest.is_empty() {
@@ -119,6 +135,24 @@ impl Coding {
                 out.extend([0, 0]);
             }),
             Self::Array(length) => copy(compact, length, out),
+        }
+    }
+
+    /// What follows the recoded column at the front of `key`.
+    #[inline]
+    fn skip(self, mut key: &[u8]) -> Option<&[u8]> {
+        match self {
+            Self::U8 | Self::I8 | Self::Unsigned | Self::Signed => {
+                let head = *key.first()?;
+                key.get(1 + usize::from(head.max(!head) - FROM_ZERO)..)
+            }
+            Self::Bytes => loop {
+                if *key.split_off_first()? == 0 && *key.split_off_first()? == 0 {
+                    break Some(key);
+                }
+            },
+            Self::Uuid => key.get(UUID_BYTES..),
+            Self::Array(length) => key.get(length..),
         }
     }
 
@@ -190,6 +224,57 @@ impl TableSchema {
     #[inline]
     pub fn is_ordered(&self) -> bool {
         self.order.is_some()
+    }
+
+    /// The bytes that a stored key or prefix shares with all under its parent, if the table is ordered.
+    #[inline]
+    pub fn parent_of<'k>(&self, key: &'k [u8]) -> Option<&'k [u8]> {
+        let KeyOrder { parent_columns, codings } = self.order.as_ref()?;
+        let own = key.get(KEY_PREFIX_BYTES..)?;
+        let rest = codings[..*parent_columns].iter().try_fold(own, |rest, it| it.skip(rest))?;
+        Some(&key[..key.len() - rest.len()])
+    }
+
+    /// Whether one of its declared keys stands for the whole table, or for a parent.
+    #[inline]
+    pub fn is_scope(&self, key: &[u8]) -> bool {
+        key == table_scope(self.id) || self.parent_of(key).is_some_and(|it| it.len() == key.len())
+    }
+
+    /// Writes into the empty `out` the bytes with which the keys that have these first columns begin.
+    pub(crate) fn append_prefix(
+        &self,
+        prefix: &impl Serialize,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Rejection> {
+        out.extend([self.id.0, 0, 0]);
+        stored::append(prefix, out).map_err(|error| {
+            Rejection::encoding_failed(format!("a key of {} can't be stored: {error}", self.name))
+        })?;
+        let placement = self.order.as_ref().and_then(|it| it.recode(out, KEY_PREFIX_BYTES));
+        let slot = placement.ok_or_else(|| self.needs_parent("declares or scans"))?.slot;
+        out[1..KEY_PREFIX_BYTES].copy_from_slice(&slot.to_be_bytes());
+        if out.len() > MAX_KEY_BYTES {
+            let what = format!("a key of {}", self.name);
+            return Err(Rejection::too_large(&what, out.len() as u64, MAX_KEY_BYTES));
+        }
+        Ok(())
+    }
+
+    #[cold]
+    pub(crate) fn needs_parent(&self, verb: &str) -> Rejection {
+        let name = self.name;
+        let detail = match self.parent_columns() {
+            Some(count) => {
+                let columns = Vec::from_iter(self.columns[..count].iter().map(|it| it.name));
+                format!(
+                    "an event {verb} {name} under one parent, which is ({})",
+                    columns.join(", ")
+                )
+            }
+            None => format!("table {name} has no parents, as it is not ordered_under any"),
+        };
+        Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail)
     }
 
     /// The bytes with which every stored key begins that has these first columns, and no other does.

@@ -32,7 +32,7 @@ CHOICES = {
     "tables": [8, 8, 8, 40, 256],
     "versions": [1, 2],
     "checkpoint_ms": [200, 1000, 3000, 10000],
-    "profiles": ["tth", "tthim", "tthimLo", "ttLLlo", "ttLlx", "ttkq", "ttiKq", "thimLloxkq"],
+    "profiles": ["tth", "tthim", "tthimLo", "ttLLlo", "ttLlx", "ttkq", "ttiKq", "tsiSK", "thimLloxkqsS"],
     "writers": [4, 8, 12],
 }
 USUAL_FAULTS = "kill kill kill kill-all wipe pause pause export resize upgrade poison".split()
@@ -164,6 +164,7 @@ def read_logs(folder):
             if times.setdefault(epoch, time_ms) != time_ms:
                 raise Failure(f"epoch {epoch} has two times")
             paths = [path for path in ("forwards_rows", "forwarded_ahead", "unplanned") if f"{path}: true" in line]
+            paths += ["rounds"] * ("rounds: 0" not in line)
             for path in paths + ["sliced"] * ("later_slices: 0" not in line):
                 epochs[path].add(epoch)
     (folder / "times").write_text("".join(f"{epoch} {time_ms}\n" for epoch, time_ms in times.items()))

@@ -270,6 +270,12 @@ impl<'a> PackedKeys<'a> {
         Some(self.into_rest()?.1)
     }
 
+    /// The keys, each with whether it may be read.
+    #[inline]
+    pub fn with_reads(mut self) -> impl Iterator<Item = (&'a [u8], bool)> {
+        std::iter::from_fn(move || self.next_with_access().map(|(key, it)| (key, it.reads)))
+    }
+
     /// If a timer has fired the event, that timer's place among all of its keys.
     pub fn into_timer(mut self) -> Option<usize> {
         Some(self.take_trigger()?.index)

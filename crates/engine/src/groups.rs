@@ -24,6 +24,7 @@ use crate::executor::run::Run;
 use crate::executor::slices::Executed;
 use crate::jobs::Product;
 use crate::owner::Owner;
+use crate::owner::rows::Asker;
 use crate::planner::plan::{Plan, Work};
 use crate::sequencer::declare::{Declared, Split};
 use crate::shard::Shard;
@@ -228,10 +229,15 @@ impl Groups {
 
     /// The state store has read rows, or a page.
     pub fn handle_fetched(&mut self, fetched: Fetched, shard: &mut Shard) -> Result<(), Stop> {
-        let Some(index) = fetched.scan else {
+        let Some((asker, index)) = fetched.scan else {
             shard.rows.fill(fetched);
             return Ok(());
         };
+        shard.rows.end_scan();
+        if asker == Asker::Round {
+            self.owner.handle_page(index, fetched.rows);
+            return Ok(());
+        }
         self.owner.scans.handle_page((fetched.epoch, index), fetched.rows, shard)
     }
 

@@ -3,9 +3,10 @@
 //! An application that loops or overflows its stack never returns, so only something outside the
 //! call can tell which event it was on. The engine says so before each call, and does as it is told.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use ledgerline_api::erased::{CalendarTime, Metadata, Outcome, PackedKeys, StreamId};
+use ledgerline_api::erased::{CalendarTime, LookUps, Metadata, Outcome, PackedKeys, StreamId};
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Partition};
@@ -66,6 +67,17 @@ pub struct Call<'a> {
     pub keys: usize,
     /// The row of each of them.
     pub row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
+    /// What else it is given, if it is applied among events that have scopes.
+    pub attempt: Option<&'a Attempt<'a>>,
+}
+
+/// One of the times that an event is applied while its executor fetches rows. Only the last counts.
+pub struct Attempt<'a> {
+    /// It is higher for each later one, and the same on every replica.
+    pub round: u32,
+    /// Copies all the rows that it could look up, by their keys.
+    pub rows_at_hand: &'a dyn Fn() -> BTreeMap<Vec<u8>, Vec<u8>>,
+    pub(crate) look_ups: &'a dyn LookUps,
 }
 
 impl<'a> Call<'a> {

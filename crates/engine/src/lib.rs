@@ -48,7 +48,7 @@ mod timers;
 mod topics;
 mod transaction;
 
-pub use guard::{Call, CallId, CallKind, Guard, Ruling};
+pub use guard::{Attempt, Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
 pub use outputs::ExpiringRows;

@@ -138,6 +138,8 @@ pub struct Trace {
     pub unplanned: bool,
     /// How many more times than once this shard lent, because executors ran in slices.
     pub later_slices: u32,
+    /// How often this shard has lent rows that events looked up.
+    pub rounds: u32,
     /// How many of this shard's executors had work.
     pub executors: u8,
     /// Whether any of them forwarded rows before it had encoded the others.

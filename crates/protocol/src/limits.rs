@@ -68,6 +68,16 @@ impl Limits {
         2 * self.slice_bytes
     }
 
+    /// An executor asks for about so many missed rows in one round.
+    pub fn round_rows(&self) -> usize {
+        (self.slice_bytes / 128).max(8)
+    }
+
+    /// A slice ends at its next miss once its rounds have brought this much.
+    pub fn looked_up_bytes(&self) -> usize {
+        2 * self.slice_bytes
+    }
+
     /// A larger payload goes straight to its receiver, so that no bundle of a relay grows large.
     pub fn bundled_bytes(&self) -> usize {
         self.slice_bytes / 64

@@ -14,7 +14,6 @@ use crate::codec::{Malformed, Put, Reader, is_stored_key};
 /// A page has room for rows of this size, within the bounds below.
 const USUAL_ROW_BYTES: usize = 1 << 10;
 const LEAST_PAGE_BYTES: usize = 64 << 10;
-const MOST_PAGE_BYTES: usize = Scan::MAX_ROWS * USUAL_ROW_BYTES;
 
 /// The first or last rows between two stored keys of one table and slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +33,8 @@ pub struct Scan {
 impl Scan {
     /// The most rows of one page.
     pub const MAX_ROWS: usize = 1000;
+    /// The highest `most_bytes`.
+    pub const MAX_BYTES: usize = Scan::MAX_ROWS * USUAL_ROW_BYTES;
 
     /// A scan of the keys that begin with `prefix`, which has at least a table and a slot.
     pub fn under(prefix: &[u8], is_descending: bool, most_rows: usize) -> Scan {
@@ -69,7 +70,7 @@ impl Scan {
             && self.start.len().max(self.end.len()) <= MAX_KEY_BYTES
             && (&self.start..=&end_of(&self.start[..KEY_PREFIX_BYTES])).contains(&&self.end)
             && (1..=Self::MAX_ROWS).contains(&self.most_rows)
-            && (1..=MOST_PAGE_BYTES).contains(&self.most_bytes)
+            && (1..=Self::MAX_BYTES).contains(&self.most_bytes)
     }
 
     /// About the most that its page can take.

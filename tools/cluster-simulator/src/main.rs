@@ -42,6 +42,9 @@ struct Arguments {
     /// Keeps one table in order, and has clients read pages of it.
     #[arg(long)]
     pages: bool,
+    /// As --pages, and has scripts scan, append and look rows up in scopes that they declare.
+    #[arg(long)]
+    scopes: bool,
     /// Has the nodes serve the topics, and Kafka clients produce to them and consume from them.
     #[arg(long, conflicts_with = "flawed")]
     native: bool,

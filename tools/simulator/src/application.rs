@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::resends::Resends;
+use crate::scopes::{LETTERS, Listing, Scope, Sequel};
 use crate::script::{
     Access, Key, Mischief, Put, Script, Step, first_seen, letter, logic_for, stir,
 };
@@ -235,8 +236,10 @@ impl Event for Run {
             }
         }
         for step in &self.script.steps {
-            if let Step::InDeclare(mischief) = step {
-                mischief.make();
+            match *step {
+                Step::InDeclare(mischief) => mischief.make(),
+                Step::Declare(scope, access) => declare_scope(keys, self.version, scope, access),
+                _ => {}
             }
         }
         if self.flaw == Some(Flaw::Keys) {
@@ -259,7 +262,7 @@ impl Event for Run {
             plan.carry_out(&self.script, transaction);
         }
         for step in self.script.all_steps() {
-            self.take(step, transaction, &mut report)?;
+            self.take(step.after(report.seen), transaction, &mut report)?;
         }
         if self.emits {
             outputs::emit_ends(transaction, self.version, report.seen);
@@ -317,7 +320,9 @@ impl Run {
                 return Err(rejection.with_detail(format!("{} {}", self.version, out.seen)));
             }
             Step::InApply(mischief) => mischief.make(),
+            Step::List(listing) => list(rows, listing, &mut out.seen),
             Step::Reject { .. } | Step::Sweep(_) | Step::InDeclare(_) => {}
+            Step::Declare(..) | Step::Choose(..) => {}
         }
         Ok(())
     }
@@ -347,6 +352,48 @@ pub fn declare<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, key: &
         Access::Write => keys.write(table, key),
         Access::Both => keys.read_write(table, key),
     };
+}
+
+pub fn declare_any<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, access: Access) {
+    match access {
+        Access::Read => keys.read_any(table),
+        Access::Write => keys.write_any(table),
+        Access::Both => keys.read_write_any(table),
+    };
+}
+
+fn declare_scope(keys: &mut Keys, version: u32, scope: Scope, access: Access) {
+    match (scope, access) {
+        (Scope::Accounts, _) => declare_any(keys, ACCOUNTS, access),
+        (Scope::Cells, _) => declare_any(keys, CELLS, access),
+        (Scope::Notes, _) => declare_any(keys, NOTES, access),
+        (Scope::Wide(table), _) => wide::tables(version).declare_any(keys, table, access),
+        (Scope::NotesOf(account), Access::Read) => _ = keys.read_under(NOTES, &account),
+        (Scope::NotesOf(account), Access::Write) => _ = keys.write_under(NOTES, &account),
+        (Scope::NotesOf(account), Access::Both) => _ = keys.read_write_under(NOTES, &account),
+    }
+}
+
+fn list(rows: &mut Transaction, listing: Listing, seen: &mut u64) {
+    let Listing { account, count, .. } = listing;
+    let found = match (listing.bounds, listing.is_descending) {
+        (None, false) => rows.first(NOTES, &account, count),
+        (None, true) => rows.last(NOTES, &account, count),
+        (Some((min, max)), false) => rows.first(NOTES, (account, min)..=(account, max), count),
+        (Some((min, max)), true) => rows.last(NOTES, (account, min)..=(account, max), count),
+    };
+    for ((_, number), note) in &found {
+        *seen = stir(*seen ^ u64::from(*number), Some(xxh3_64(note.text.as_bytes())));
+    }
+    match (listing.then, found.first().map(|(key, _)| key)) {
+        (Sequel::Delete, Some(key)) => rows.delete(NOTES, key),
+        (Sequel::Append, key) => {
+            let next = key.map_or(0, |(_, number)| number.wrapping_add(1));
+            let text = letter(*seen).to_string().repeat(LETTERS);
+            rows.put(NOTES, &(account, next), &Note { text });
+        }
+        _ => {}
+    }
 }
 
 fn read(rows: &mut Transaction, wide: &dyn wide::Tables, key: Key) -> Option<u64> {

@@ -1,13 +1,15 @@
 //! One script under way in the serial model, by the rules of docs/applications.md and docs/limits.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::model::{Outcome, Row};
+use crate::scopes::{LETTERS, Listing, Scope, Sequel};
 use crate::script::{Access, Key, Mischief, Put, Script, Step, first_seen, letter, stir};
 
 const MOST_KEYS: usize = 10_000;
+const MOST_LOOK_UPS: usize = 100;
 const MOST_ROW_BYTES: usize = 64 << 10;
 const MOST_RESULT_BYTES: usize = 64 << 10;
 const MOST_PUT_BYTES: usize = 64 << 20;
@@ -39,10 +41,23 @@ struct Rights {
     may_write: bool,
 }
 
+impl Rights {
+    fn add(&mut self, access: Access) {
+        self.may_read |= access != Access::Write;
+        self.may_write |= access != Access::Read;
+    }
+}
+
 pub struct Draft<'a> {
     script: &'a Script,
     before: &'a BTreeMap<Key, Row>,
     declared: BTreeMap<Key, Rights>,
+    scopes: BTreeMap<Scope, Rights>,
+    /// The keys that it has used in those without naming them, and how often it has read there.
+    unnamed: BTreeSet<Key>,
+    look_ups: usize,
+    /// The limit on either that has ended its script.
+    excess: Option<&'static str>,
     changes: Changes,
     put_bytes: usize,
     /// Either dooms the event, though its script runs on.
@@ -58,19 +73,36 @@ impl<'a> Draft<'a> {
     ) -> Result<Self, &'static str> {
         let mut declared = BTreeMap::<Key, Rights>::new();
         for (key, access) in script.all_declared().filter(|(key, _)| !key.is_too_long()) {
-            let rights = declared.entry(key).or_default();
-            rights.may_read |= access != Access::Write;
-            rights.may_write |= access != Access::Read;
+            declared.entry(key).or_default().add(access);
+        }
+        let mut scopes = BTreeMap::<Scope, Rights>::new();
+        for step in &script.steps {
+            if let Step::Declare(scope, access) = *step {
+                scopes.entry(scope).or_default().add(access);
+            }
         }
         if script.steps.iter().any(|step| matches!(step, Step::InDeclare(Mischief::Panic))) {
             Err("panicked")
-        } else if declared.len() > MOST_KEYS {
+        } else if declared.len() + scopes.len() > MOST_KEYS {
             Err("too_many_keys")
         } else if script.all_declared().any(|(key, _)| key.is_too_long()) {
             Err("too_large")
         } else {
             let (changes, put_bytes, is_too_large, is_undeclared) = Default::default();
-            Ok(Draft { script, before, declared, changes, put_bytes, is_too_large, is_undeclared })
+            let (unnamed, look_ups, excess) = Default::default();
+            Ok(Draft {
+                script,
+                before,
+                declared,
+                scopes,
+                unnamed,
+                look_ups,
+                excess,
+                changes,
+                put_bytes,
+                is_too_large,
+                is_undeclared,
+            })
         }
     }
 
@@ -83,6 +115,7 @@ impl<'a> Draft<'a> {
         let ran = self.take_steps(version);
         let ran = match (self.is_too_large, self.is_undeclared) {
             (true, _) => Ran::rejected("too_large"),
+            _ if let Some(reason) = self.excess => Ran::rejected(reason),
             (_, true) => Ran::rejected("undeclared_access"),
             _ => ran,
         };
@@ -93,7 +126,9 @@ impl<'a> Draft<'a> {
     fn take_steps(&mut self, version: u32) -> Ran {
         let (mut seen, mut named, mut letters) = (first_seen(self.script.id, version), None, 0);
         for step in self.script.all_steps() {
-            match step {
+            match step.after(seen) {
+                Step::List(listing) => seen = self.list(listing, seen),
+                Step::Declare(..) | Step::Choose(..) => {}
                 Step::Read(key) => seen = stir(seen, self.look(key).map(|row| row.summed_up())),
                 Step::Set(cell) => self.change(Key::Cell(cell), Some(Row::Number(seen))),
                 Step::Delete(key) => self.change(key, None),
@@ -139,6 +174,73 @@ impl<'a> Draft<'a> {
         Ran { outcome: Ok(seen), version: named, seen: None, letters }
     }
 
+    /// Returns what the script has seen afterwards.
+    fn list(&mut self, listing: Listing, mut seen: u64) -> u64 {
+        let (min, max) = listing.bounds.unwrap_or((0, u32::MAX));
+        let note = |number| Key::Note(listing.account, number);
+        let (mut all, may_read) = (Changes::new(), self.rights_in_scopes(note(0)).may_read);
+        self.is_undeclared |= !may_read;
+        if may_read && min <= max {
+            self.count_look_up();
+            let before = self.before.range(note(min)..=note(max));
+            all.extend(before.map(|(&key, row)| (key, Some(row.clone()))));
+            let own = self.changes.range(note(min)..=note(max));
+            all.extend(own.map(|(&key, row)| (key, row.clone())));
+        }
+        let mut found = Vec::from_iter(all.into_iter().filter_map(|it| match it {
+            (Key::Note(_, number), Some(row)) => Some((number, row.summed_up())),
+            _ => None,
+        }));
+        if listing.is_descending {
+            found.reverse();
+        }
+        for &(number, sum) in found.iter().take(listing.count) {
+            seen = stir(seen ^ u64::from(number), Some(sum));
+        }
+        match (listing.then, found.first().map(|&(number, _)| number)) {
+            (Sequel::Delete, Some(number)) => self.change(note(number), None),
+            (Sequel::Append, number) => {
+                let text = Row::Text(letter(seen).to_string().repeat(LETTERS));
+                self.change(note(number.map_or(0, |it| it.wrapping_add(1))), Some(text));
+            }
+            _ => {}
+        }
+        seen
+    }
+
+    fn rights_in_scopes(&self, key: Key) -> Rights {
+        let [one, other] = [Scope::of(key), Scope::of_table(key)]
+            .map(|scope| self.scopes.get(&scope).copied().unwrap_or_default());
+        Rights {
+            may_read: one.may_read | other.may_read,
+            may_write: one.may_write | other.may_write,
+        }
+    }
+
+    /// Whether the script has a right on a key, which it then uses.
+    fn may(&mut self, key: Key, right: fn(&Rights) -> bool) -> bool {
+        if self.declared.get(&key).is_some_and(right) || self.excess.is_some() {
+            return self.excess.is_none();
+        }
+        let is_in_scope = right(&self.rights_in_scopes(key));
+        self.is_undeclared |= !is_in_scope;
+        if key.is_too_long() {
+            self.is_too_large |= self.scopes.contains_key(&Scope::of_table(key));
+            return false;
+        }
+        self.unnamed.extend((is_in_scope && !self.declared.contains_key(&key)).then_some(key));
+        if self.declared.len() + self.scopes.len() + self.unnamed.len() > MOST_KEYS {
+            self.excess = Some("too_many_keys");
+        }
+        is_in_scope && self.excess.is_none()
+    }
+
+    fn count_look_up(&mut self) {
+        self.look_ups += 1;
+        self.excess =
+            self.excess.or((self.look_ups > MOST_LOOK_UPS).then_some("too_many_look_ups"));
+    }
+
     fn grow(&mut self, key: Key, more: String) {
         let text = match self.look(key) {
             Some(Row::Text(text)) => text + &more,
@@ -169,16 +271,19 @@ impl<'a> Draft<'a> {
         if let Some(row) = self.changes.get(&key) {
             return row.clone();
         }
-        let may_read = self.declared.get(&key).is_some_and(|it| it.may_read);
-        self.is_undeclared |= !may_read;
+        let may_read = self.may(key, |it| it.may_read);
+        if may_read && !self.declared.contains_key(&key) {
+            self.count_look_up();
+        }
         self.before.get(&key).filter(|_| may_read).cloned()
     }
 
     fn change(&mut self, key: Key, row: Option<Row>) {
         let bytes = row.as_ref().map_or(0, Row::stored_bytes);
-        if !self.declared.get(&key).is_some_and(|it| it.may_write) {
-            self.is_undeclared = true;
-        } else if bytes > MOST_ROW_BYTES || self.put_bytes + bytes > MOST_PUT_BYTES {
+        if !self.may(key, |it| it.may_write) {
+            return;
+        }
+        if bytes > MOST_ROW_BYTES || self.put_bytes + bytes > MOST_PUT_BYTES {
             self.is_too_large = true;
         } else {
             self.put_bytes += bytes;

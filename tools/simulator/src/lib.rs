@@ -26,6 +26,7 @@ mod pages;
 mod poison;
 mod resends;
 mod scenario;
+mod scopes;
 mod script;
 mod sweep;
 mod timers;
@@ -45,6 +46,7 @@ pub mod shared {
     pub use crate::model::{Model, Row, Tables, locate, stored_key};
     pub use crate::pages::NoteScan;
     pub use crate::scenario::draw_small_limits;
+    pub use crate::scopes::Scope;
     pub use crate::script::{
         Access, CLUMPED, Content, EXPIRING, Key, Mischief, NAMED, Script, Step, letter, name,
     };

@@ -366,6 +366,12 @@ impl Scenario {
         Scenario { flaw: None, ..self }
     }
 
+    /// The same scenario with [pages](Self::with_pages), and scripts that scan, append and look rows up.
+    pub fn with_scopes(mut self) -> Scenario {
+        self.workload.add_scopes(self.seed);
+        self.with_pages()
+    }
+
     /// The same storm, which only one replica of each shard survives, and no flaw.
     pub fn with_lone_survivors(self) -> Scenario {
         Scenario { course: Course::Liveness, flaw: None, ..self }

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::scopes::{Choice, Listing, Scope};
 use crate::sweep::Sweep;
 use crate::wide::table_name;
 
@@ -106,6 +107,12 @@ pub enum Step {
     InApply(Mischief),
     /// Does this in `declare`.
     InDeclare(Mischief),
+    /// Declares a scope, wherever it stands among the steps.
+    Declare(Scope, Access),
+    /// Stands for another step, on one of so many keys.
+    Choose(Choice, u64),
+    /// Scans some notes.
+    List(Listing),
 }
 
 /// How a put uses its number of letters.
@@ -155,6 +162,11 @@ impl Script {
 }
 
 impl Step {
+    /// What it does once the script has `seen` this.
+    pub fn after(self, seen: u64) -> Step {
+        if let Step::Choose(choice, keys) = self { choice.after(seen, keys) } else { self }
+    }
+
     fn sweep(self) -> Option<Sweep> {
         if let Step::Sweep(sweep) = self { Some(sweep) } else { None }
     }

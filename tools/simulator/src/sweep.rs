@@ -21,6 +21,8 @@ pub enum Kind {
     ReadDeclaredAsWrite,
     PutDeclaredAsRead,
     ReadUndeclared,
+    UpdateUndeclared,
+    PutUndeclared,
 }
 
 /// A script carries it as an array, since a request has thousands.
@@ -62,7 +64,7 @@ impl Sweep {
             Kind::Read | Kind::PutDeclaredAsRead => &[Access::Read],
             Kind::Update | Kind::UpdateOrDelete | Kind::Resize => &[Access::Both],
             Kind::UpdateDeclaredTwice => &[Access::Write, Access::Read],
-            Kind::ReadUndeclared => &[],
+            Kind::ReadUndeclared | Kind::UpdateUndeclared | Kind::PutUndeclared => &[],
             _ => &[Access::Write],
         };
         let keys = self.ids().map(move |id| Key::Wide(self.table, id));
@@ -79,8 +81,10 @@ impl Sweep {
                 Kind::Read | Kind::ReadDeclaredAsWrite | Kind::ReadUndeclared => [read, None, None],
                 Kind::Update | Kind::UpdateDeclaredTwice => [read, put(Fill::Exactly), None],
                 Kind::Delete => [delete, None, None],
-                Kind::Put | Kind::PutDeclaredAsRead => [put(Fill::Exactly), None, None],
-                Kind::UpdateOrDelete => [read, put(Fill::ByChance), None],
+                Kind::Put | Kind::PutDeclaredAsRead | Kind::PutUndeclared => {
+                    [put(Fill::Exactly), None, None]
+                }
+                Kind::UpdateOrDelete | Kind::UpdateUndeclared => [read, put(Fill::ByChance), None],
                 Kind::PutAndRead => [put(Fill::Exactly), read, None],
                 Kind::Nothing => [None; 3],
                 Kind::PutDeleteAndRead => [put(Fill::Exactly), delete, read],

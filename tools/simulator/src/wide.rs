@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_api::{ApplicationBuilder, Keys, Placement, Record, Table, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::application::{declare, in_either_form};
+use crate::application::{declare, declare_any, in_either_form};
 use crate::script::{Access, CLUMPED, EXPIRING, NAMED, letter, name};
 
 /// A row of the first version.
@@ -100,6 +100,7 @@ pub trait Tables: Sync {
         lifetime: Option<Duration>,
     ) -> ApplicationBuilder;
     fn declare(&self, keys: &mut Keys, table: u8, id: u64, access: Access);
+    fn declare_any(&self, keys: &mut Keys, table: u8, access: Access);
     fn read(&self, rows: &mut Transaction, table: u8, id: u64) -> Option<u64>;
     fn put(&self, rows: &mut Transaction, table: u8, id: u64, value: u32, letters: u32);
     fn delete(&self, rows: &mut Transaction, table: u8, id: u64);
@@ -131,6 +132,10 @@ impl<R: WideRow> Tables for Of<R> {
 
     fn declare(&self, keys: &mut Keys, table: u8, id: u64, access: Access) {
         with_row!(table, id, |table, key| declare(keys, table, key, access));
+    }
+
+    fn declare_any(&self, keys: &mut Keys, table: u8, access: Access) {
+        with_row!(table, 1, |table, _key| declare_any(keys, table, access));
     }
 
     fn read(&self, rows: &mut Transaction, table: u8, id: u64) -> Option<u64> {

@@ -5,6 +5,7 @@ use ledgerline_api::Application;
 use crate::dice::Dice;
 use crate::model::Row;
 use crate::pages::{NOTE_NUMBERS, NoteScan};
+use crate::scopes::Scopes;
 use crate::script::{Access, Content, Key, Script, Step};
 
 /// The kind of traffic in one run.
@@ -21,6 +22,7 @@ pub struct Workload {
     odd_percent: u64,
     /// Whether notes are ordered, many and busy, and clients read pages of them.
     pub has_pages: bool,
+    scopes: Option<Scopes>,
 }
 
 impl Workload {
@@ -32,7 +34,13 @@ impl Workload {
             most_steps: dice.pick(&[1, 2, 3, 6]),
             odd_percent: dice.pick(&[0, 5, 20]),
             has_pages: false,
+            scopes: None,
         }
+    }
+
+    /// Has scripts use scopes, which takes ordered notes.
+    pub fn add_scopes(&mut self, seed: u64) {
+        (self.has_pages, self.scopes) = (true, Some(Scopes::draw(seed)));
     }
 
     pub fn starting_rows(&self, dice: &mut Dice) -> Vec<(Key, Row)> {
@@ -54,6 +62,9 @@ impl Workload {
         let steps = (0..dice.within(1..=self.most_steps)).map(|_| self.step(dice)).collect();
         let mut script = Script { id, declared: Vec::new(), steps };
         script.declared = script.steps.iter().flat_map(|&step| needs(step)).collect();
+        if let Some(scopes) = self.scopes {
+            scopes.change(&mut script, dice, (self.keys, |dice: &mut Dice| self.number(dice)));
+        }
         if !dice.percent(self.odd_percent) {
             return Content::Script(script);
         }

@@ -118,6 +118,29 @@ fn native_topics_keep_every_promise_through_faults_new_lanes_deploys_and_lone_su
 }
 
 #[test]
+fn scans_appends_and_look_ups_equal_the_serial_run_beside_every_other_feature() {
+    let coverage = run_all((0..800).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_scopes();
+        scenario.has_verdicts = seed % 5 == 0;
+        match seed % 8 {
+            0 | 1 => scenario,
+            2 => scenario.with_expiry().with_outputs(),
+            3 => scenario.with_reconfigurations().with_resends(),
+            4 => scenario.with_lane_changes().with_outputs(),
+            5 => scenario.with_timers(),
+            6 => scenario.with_native_topics(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    let rounds = ["beside other executors", "in sliced epochs", "in unplanned epochs"];
+    let rounds = rounds.map(|kind| format!("rounds {kind}"));
+    for what in rounds.iter().map(String::as_str).chain(["rows flushed", "rows forwarded"]) {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 100, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn pages_equal_the_serial_run_under_faults_expiry_reconfigurations_and_deploys() {
     let coverage = run_all((0..800).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_pages();

@@ -39,7 +39,7 @@ impl Ahead {
         (stretches, parsed): (&[Stretch], Vec<Option<ParsedEvent>>),
         loaded: &Loaded,
     ) -> Result<Ahead, Unfinished> {
-        if loaded.has_withheld_rows {
+        if loaded.has_withheld_rows || loaded.scoped.is_some() {
             return Ok(Ahead::default());
         }
         let (limits, rows) = (&caller.setup.layout.limits, &loaded.rows);
@@ -120,7 +120,7 @@ impl Ahead {
                 encoded.get_or_init(|| (0..declared.len()).map(encode).collect())[key].as_deref()
             }
         };
-        caller.apply(event, (declared.len(), false), &row, Some(decoded), effects)
+        caller.apply(event, (declared.len(), false), &row, (Some(decoded), None), effects)
     }
 
     /// Replaces `effects` with those of the next event, and says whether that has run ahead.

@@ -5,7 +5,7 @@ use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId};
 
 use crate::Setup;
-use crate::guard::{Call, CallId, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
+use crate::guard::{Attempt, Call, CallId, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 
 /// The outcome of an event whose rows are over [`ledgerline_protocol::Limits::transaction_bytes`].
 const ROWS_TOO_LARGE: Outcome = Outcome::rejected(
@@ -52,16 +52,17 @@ impl Caller<'_> {
         &Event { id, origin: Origin { partition, offset, .. }, packed: event }: &Event<'r>,
         (keys, is_oversized): (usize, bool),
         row: &'r dyn Fn(usize) -> Option<&'r [u8]>,
-        decoded: Option<DecodedRows<'r>>,
+        (decoded, attempt): (Option<DecodedRows<'r>>, Option<&'r Attempt<'r>>),
         effects: &mut Effects,
     ) -> Result<(), Unfinished> {
         let (application, stream) = (&self.setup.application, partition.stream);
         let (calendar, metadata) = (self.calendar, &Metadata::NONE);
-        let call = Call { id, partition, offset, calendar, event, metadata, keys, row };
+        let call = Call { id, partition, offset, calendar, event, metadata, keys, row, attempt };
         effects.now = calendar;
         match (!is_oversized).then(|| self.guard.enter(&call)) {
             Some(Ruling::Run) => {
-                application.apply_decoded(stream, event, keys, (row, decoded, None), effects);
+                let rows = (row, decoded, attempt.map(|it| it.look_ups));
+                application.apply_decoded(stream, event, keys, rows, effects);
                 if !self.guard.leave() {
                     return Err(Unfinished::Held);
                 }

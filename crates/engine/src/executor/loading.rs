@@ -10,6 +10,7 @@ use ledgerline_protocol::{ExecutorId, Limits, RangeId};
 
 use crate::Setup;
 use crate::executor::run_loop::Stretch;
+use crate::executor::scoped::Scoped;
 use crate::executor::worked::{NOT_LENT, Worked};
 use crate::guard::Origin;
 use crate::owner::lending::Lent;
@@ -30,6 +31,7 @@ pub(crate) struct Loaded {
     /// The size of the loans and forwards.
     pub lent_bytes: usize,
     pub has_withheld_rows: bool,
+    pub scoped: Option<Box<Scoped>>,
     awaited: Vec<Awaited>,
 }
 
@@ -88,7 +90,7 @@ impl Loaded {
                 numbers.push(number as u32);
             }
         }
-        Ok(Loaded { rows, uses: numbers, lent_bytes, has_withheld_rows, awaited })
+        Ok(Loaded { rows, uses: numbers, lent_bytes, has_withheld_rows, scoped: None, awaited })
     }
 
     /// Fills in the rows that were redirected.

@@ -7,6 +7,8 @@
 //! 2. The events are applied `ahead`, on decoded rows. A `holder` then does the `forwarding`.
 //! 3. The `run_loop` encodes and commits what they did, and answers reads. It also applies whatever
 //!    was too large for the second step, in `slices`.
+//!
+//! A slice whose events look rows up is `scoped`. It skips the second step, and may pause in the third.
 
 pub(crate) mod ahead;
 pub(crate) mod borrower;
@@ -16,5 +18,6 @@ pub(crate) mod holder;
 pub(crate) mod loading;
 pub(crate) mod run;
 pub(crate) mod run_loop;
+pub(crate) mod scoped;
 pub(crate) mod slices;
 pub(crate) mod worked;

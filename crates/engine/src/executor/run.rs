@@ -27,7 +27,7 @@ impl Run {
         loans: Vec<(RangeId, Opened)>,
         setup: &Setup,
     ) -> Result<Box<Run>, Malformed> {
-        let loaded = slices.load(&loans, &setup.layout.limits)?;
+        let loaded = slices.load(&loans, setup)?;
         loans.iter().for_each(|(_, loan)| loan.check_again());
         Ok(Box::new(Run { slices, loaded, parsed: Vec::new(), ahead: Ahead::default() }))
     }

@@ -3,7 +3,8 @@
 //! Nearly always the events have been applied [ahead](crate::executor::ahead), and only what they did
 //! is encoded here. Any others are applied now. The loop stops early at a transaction whose rows were
 //! withheld, or once it has produced a slice's worth of rows and outcomes.
-//! [`slices`](crate::executor::slices) then goes on from there.
+//! [`slices`](crate::executor::slices) then goes on from there. It also stops at an event that
+//! [misses](crate::executor::scoped) a row, and resumes with that one.
 
 use ledgerline_api::erased::Effects;
 use ledgerline_protocol::LaneId;
@@ -15,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::executor::ahead::Ahead;
 use crate::executor::call::{Caller, Event};
 use crate::executor::loading::{Loaded, next_rows};
+use crate::executor::scoped::Scoped;
 use crate::executor::worked::Worked;
 use crate::guard::Unfinished;
 use crate::outputs::capture::Capture;
@@ -31,8 +33,9 @@ pub(crate) struct Stretch {
 /// What one stretch came to.
 #[derive(Default)]
 pub(crate) struct Ran {
-    /// How many of its transactions have run.
+    /// How many of its transactions have run, and their size.
     pub count: u32,
+    pub transaction_bytes: usize,
     pub outcomes: Vec<u8>,
     /// The bytes of the rows and outcomes of its events.
     pub weight: usize,
@@ -45,6 +48,9 @@ pub(crate) struct Executor<'a> {
     caller: Caller<'a>,
     ahead: Ahead,
     rows: &'a mut Worked,
+    scoped: Option<&'a mut Scoped>,
+    /// Whether the last attempt at the next event has missed a row.
+    has_missed: bool,
     /// For each key of the running transaction, its row's number.
     declared: &'a [u32],
     /// Those of the later transactions.
@@ -63,12 +69,15 @@ pub(crate) struct Executor<'a> {
 
 impl<'a> Executor<'a> {
     pub fn new(caller: Caller<'a>, loaded: &'a mut Loaded, ahead: Ahead) -> Executor<'a> {
+        let resumes_at = loaded.scoped.as_ref().and_then(|scoped| scoped.resumes_at());
         Executor {
             caller,
             ahead,
             rows: &mut loaded.rows,
+            scoped: loaded.scoped.as_deref_mut(),
+            has_missed: resumes_at.is_some(),
             declared: &[],
-            uses: &loaded.uses,
+            uses: &loaded.uses[resumes_at.unwrap_or(0)..],
             effects: Effects::default(),
             capture: Capture::default(),
             most_bytes: loaded.lent_bytes + caller.setup.layout.limits.slice_bytes,
@@ -79,10 +88,11 @@ impl<'a> Executor<'a> {
         }
     }
 
-    /// Runs as many of the transactions as it can. If that is not all, the slice is over.
-    pub fn run(&mut self, stretch: &Stretch) -> Result<Ran, Unfinished> {
-        let mut transactions = Reader(&stretch.transactions);
-        let mut ran = Ran { outcomes: Vec::with_capacity(transactions.0.len()), ..Ran::default() };
+    /// Runs as many more of the transactions as it can. If that is not all, the slice is over or pauses.
+    pub fn run(&mut self, stretch: &Stretch, mut ran: Ran) -> Result<Ran, Unfinished> {
+        let all = &stretch.transactions[..];
+        let mut transactions = Reader(&all[ran.transaction_bytes..]);
+        ran.outcomes.reserve(if ran.count == 0 { all.len() } else { 0 });
         while ran.count < stretch.count && (self.ahead.count > 0 || self.has_room(&ran)) {
             let before = self.bytes(&ran);
             let has_rows = self.find_rows()?;
@@ -93,6 +103,9 @@ impl<'a> Executor<'a> {
                     let event = self.caller.read((stretch.lane, stream), parcel)?;
                     if !self.ahead.take(&event, &mut self.effects) {
                         self.apply(&event)?;
+                        if self.has_missed {
+                            break;
+                        }
                     }
                     self.commit(&event, &mut ran);
                     ran.weight += self.bytes(&ran) - before;
@@ -103,10 +116,15 @@ impl<'a> Executor<'a> {
                 }
             }
             self.ahead.count = self.ahead.count.saturating_sub(1);
-            ran.count += 1;
+            (ran.count, ran.transaction_bytes) = (ran.count + 1, all.len() - transactions.0.len());
         }
         self.outcome_bytes += ran.outcomes.len();
         Ok(ran)
+    }
+
+    /// What the next event did, if it has stopped because that missed a row.
+    pub fn into_miss(self) -> Option<Effects> {
+        self.has_missed.then_some(self.effects)
     }
 
     #[inline]
@@ -118,6 +136,7 @@ impl<'a> Executor<'a> {
     fn has_room(&self, ran: &Ran) -> bool {
         let slice_bytes = self.caller.setup.layout.limits.slice_bytes;
         self.bytes(ran) <= self.most_bytes && ran.outcomes.len() <= slice_bytes
+            || self.has_missed
             || planted!("outcomes-never-end-a-slice") && ran.count > 0
     }
 
@@ -133,8 +152,7 @@ impl<'a> Executor<'a> {
 
     /// The size of the running transaction's rows.
     fn declared_bytes(&self) -> usize {
-        let values = self.declared.iter().filter_map(|&row| self.rows.get(row as usize));
-        values.map(<[u8]>::len).sum()
+        self.rows.size_of(self.declared)
     }
 
     /// Answers or defers a read, and says whether it could.
@@ -160,16 +178,23 @@ impl<'a> Executor<'a> {
         let most_declared = if planted!("a-size-depends-on-neighbours") { 0 } else { most_bytes };
         let is_oversized = self.is_oversized
             || self.rows.bytes() > most_bytes && self.declared_bytes() > most_declared;
-        let row = |key: usize| self.rows.get(self.declared[key] as usize);
-        self.caller.apply(event, (self.declared.len(), is_oversized), &row, None, &mut self.effects)
+        let Executor { caller, declared, effects, rows, .. } = self;
+        if let Some(scoped) = &self.scoped {
+            let counts = scoped.attempt((*caller, event), (declared, is_oversized), rows, effects);
+            return counts.map(|counts| self.has_missed = !counts);
+        }
+        let row = |key: usize| rows.get(declared[key] as usize);
+        caller.apply(event, (declared.len(), is_oversized), &row, (None, None), effects)
     }
 
     #[inline]
     fn commit(&mut self, event: &Event, ran: &mut Ran) {
-        let Executor { caller, declared, effects, capture, rows, .. } = self;
+        let Executor { caller, declared: named, effects, capture, rows, scoped, .. } = self;
+        let declared = scoped.as_mut().map_or(*named, |it| it.prepare_commit(named, effects, rows));
         capture.note(caller.setup, effects, |key| rows.get(declared[key] as usize));
         for (key, value) in effects.writes() {
-            if rows.get(declared[key] as usize) != value {
+            // Whether the old value of a row that the event has not named is known depends on the plan.
+            if key >= named.len() || rows.get(declared[key] as usize) != value {
                 let seed = event.id.position << 1 | u64::from(value.is_some());
                 let of_value = xxh3_64_with_seed(value.unwrap_or_default(), seed);
                 let of_key = xxh3_64_with_seed(effects.key(key), of_value);

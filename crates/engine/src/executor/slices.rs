@@ -15,18 +15,17 @@
 use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::spilled::Opened;
-use ledgerline_protocol::{
-    Epoch, ExecutorId, LaneId, Limits, Name, Payload, RangeId, Spillable, Step,
-};
+use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Spillable, Step};
 
 use crate::Setup;
 use crate::executor::ahead::Ahead;
 use crate::executor::call::Caller;
 use crate::executor::loading::Loaded;
 use crate::executor::run_loop::{Executor, Ran, Stretch};
+use crate::executor::scoped::Scoped;
 use crate::executor::worked::Worked;
 use crate::guard::{Guard, Unfinished};
-use crate::owner::lending::{Ask, Request};
+use crate::owner::lending::{Ask, Request, Unlent};
 use crate::planner::plan::Work;
 use crate::planner::remainder::{Remainder, Slice};
 
@@ -36,10 +35,13 @@ pub(crate) struct Slices {
     calendar: CalendarTime,
     pub(crate) executor: ExecutorId,
     pub(crate) lenders: Vec<RangeId>,
-    /// The number of the slice that runs next.
+    /// The number of the slice or round that runs next.
     pub(crate) number: u32,
     next: Slice,
     stage: Stage,
+    /// During a [round](crate::executor::scoped), the slice's rows, and what it has come to so far.
+    paused: Option<Loaded>,
+    ran: Vec<Ran>,
     /// What the last [`Stage::Sizes`] found.
     is_oversized: bool,
     remainder: Remainder,
@@ -102,7 +104,11 @@ impl Slices {
             transactions: body.clone(),
         };
         let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
-        let planned = work.uses.map(|uses| Slice { stretches: stretches.clone(), uses });
+        let planned = work.uses.map(|uses| Slice {
+            stretches: stretches.clone(),
+            uses,
+            has_scopes: work.has_scopes,
+        });
         Ok(Slices {
             epoch,
             calendar: work.calendar,
@@ -112,6 +118,8 @@ impl Slices {
             number: 0,
             next: planned.unwrap_or_default(),
             stage: Stage::Shares,
+            paused: None,
+            ran: Vec::new(),
             is_oversized: false,
             outcomes_sent: None,
             read_bytes: 0,
@@ -130,16 +138,26 @@ impl Slices {
     pub(crate) fn load(
         &mut self,
         loans: &[(RangeId, Opened)],
-        limits: &Limits,
+        setup: &Setup,
     ) -> Result<Loaded, Malformed> {
-        if self.stage != Stage::Sizes {
-            return Loaded::new(loans, &self.next.uses, limits);
+        let limits = &setup.layout.limits;
+        if self.stage == Stage::Sizes {
+            self.is_oversized = sum_of_sizes(loans)? > limits.transaction_bytes;
+            return Ok(Loaded::default());
         }
-        self.is_oversized = sum_of_sizes(loans)? > limits.transaction_bytes;
-        Ok(Loaded::default())
+        let paused = self.paused.take();
+        let mut loaded = paused.map_or_else(|| Loaded::new(loans, &self.next.uses, limits), Ok)?;
+        if let Some(scoped) = &mut loaded.scoped {
+            scoped.receive(loans, &mut loaded.rows, setup)?;
+        } else if self.next.has_scopes {
+            let scoped = Scoped::new(setup, (&self.next.stretches, &loaded.uses), &self.lenders)?;
+            loaded.scoped.insert(scoped.into()).check(&loaded.rows)?;
+        }
+        loaded.scoped.iter_mut().for_each(|scoped| scoped.round = self.number);
+        Ok(loaded)
     }
 
-    /// Runs the next slice to its end.
+    /// Runs the next slice to its end, or to its next round.
     pub(crate) fn run(
         mut self: Box<Self>,
         (setup, guard): (&Setup, &dyn Guard),
@@ -148,29 +166,44 @@ impl Slices {
     ) -> Result<Executed, Unfinished> {
         let (slice, mut all_ran) = (&self.next, Vec::new());
         if self.stage != Stage::Sizes {
-            let mut executor = Executor::new(self.caller(setup, guard), &mut loaded, ahead);
+            let (caller, mut before) =
+                (self.caller(setup, guard), std::mem::take(&mut self.ran).into_iter());
+            let mut executor = Executor::new(caller, &mut loaded, ahead);
             executor.read_bytes = self.read_bytes;
             executor.is_oversized = self.stage == Stage::Oversized;
             if planted!("an-executor-forgets-its-reads") {
                 executor.read_bytes *= usize::from(setup.node.replica);
             }
             for stretch in &slice.stretches {
-                all_ran.push(executor.run(stretch)?);
+                all_ran.push(executor.run(stretch, before.next().unwrap_or_default())?);
                 if all_ran.last().is_some_and(|ran| ran.count < stretch.count) {
                     break;
                 }
             }
             self.read_bytes = executor.read_bytes;
+            let count: usize = all_ran.iter().map(|ran| ran.count as usize).sum();
+            if let Some(effects) = executor.into_miss()
+                && let Some(scoped) = &mut loaded.scoped
+                && (count == 0 || !scoped.is_full(&setup.layout.limits))
+            {
+                let all = (&slice.stretches[..], &loaded.uses[..]);
+                scoped.scout(caller, all, (count, effects), &mut loaded.rows)?;
+                slice.stretches.iter().for_each(|stretch| stretch.transactions.check_again());
+                let (executor, worked) = (self.executor, Worked::default());
+                let payloads = self.returns(setup, &scoped.requests(setup)?, (&[], &worked));
+                (self.paused, self.ran, self.number) = (Some(loaded), all_ran, self.number + 1);
+                return Ok(Executed { executor, payloads, worked, rest: Some(self) });
+            }
         }
         slice.stretches.iter().for_each(|stretch| stretch.transactions.check_again());
-        Ok(self.hand_on(setup, loaded.rows, all_ran)?)
+        Ok(self.hand_on(setup, loaded, all_ran)?)
     }
 
     /// Makes the payloads of the slice that has run.
     fn hand_on(
         mut self: Box<Self>,
         setup: &Setup,
-        mut worked: Worked,
+        Loaded { rows: mut worked, scoped, .. }: Loaded,
         all_ran: Vec<Ran>,
     ) -> Result<Executed, Malformed> {
         let slice = std::mem::take(&mut self.next);
@@ -182,13 +215,8 @@ impl Slices {
         };
 
         // Rows go first, since later epochs wait for them.
-        let mut payloads = Vec::new();
-        for (index, owner) in self.lenders.iter().enumerate() {
-            let mut body = Vec::new();
-            Request::write(requests.get(index), &mut body);
-            worked.put_changes(index, &mut body);
-            payloads.push(setup.payload(self.name(Step::Return, owner.0, self.number), body));
-        }
+        let unlent = scoped.map(|scoped| scoped.unlent_writes(&worked, setup)).transpose()?;
+        let mut payloads = self.returns(setup, &requests, (&unlent.unwrap_or_default(), &worked));
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
         let is_sliced = self.number > 0 || !(is_over || planted!("a-sliced-epoch-forwards-rows"));
@@ -200,9 +228,26 @@ impl Slices {
         Ok(Executed { executor, payloads, worked, rest })
     }
 
+    /// One return for each lender, with its request and its rows, where there are any.
+    fn returns(
+        &self,
+        setup: &Setup,
+        requests: &[Request],
+        (unlent, worked): (&[Unlent], &Worked),
+    ) -> Vec<Payload> {
+        let payload = |(index, owner): (usize, &RangeId)| {
+            let mut body = Vec::new();
+            Request::write(requests.get(index), &mut body);
+            Unlent::write(unlent.get(index), &mut body);
+            worked.put_changes(index, &mut body);
+            setup.payload(self.name(Step::Return, owner.0, self.number), body)
+        };
+        self.lenders.iter().enumerate().map(payload).collect()
+    }
+
     fn outcomes(&mut self, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
         let mut all = Vec::new();
-        for (stretch, Ran { count, mut outcomes, weight, writes }) in
+        for (stretch, Ran { count, mut outcomes, weight, writes, .. }) in
             slice.stretches.iter().zip(all_ran)
         {
             if count == 0 {
@@ -249,7 +294,7 @@ impl Slices {
                 Stage::Sizes => Ask::Size,
                 Stage::Whole | Stage::Oversized => Ask::Rows(usize::MAX),
             };
-            Request { ask, keys: keys.into() }
+            Request { ask, keys: keys.into(), round: None }
         };
         Ok(wanted.into_iter().map(request).collect())
     }

@@ -10,6 +10,9 @@ use crate::owner::lending::Lent;
 
 pub(crate) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
+/// What it takes to undo one write.
+const GUESS_BYTES: usize = 24;
+
 /// The rows of an executor's slice.
 #[derive(Default)]
 pub(crate) struct Worked {
@@ -26,13 +29,19 @@ pub(crate) struct Worked {
     bytes: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Borrowed {
     /// Where its value is. That is empty if it is absent or withheld.
     place: Range<u32>,
     is_present: bool,
     changed: bool,
     withheld: bool,
+}
+
+/// What undoes the writes of [scouts](crate::executor::scoped).
+pub(crate) struct Guesses {
+    replaced: Vec<(usize, Borrowed)>,
+    value_bytes: usize,
 }
 
 impl Worked {
@@ -130,6 +139,62 @@ impl Worked {
             row.place = append(&mut self.values, value);
             self.bytes += value.len();
         }
+    }
+
+    /// The size of these rows.
+    pub fn size_of(&self, numbers: &[u32]) -> usize {
+        numbers.iter().filter_map(|&number| self.get(number as usize)).map(<[u8]>::len).sum()
+    }
+
+    /// Whether that is over so many bytes.
+    pub fn are_over(&self, numbers: &[u32], most_bytes: usize) -> bool {
+        self.values.len() > most_bytes && self.size_of(numbers) > most_bytes
+    }
+
+    /// Adds a row that no loan names, as withheld, and returns its number.
+    #[inline]
+    pub fn add_unknown(&mut self) -> usize {
+        self.rows.push(Borrowed { withheld: true, ..Borrowed::default() });
+        self.rows.len() - 1
+    }
+
+    /// Gives a withheld row the value that its owner has.
+    #[inline]
+    pub fn learn(&mut self, number: usize, value: Option<&[u8]>) {
+        let place = append(&mut self.values, value.unwrap_or_default());
+        self.rows[number] = Borrowed { place, is_present: value.is_some(), ..Borrowed::default() };
+    }
+
+    /// A row that may be withheld is about to be set. Returning it takes so many bytes beside its value.
+    #[inline]
+    pub fn prepare_write(&mut self, number: usize, bytes: usize) {
+        let row = &mut self.rows[number];
+        row.withheld = false;
+        self.bytes += if row.changed { 0 } else { bytes + row.place.len() };
+    }
+
+    pub fn begin_guesses(&self) -> Guesses {
+        Guesses { replaced: Vec::new(), value_bytes: self.values.len() }
+    }
+
+    /// Sets a row until the guesses are [undone](Self::undo).
+    pub fn guess(&mut self, number: usize, value: Option<&[u8]>, guesses: &mut Guesses) {
+        guesses.replaced.push((number, self.rows[number].clone()));
+        self.learn(number, value);
+    }
+
+    /// About the memory that guesses take.
+    pub fn bytes_of(&self, guesses: &Guesses) -> usize {
+        self.values.len() - guesses.value_bytes + guesses.replaced.len() * GUESS_BYTES
+    }
+
+    pub fn undo(&mut self, Guesses { mut replaced, value_bytes }: Guesses) {
+        if planted!("a-scout-overtakes-its-turn") {
+            replaced.pop();
+        } else {
+            self.values.truncate(value_bytes);
+        }
+        replaced.into_iter().rev().for_each(|(number, row)| self.rows[number] = row);
     }
 
     /// Looks up the numbers of an owner's rows by their place in its loan. `None` if one is not here.

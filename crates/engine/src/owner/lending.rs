@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
+use ledgerline_protocol::Scan;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 
 /// What an executor wants of the rows that it names.
@@ -25,22 +26,50 @@ pub(crate) struct Request {
     pub ask: Ask,
     /// The rows' keys, as byte strings.
     pub keys: Bytes,
+    /// If the slice only pauses for a [round](crate::executor::scoped), the scans of that.
+    pub round: Option<Vec<Scan>>,
 }
 
 impl Request {
     pub fn write(request: Option<&Request>, out: &mut Vec<u8>) {
         out.put_optional(request.map(|request| &request.keys[..]));
-        let Some(Request { ask, .. }) = request else { return };
+        let Some(Request { ask, round, .. }) = request else { return };
         match ask {
             Ask::Rows(most_bytes) => out.put_count((*most_bytes).max(1)),
             Ask::Size => out.put_count(0),
         }
+        out.push(round.is_some().into());
+        round.iter().for_each(|scans| out.put_list(scans, |out, scan| scan.write(out)));
     }
 
     pub fn read(reader: &mut Reader) -> Result<Option<Request>, Malformed> {
         let Some(keys) = reader.optional()? else { return Ok(None) };
         let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
-        Ok(Some(Request { ask, keys: Bytes::copy_from_slice(keys) }))
+        let round = reader.flag()?.then(|| reader.list(Scan::read)).transpose()?;
+        Ok(Some(Request { ask, keys: Bytes::copy_from_slice(keys), round }))
+    }
+}
+
+/// Rows that events have written in their scopes, and that no loan names. They follow the request.
+#[derive(Default)]
+pub(crate) struct Unlent {
+    /// As byte strings.
+    pub keys: Vec<u8>,
+    /// As if those keys had been lent.
+    pub changes: Vec<u8>,
+}
+
+impl Unlent {
+    pub fn write(unlent: Option<&Unlent>, out: &mut Vec<u8>) {
+        let unlent = unlent.filter(|it| !it.keys.is_empty());
+        out.put_optional(unlent.map(|it| &it.keys[..]));
+        unlent.into_iter().for_each(|it| out.put_bytes(&it.changes));
+    }
+
+    /// Reads the keys and the changes, if there are any.
+    pub fn read<'a>(reader: &mut Reader<'a>) -> Result<Option<(Bytes, &'a [u8])>, Malformed> {
+        let Some(keys) = reader.optional()? else { return Ok(None) };
+        Ok(Some((Bytes::copy_from_slice(keys), reader.bytes()?)))
     }
 }
 

@@ -11,10 +11,11 @@ use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 use ledgerline_protocol::codec::{Malformed, Put};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
-use ledgerline_protocol::{Epoch, ExecutorId, RangeId};
+use ledgerline_protocol::{Epoch, ExecutorId, RangeId, Scan};
 
 use crate::executor::forwarding::Redirected;
 use crate::owner::lending::{Ask, Lent, Request};
+use crate::owner::rounds::Pages;
 use crate::owner::rows::{Addresses, SlotRange};
 use crate::planner::plan;
 use crate::shard::Shard;
@@ -32,8 +33,11 @@ pub(crate) struct Loan {
     row_bytes: usize,
     /// The places of the reserved rows that are yet to be prefetched.
     unfilled: Vec<usize>,
-    /// The rows of the current slice.
+    /// The rows of the current slice or round.
     pub rows: Arc<Addresses>,
+    /// During a round, those of its slice, and the pages that it owes.
+    paused: Option<Arc<Addresses>>,
+    pub pages: Pages,
     pub redirected: Redirected,
     /// Whether its executor may forward the current slice's rows, and so needs their deadlines.
     is_passed_on: bool,
@@ -70,6 +74,8 @@ impl Loan {
             row_bytes,
             unfilled,
             rows,
+            paused: None,
+            pages: Pages::default(),
             redirected,
             is_passed_on,
             ask,
@@ -79,7 +85,11 @@ impl Loan {
 
     /// Finds the cells of its keys.
     pub fn reserve(&mut self, range: &mut SlotRange) -> Result<(), Malformed> {
-        let (addresses, unfilled) = range.reserve(std::mem::take(&mut self.keys))?;
+        let keys = std::mem::take(&mut self.keys);
+        let (addresses, unfilled) = range.reserve(keys, self.is_in_round())?;
+        if self.is_in_round() {
+            self.row_bytes = self.row_bytes.max(self.ask.most_bytes() / addresses.len().max(1));
+        }
         (self.rows, self.unfilled) = (Arc::new(addresses), unfilled);
         Ok(())
     }
@@ -141,6 +151,7 @@ impl Loan {
             if matches!(self.ask, Ask::Size) {
                 body.put_count(row_bytes);
             }
+            std::mem::take(&mut self.pages).write(&mut body);
             return Some(body);
         }
         let Writing { rows: first, row_bytes, awaited, .. } = &mut self.writing;
@@ -153,19 +164,37 @@ impl Loan {
     }
 
     /// Its executor has returned the current slice's rows, and asks for others. If the epoch has a
-    /// plan, they are reserved already.
+    /// plan, they are reserved already, unless this is a round. Returns the scans of that.
     pub fn renew(
         &mut self,
         request: Request,
         is_planned: bool,
         shard: &mut Shard,
-    ) -> Result<(), Malformed> {
-        match is_planned {
+    ) -> Result<Vec<Scan>, Malformed> {
+        self.paused = request.round.is_some().then(|| self.rows.clone());
+        let (scans, setup) = (request.round.unwrap_or_default(), &shard.context.setup);
+        if !scans
+            .iter()
+            .all(|it| setup.can_scan(it) && setup.layout.range_of(&it.start) == self.range)
+        {
+            return Err(Malformed("a round has a scan that its range cannot answer"));
+        }
+        self.pages = Pages::of(&scans);
+        match is_planned && !self.is_in_round() {
             true => self.rows = Arc::new(shard.rows.range(self.range).addresses(request.keys)?),
             false => (self.keys, self.row_bytes) = (request.keys, KEY_OVERHEAD_BYTES),
         }
         (self.redirected, self.ask) = (Redirected::default(), request.ask);
         self.is_passed_on = false;
-        Ok(())
+        Ok(scans)
+    }
+
+    pub fn is_in_round(&self) -> bool {
+        self.paused.is_some()
+    }
+
+    /// Its executor has answered, and means the rows of the slice.
+    pub fn end_round(&mut self) {
+        self.paused.take().into_iter().for_each(|rows| self.rows = rows);
     }
 }

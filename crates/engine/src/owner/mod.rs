@@ -4,10 +4,11 @@
 //! This is where epochs wait for each other. An epoch lends only when the one before has had its
 //! rows returned, or with [row forwarding](crate::executor::forwarding), the one before that. An
 //! executor that needs several [slices](crate::executor::slices) gets the later ones only once its
-//! epoch is the oldest.
+//! epoch is the oldest. So it does what it asks for in [rounds].
 
 pub(crate) mod lending;
 pub(crate) mod loan;
+pub(crate) mod rounds;
 pub(crate) mod rows;
 pub(crate) mod scans;
 
@@ -21,8 +22,9 @@ use crate::Stop;
 use crate::exchange::Gather;
 use crate::executor::forwarding;
 use crate::executor::forwarding::Away;
-use crate::owner::lending::Request;
+use crate::owner::lending::{Request, Unlent};
 use crate::owner::loan::Loan;
+use crate::owner::rows::Asker;
 use crate::owner::scans::Scans;
 use crate::planner::plan::Plan;
 use crate::shard::Shard;
@@ -96,6 +98,16 @@ impl Owner {
         self.planned.insert(epoch, lending);
     }
 
+    /// Takes a page of the oldest epoch's round. Those of all its loans are numbered together.
+    pub fn handle_page(&mut self, mut index: usize, page: Vec<u8>) {
+        for loan in &mut self.reserved.front_mut().expect("its epoch waits for it").loans {
+            if index < loan.pages.len() {
+                return loan.pages.handle_page(index, page);
+            }
+            index -= loan.pages.len();
+        }
+    }
+
     /// Takes the most pressing of the four steps, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         Ok(self.lend(shard)?
@@ -122,7 +134,9 @@ impl Owner {
             it.stage == Stage::Lent && if ignores_plan { !it.checkpoint } else { it.forwards_rows }
         });
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
-        let ready = next.stage == Stage::Fetching && shard.rows.are_fetched(next.epoch);
+        let ready = next.stage == Stage::Fetching
+            && shard.rows.are_fetched(next.epoch)
+            && next.loans.iter().all(|loan| loan.pages.are_here());
         if ready {
             next.lend(shard)?;
         }
@@ -144,8 +158,12 @@ impl Owner {
         Spillable::read_all(&bodies, |bodies| oldest.take_back(bodies, shard))?;
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
-            oldest.stage = if oldest.is_planned { Stage::Fetching } else { Stage::BetweenSlices };
-            shard.context.trace(epoch).later_slices += 1;
+            // The rows of a slice that has only paused must keep their cells.
+            let is_round = oldest.loans.iter().all(Loan::is_in_round);
+            let has_cells = oldest.is_planned || is_round;
+            oldest.stage = if has_cells { Stage::Fetching } else { Stage::BetweenSlices };
+            let trace = shard.context.trace(epoch);
+            *if is_round { &mut trace.rounds } else { &mut trace.later_slices } += 1;
             oldest.await_returns(shard);
             return Ok(true);
         }
@@ -256,22 +274,54 @@ impl Lending {
 
     /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
     fn take_back(&mut self, bodies: &[&[u8]], shard: &mut Shard) -> Result<(), Stop> {
-        let (mut requests, mut returns) = (Vec::new(), Vec::new());
+        let (mut requests, mut returns, mut unlent) = (Vec::new(), Vec::new(), Vec::new());
+        self.loans.iter_mut().for_each(Loan::end_round);
         for (loan, body) in self.loans.iter().zip(bodies) {
             let mut reader = Reader(body);
-            requests.push(Request::read(&mut reader)?);
-            returns.push((loan.range, &*loan.rows, reader.0));
+            let request = Request::read(&mut reader)?;
+            if let Some((keys, changes)) = Unlent::read(&mut reader)? {
+                unlent.push((loan.range, shard.rows.range(loan.range).addresses(keys)?, changes));
+            }
+            if request.as_ref().is_none_or(|request| request.round.is_none()) {
+                returns.push((loan.range, &*loan.rows, reader.0));
+            }
+            requests.push(request);
         }
+        returns.extend(unlent.iter().map(|(range, rows, changes)| (*range, rows, *changes)));
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         if let Some(timers) = &mut shard.timers {
             rows::each_returned(&returns, |key, row| timers.handle_write(self.epoch, key, row))?;
         }
+        let mut scans = Vec::new();
         for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
             if let Some(request) = request {
-                loan.renew(request, self.is_planned, shard)?;
+                scans.extend(loan.renew(request, self.is_planned, shard)?);
                 self.loans.push(loan);
             }
         }
+        if self.loans.iter().any(Loan::is_in_round) {
+            shard.rows.start_scans(
+                scans,
+                (self.epoch, self.time),
+                Asker::Round,
+                &mut shard.context,
+            );
+            self.reserve_round(shard)?;
+        }
+        Ok(())
+    }
+
+    /// Finds the cells of a round's rows, and sends for those that are in the state store.
+    fn reserve_round(&mut self, shard: &mut Shard) -> Result<(), Malformed> {
+        let mut loans = Vec::from_iter(self.loans.iter_mut().filter(|loan| loan.is_in_round()));
+        let keys = loans.iter().map(|loan| loan.keys.len() / USUAL_KEY_BYTES).sum();
+        let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
+        let reserved = shard.rows.in_each_range(by_range, keys, |_, range, loans| {
+            loans.into_iter().try_for_each(|loan| loan.reserve(range))
+        });
+        reserved.into_iter().collect::<Result<(), _>>()?;
+        loans.into_iter().for_each(|loan| loan.prefetch(self.epoch, shard));
+        shard.rows.fetch_reserved(self.epoch, &mut shard.context);
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ use ledgerline_protocol::codec::Put;
 use ledgerline_protocol::{Epoch, LaneId, Name, Scan, Step};
 
 use crate::Stop;
+use crate::owner::rows::Asker;
 use crate::planner::plan::Plan;
 use crate::shard::Shard;
 
@@ -47,7 +48,12 @@ impl Scans {
     pub fn start(&mut self, epoch: Epoch, shard: &mut Shard) -> bool {
         let owed = self.epochs.get_mut(&epoch).filter(|owed| !owed.scans.is_empty());
         let Some(Owed { scans, time, .. }) = owed else { return false };
-        shard.rows.start_scans(std::mem::take(scans), (epoch, *time), &mut shard.context);
+        shard.rows.start_scans(
+            std::mem::take(scans),
+            (epoch, *time),
+            Asker::Client,
+            &mut shard.context,
+        );
         true
     }
 
@@ -62,7 +68,6 @@ impl Scans {
         page: Vec<u8>,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        shard.rows.end_scan();
         let owed = self.epochs.get_mut(&epoch).expect("an epoch stays open for its scans");
         (owed.pages[index].1, owed.unanswered) = (page, owed.unanswered - 1);
         if owed.unanswered > 0 {

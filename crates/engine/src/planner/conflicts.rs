@@ -10,7 +10,9 @@ use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, LaneId, Scan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Setup;
 use crate::planner::packing::Groups;
+use crate::planner::scopes;
 use crate::transaction::Key;
 
 /// A sample has one transaction in so many at most, so many of them, and so many keys of each.
@@ -29,6 +31,8 @@ pub(crate) struct Conflicts<'a> {
     pub is_incomplete: bool,
     pub scans: Vec<(LaneId, Scan)>,
     pub rows: Vec<Row<'a>>,
+    /// If any of them is a scope, each scope and row within it that conflict.
+    pub in_scopes: Option<Vec<(usize, usize)>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
     /// Every declared key, as its row's number.
@@ -41,12 +45,16 @@ pub(crate) struct Row<'a> {
     pub key: &'a [u8],
     /// Whether any transaction declares that it writes it.
     pub written: bool,
+    pub is_scope: bool,
+    /// Whether it conflicts with a scope around it, or with a row within it.
+    is_joined: bool,
     first_user: u32,
 }
 
 impl<'a> Conflicts<'a> {
     /// Reads each lane's declaration: a boundary, two times, scans, whether keys are left out, and the keys.
-    pub fn read(declarations: &[&'a [u8]], seed: u64) -> Result<Conflicts<'a>, Malformed> {
+    pub fn read(declarations: &[&'a [u8]], setup: &Setup) -> Result<Conflicts<'a>, Malformed> {
+        let seed = setup.ledger;
         let expected_keys = declarations.iter().map(|it| it.len()).sum::<usize>() / 12;
         let mut this = Conflicts {
             rows: Vec::with_capacity(expected_keys),
@@ -76,6 +84,13 @@ impl<'a> Conflicts<'a> {
             }
             this.lanes.push(first..this.transactions());
         }
+        this.in_scopes = scopes::find_conflicts(&mut this.rows, &setup.application, |rows, key| {
+            let is_same = |&row: &u32| rows[row as usize].key == key;
+            Some(*index.find(xxh3_64_with_seed(key, seed), is_same)? as usize)
+        });
+        for &(scope, row) in this.in_scopes.iter().flatten() {
+            (this.rows[scope].is_joined, this.rows[row].is_joined) = (true, true);
+        }
         Ok(this)
     }
 
@@ -93,7 +108,13 @@ impl<'a> Conflicts<'a> {
         match rows.get_mut(row as usize) {
             Some(known) if planted!("readers-join-no-group") => known.written &= key.writes,
             Some(known) => known.written |= key.writes,
-            None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
+            None => rows.push(Row {
+                key: key.bytes,
+                written: key.writes,
+                is_scope: false,
+                is_joined: false,
+                first_user,
+            }),
         }
         self.declared.push(row);
     }
@@ -115,7 +136,8 @@ impl<'a> Conflicts<'a> {
         let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
         let written_keys = |transaction| {
             let rows = self.keys_of(transaction).map(|row| &self.rows[row]);
-            rows.filter(|row| row.written).take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
+            let written = rows.filter(|row| row.written && !row.is_scope);
+            written.take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
         };
         (first..self.transactions()).step_by(step).map(written_keys).collect()
     }
@@ -125,11 +147,14 @@ impl<'a> Conflicts<'a> {
         let mut groups = Groups::new(self.transactions());
         for transaction in 0..self.transactions() {
             for row in self.keys_of(transaction) {
-                let Row { written, first_user, .. } = self.rows[row];
-                if written && first_user as usize != transaction {
+                let Row { written, is_joined, first_user, .. } = self.rows[row];
+                if (written || is_joined) && first_user as usize != transaction {
                     groups.join(transaction as u32, first_user);
                 }
             }
+        }
+        for &(scope, row) in self.in_scopes.iter().flatten() {
+            groups.join(self.rows[scope].first_user, self.rows[row].first_user);
         }
         groups
     }

@@ -4,7 +4,9 @@ pub(crate) mod conflicts;
 pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod remainder;
+pub(crate) mod scopes;
 
+use ledgerline_api::erased::KEY_PREFIX_BYTES;
 use ledgerline_protocol::codec::{Malformed, Put};
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Step};
 
@@ -30,11 +32,13 @@ pub(crate) fn plan(
     declarations: &[&[u8]],
 ) -> Result<Planned, Malformed> {
     let layout = &setup.layout;
-    let conflicts = Conflicts::read(declarations, setup.ledger)?;
+    let conflicts = Conflicts::read(declarations, setup)?;
     let is_planned = !conflicts.is_incomplete;
     let executors = if is_planned { layout.executors().into() } else { 1 };
     let packing = conflicts.groups().pack(executors, layout, conflicts.planning);
+    // Nobody knows beforehand which rows of a scope will be away.
     let forwards_rows = is_planned
+        && (conflicts.in_scopes.is_none() || planted!("rows-are-lent-beside-a-scope"))
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.planning, conflicts.transactions());
     let blank = |_| Plan {
@@ -132,7 +136,7 @@ impl Planner<'_> {
             lanes.extend((count > 0).then_some((lane, count)));
         }
         let executor = self.executors[usize::from(executor)];
-        if !is_planned {
+        if !is_planned || assignment.has_whole_table {
             (0..self.layout.ranges()).for_each(|range| _ = assignment.loan_from(RangeId(range)));
         }
         let (mut lenders, count) = (Vec::new(), assignment.loans.len());
@@ -149,6 +153,7 @@ impl Planner<'_> {
             calendar: self.conflicts.calendar,
             lanes,
             lenders,
+            has_scopes: assignment.has_scopes,
             uses: is_planned.then(|| assignment.uses.into()),
         };
         let plan = &mut self.plans[usize::from(self.layout.shard_of(executor).0)];
@@ -168,6 +173,10 @@ impl Planner<'_> {
             (*lent_to, *number) = (assignment.executor, assignment.rows);
             assignment.rows += 1;
             let row = &self.conflicts.rows[row];
+            if row.is_scope {
+                assignment.has_scopes = true;
+                assignment.has_whole_table |= row.key.len() == KEY_PREFIX_BYTES;
+            }
             let lender = assignment.loan_from(self.layout.range_of(row.key));
             let (loan_keys, loan_rows, loan_writes) = &mut assignment.loans[lender];
             loan_keys.put_bytes(row.key);
@@ -186,12 +195,16 @@ struct Assignment {
     /// For each lender, the keys, their number, and whether any is written.
     loans: Vec<(Vec<u8>, usize, bool)>,
     uses: Vec<u8>,
+    has_scopes: bool,
+    /// Whether one of them is a table, so that it may need any range's rows.
+    has_whole_table: bool,
 }
 
 impl Assignment {
     fn new(executor: u16, layout: &Layout) -> Assignment {
         let lenders = FirstSeen::new(layout.ranges().into());
-        Assignment { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
+        let (rows, loans, uses, has_scopes, has_whole_table) = Default::default();
+        Assignment { executor, rows, lenders, loans, uses, has_scopes, has_whole_table }
     }
 
     /// The index of a range's loan, which is begun if there is none.

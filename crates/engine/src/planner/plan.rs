@@ -69,6 +69,8 @@ pub(crate) struct Work {
     pub lanes: Vec<(LaneId, u32)>,
     /// The ranges that lend rows, and whether any of each one's may be written.
     pub lenders: Vec<(RangeId, bool)>,
+    /// Whether any of its transactions declares a scope.
+    pub has_scopes: bool,
     /// For each transaction, a count and that many [`Use`]s, one for each declared key. An
     /// epoch that is not planned has none.
     pub uses: Option<Bytes>,
@@ -140,6 +142,7 @@ impl Plan {
                 out.put_number(range.0.into());
                 out.push((*writes).into());
             });
+            out.push(work.has_scopes.into());
             out.put_optional(work.uses.as_deref());
         });
         out
@@ -186,6 +189,7 @@ impl Plan {
                     calendar,
                     lanes: work.list(|item| Ok((lane(item)?, item.number()?)))?,
                     lenders: work.list(|item| Ok((range(item)?, item.flag()?)))?,
+                    has_scopes: work.flag()?,
                     uses: work.optional()?.map(|uses| body.slice_ref(uses)),
                 })
             })?,

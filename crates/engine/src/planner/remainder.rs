@@ -30,6 +30,7 @@ pub(crate) struct Slice {
     pub stretches: Vec<Stretch>,
     /// As in a plan's [`Work`](crate::planner::plan::Work).
     pub uses: Bytes,
+    pub has_scopes: bool,
 }
 
 /// How many rows a slice needs of one lender, and their keys.
@@ -87,6 +88,7 @@ impl Remainder {
     ) -> Result<(Slice, Vec<Wanted>), Malformed> {
         let (mut cutting, mut stretches) = (Cutting::new(setup, lenders), Vec::new());
         let (mut declaration, mut parcel) = (Declaration::default(), Vec::new());
+        let mut has_scopes = false;
         for lane in &self.lanes {
             let (mut reader, mut count) = (Reader(&lane.transactions), 0);
             let mut transactions = Vec::new();
@@ -104,6 +106,7 @@ impl Remainder {
                 if is_oversized {
                     keys = keys_to_reject(setup, transaction, &keys);
                 }
+                has_scopes |= keys.iter().any(|key| setup.application.is_scope(key));
                 transaction.write(&mut transactions);
                 cutting.uses.put_count(keys.len());
                 keys.into_iter().try_for_each(|key| cutting.add(key))?;
@@ -117,7 +120,7 @@ impl Remainder {
             let transactions = Spillable::from(transactions).open();
             stretches.extend((count > 0).then_some(Stretch { count, transactions, ..*lane }));
         }
-        Ok((Slice { stretches, uses: cutting.uses.into() }, cutting.wanted))
+        Ok((Slice { stretches, uses: cutting.uses.into(), has_scopes }, cutting.wanted))
     }
 }
 

@@ -226,8 +226,17 @@ impl Buffers {
         let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
         let (event, calendar) = (record.payload.value().unwrap_or_default(), Default::default());
         let (offset, metadata) = (record.offset, &record.metadata);
-        let call =
-            Call { id, partition, offset, calendar, event, metadata, keys: 0, row: &|_| None };
+        let call = Call {
+            id,
+            partition,
+            offset,
+            calendar,
+            event,
+            metadata,
+            keys: 0,
+            row: &|_| None,
+            attempt: None,
+        };
         let declaration = &mut self.declaration;
         declaration.serial =
             Serial { epoch: id.epoch.0, position: id.position as u32, ledger: self.ledger };

@@ -90,7 +90,8 @@ impl Heard<'_> {
     }
 
     pub fn exhibit(&self) -> Option<&Exhibit> {
-        self.all().find_map(|testimony| testimony.exhibit.as_ref())
+        // A node that does not know which attempt at an event has failed holds the first.
+        self.all().filter_map(|testimony| testimony.exhibit.as_ref()).max_by_key(|it| it.round)
     }
 
     /// A node that has yet to read which events it crashed on, if there is one.

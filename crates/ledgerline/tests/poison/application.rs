@@ -20,6 +20,8 @@ struct Fields {
     key: u32,
     /// Another row that it declares, and only reads.
     reads: Option<u32>,
+    /// It fails only once it has looked this row up, and the one whose key is that row's count.
+    follows: Option<u32>,
     #[serde(default)]
     at: String,
     #[serde(default)]
@@ -90,12 +92,15 @@ impl Event for Bump {
         self.0.fail_at("declare");
         keys.read_write(COUNTS, &self.0.key);
         self.0.reads.inspect(|key| _ = keys.read(COUNTS, key));
+        self.0.follows.inspect(|_| _ = keys.read_any(COUNTS));
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Count, Rejection> {
         let count = transaction.get_or_default(COUNTS, &self.0.key).count + 1;
         transaction.put(COUNTS, &self.0.key, &Count { count });
-        if self.0.from.is_none_or(|from| from + 1 == count) {
+        let mut follow = |key| transaction.get(COUNTS, &key).map(|row| row.count);
+        let has_arrived = self.0.follows.is_none_or(|key| follow(key).and_then(follow).is_some());
+        if has_arrived && self.0.from.is_none_or(|from| from + 1 == count) {
             self.0.fail_at("apply");
         }
         Ok(Count { count })

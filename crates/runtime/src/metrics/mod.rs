@@ -41,6 +41,7 @@ pub struct Metrics {
     rejected_events: Counter,
     state_syncs: Counter,
     later_slices: Counter,
+    look_up_rounds: Counter,
     unplanned_epochs: Counter,
     epochs_forwarded_ahead: Counter,
     epoch_events: Histogram,
@@ -96,6 +97,8 @@ impl Metrics {
             state_syncs: Counter::<u64>::default(), "Restarts from a checkpoint, for being too far behind";
             later_slices: Counter::<u64>::default(),
                 "Times that this shard lent rows again within an epoch, which was too large for one slice";
+            look_up_rounds: Counter::<u64>::default(),
+                "Times that this shard lent rows that events had looked up, while their executors waited";
             unplanned_epochs: Counter::<u64>::default(),
                 "Epochs that declared too many keys to be planned, and ran on one executor";
             epochs_forwarded_ahead: Counter::<u64>::default(),
@@ -112,6 +115,7 @@ impl Metrics {
 
     pub(crate) fn record_epoch(&self, trace: &Trace) {
         self.later_slices.inc_by(trace.later_slices.into());
+        self.look_up_rounds.inc_by(trace.rounds.into());
         self.unplanned_epochs.inc_by(trace.unplanned.into());
         self.epochs_forwarded_ahead.inc_by(trace.forwarded_ahead.into());
         self.epoch_events.observe(trace.all_events.into());

@@ -187,6 +187,14 @@ impl Sentry {
         Suspect::new(cause, glimpse, &self.tenure.application, (self.scope, self.cases))
     }
 
+    /// Whether a later attempt at the event is the suspect. Only that one has the rows to try it on.
+    #[cold]
+    fn precedes_suspect(&self, call: &Call) -> bool {
+        let state = self.quarantine.state.lock();
+        let mut own = state.suspects().filter(|suspect| suspect.call() == call.id);
+        call.attempt.is_some_and(|it| own.any(|suspect| suspect.glimpse.round() > it.round.into()))
+    }
+
     #[cold]
     fn hold(&self, call: &Call) {
         let held = self.suspect(Cause::Held, Glimpse::of(call)).into_owned();
@@ -244,7 +252,10 @@ impl Post<'_> {
 impl Guard for Post<'_> {
     fn enter(&self, call: &Call) -> Ruling {
         let Post { sentry, slot, mark, taken } = self;
-        let ruling = sentry.rulings.get(&call.id).copied().unwrap_or(Ruling::Run);
+        let ruling = match sentry.rulings.get(&call.id) {
+            Some(Ruling::Hold) if sentry.precedes_suspect(call) => Ruling::Run,
+            ruling => ruling.copied().unwrap_or(Ruling::Run),
+        };
         match ruling {
             Ruling::Run => {
                 sentry.tenure.samples.consider(call, &mut taken.borrow_mut());

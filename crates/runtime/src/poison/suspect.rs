@@ -1,11 +1,12 @@
 //! Describing a call of the application: briefly for people, and in full for a trial.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fmt;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::{
-    CalendarTime, Declaration, Effects, EventPayload, Metadata, StreamId,
+    CalendarTime, Declaration, Effects, EventPayload, Metadata, Rows, StreamId,
 };
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind};
@@ -29,16 +30,17 @@ impl Glimpse {
     #[inline]
     pub fn of(call @ &Call { id, partition, offset, .. }: &Call) -> Glimpse {
         let event = call.payload();
-        let (declares, batch) = match id.kind {
+        let (declares, batch_or_round) = match id.kind {
             CallKind::Declare { batch } => (1, batch),
-            CallKind::Apply => (0, 0),
+            CallKind::Apply => (0, call.attempt.map_or(0, |attempt| attempt.round.into())),
         };
         let mut start = [0; SHOWN_BYTES];
         let shown = event.len().min(SHOWN_BYTES);
         start[..shown].copy_from_slice(&event[..shown]);
         let source = u64::from(partition.stream.0) << 32 | u64::from(partition.code());
         let shape = (event.len() as u64) << 1 | declares;
-        let fields = [id.epoch.0, id.position, batch, shape, source, offset.cast_unsigned()];
+        let fields =
+            [id.epoch.0, id.position, batch_or_round, shape, source, offset.cast_unsigned()];
         let start = start.as_chunks().0;
         let word = |index: usize| match index.checked_sub(FIELDS) {
             None => fields[index],
@@ -51,6 +53,11 @@ impl Glimpse {
         let [epoch, position, batch, shape, ..] = self.0;
         let kind = if shape & 1 == 1 { CallKind::Declare { batch } } else { CallKind::Apply };
         CallId { epoch: Epoch(epoch), position, kind }
+    }
+
+    /// The round of its [attempt](ledgerline_engine::Attempt), if the event is being applied.
+    pub fn round(self) -> u64 {
+        self.0[2]
     }
 
     pub fn origin(self) -> (Partition, i64) {
@@ -172,6 +179,11 @@ pub struct Exhibit {
     event: Vec<u8>,
     metadata: Vec<u8>,
     rows: Vec<Option<Vec<u8>>>,
+    /// The round of its [attempt](ledgerline_engine::Attempt).
+    #[serde(default)]
+    pub round: u32,
+    #[serde(default)]
+    rows_at_hand: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 impl Exhibit {
@@ -188,6 +200,8 @@ impl Exhibit {
             event: call.event.into(),
             metadata,
             rows,
+            round: call.attempt.map_or(0, |attempt| attempt.round),
+            rows_at_hand: call.attempt.into_iter().flat_map(|it| (it.rows_at_hand)()).collect(),
         }
     }
 
@@ -207,7 +221,9 @@ impl Exhibit {
                 let row = |key: usize| rows[key].as_deref();
                 let mut effects = Effects::default();
                 effects.now = self.calendar;
-                application.apply(*stream, event, rows.len(), &row, &mut effects);
+                let at_hand = BTreeMap::from_iter(self.rows_at_hand.iter().cloned());
+                let given: Rows = (&row, None, Some(&at_hand));
+                application.apply_decoded(*stream, event, rows.len(), given, &mut effects);
             }
         }
     }

@@ -90,6 +90,9 @@ impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
         let mut scenario = Scenario::draw(seed, arguments);
         scenario.workload.has_pages = arguments.pages;
+        if arguments.scopes {
+            scenario.workload.add_scopes(seed);
+        }
         if arguments.small_limits {
             scenario.scale_down(&mut Dice::new(seed.rotate_left(32)));
         }

@@ -1,7 +1,9 @@
 //! Random programs. A request is kept as its [`Shape`], from which the judge draws it again.
 
 use ledgerline_simulator::shared::Kind::{self, *};
-use ledgerline_simulator::shared::{CLUMPED, EXPIRING, Mischief, NAMED, Script, Step, Sweep};
+use ledgerline_simulator::shared::{
+    Access, CLUMPED, EXPIRING, Mischief, NAMED, Scope, Script, Step, Sweep,
+};
 
 use crate::settings::table_count;
 
@@ -69,7 +71,7 @@ impl Shape {
     pub fn programs(self) -> Vec<Script> {
         let (phase, random) = (Phase::new(self.phase), &mut Random(self.seed));
         let most = match self.profile {
-            b'l' | b'o' => 600,
+            b'l' | b'o' | b'S' => 600,
             b'k' | b'K' => 60,
             b'x' => 4,
             b'q' => 3,
@@ -81,6 +83,9 @@ impl Shape {
             let mut steps: Vec<_> =
                 (0..1 + random.below(phase.most_ops)).map(|_| phase.small_op(random)).collect();
             steps.extend(phase.special_op(self.profile, random));
+            if self.profile == b'S' || self.profile == b's' && random.one_in(5) {
+                steps.extend(phase.op_in_scope(self.profile, random));
+            }
             steps.extend(match random.below(80) {
                 0..4 => Some(random.pick(&RARE_ENDS)),
                 4..10 => Some(Step::Reject { one_in: 3, keeps_writes: false }),
@@ -130,6 +135,18 @@ impl Phase {
         let count = if random.one_in(300) { random.below(40) } else { 1 };
         let padding = random.below(self.padding + 1);
         sweep(random, table, kind, count, self.rows, padding)
+    }
+
+    /// Declares a whole table, and uses some of its rows.
+    fn op_in_scope(&self, profile: u8, random: &mut Random) -> [Step; 2] {
+        let kind = random.pick(&[ReadUndeclared, UpdateUndeclared, PutUndeclared]);
+        let (table, count, modulus, padding) = match random.below(10) {
+            0 if profile == b'S' => (5, random.pick(&[100, 101, 2000, 10_001]), 40_000, 2),
+            1..5 if profile == b'S' => (1, random.pick(&[1, 6]), 1100, 65_000),
+            _ => (random.pick(&self.tables), random.pick(&[1, 1, 3]), self.rows, self.padding),
+        };
+        let scope = Step::Declare(Scope::Wide(table), Access::Both);
+        [scope, sweep(random, table, kind, count, modulus, padding)]
     }
 
     /// What the profile adds to a small program.

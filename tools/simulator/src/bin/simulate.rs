@@ -45,6 +45,9 @@ struct Arguments {
     /// Keeps one table in order, and has clients read pages of it.
     #[arg(long, conflicts_with = "failover")]
     pages: bool,
+    /// As --pages, and has scripts scan, append and look rows up in scopes that they declare.
+    #[arg(long, conflicts_with = "failover")]
+    scopes: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -119,6 +122,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.pages {
         scenario = scenario.with_pages();
+    }
+    if arguments.scopes {
+        scenario = scenario.with_scopes();
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_protocol::{Limits, Message, Payload, Results, Step};
 
 use super::World;
+use crate::scopes::LETTERS;
 use crate::script;
 use crate::script::{Content, Key};
 use crate::verdict::{Verdict, check};
@@ -24,6 +25,9 @@ pub struct Sizes {
     transactions: Vec<BTreeSet<Key>>,
     /// How many letters each note may have grown by.
     letters: BTreeMap<Key, usize>,
+    /// The most rows that one event may use in its scopes, and what such events may have added to a note.
+    unnamed_rows: usize,
+    unnamed_letters: usize,
     /// The keys of all tries of reads, and of all events, each with one more for itself.
     read_keys: usize,
     event_keys: usize,
@@ -51,10 +55,26 @@ impl Sizes {
             self.note_event(&child);
         }
         self.transactions.push(script.declared.iter().map(|(key, _)| *key).collect());
+        self.note_scopes(&script.steps);
         for step in &script.steps {
             if let script::Step::Grow((account, number), letters) = *step {
                 *self.letters.entry(Key::Note(account, number)).or_default() += letters;
             }
+        }
+    }
+
+    fn note_scopes(&mut self, steps: &[script::Step]) {
+        use script::Step::{Choose, Declare, List};
+        let rows = steps.iter().map(|step| match step {
+            Declare(..) => 0,
+            List(listing) => listing.count + 1,
+            _ => 2,
+        });
+        if steps.iter().any(|step| matches!(step, Declare(..))) {
+            self.event_keys += steps.len();
+            self.unnamed_rows = self.unnamed_rows.max(rows.sum());
+            self.unnamed_letters +=
+                LETTERS * steps.iter().filter(|step| matches!(step, Choose(..) | List(_))).count();
         }
     }
 
@@ -70,7 +90,10 @@ impl Sizes {
     fn transaction_bytes(&self) -> usize {
         let row_bytes = |key| ITEM_BYTES + self.letters.get(key).copied().unwrap_or(0);
         let all = self.transactions.iter().map(|keys| keys.iter().map(row_bytes).sum::<usize>());
-        all.max().unwrap_or(0) + TIMERS_OF_EVENT * self.timer_bytes
+        let letters = self.letters.values().sum::<usize>() + self.unnamed_letters;
+        let unnamed =
+            if self.unnamed_rows > 0 { self.unnamed_rows * ITEM_BYTES + letters } else { 0 };
+        all.max().unwrap_or(0) + unnamed + TIMERS_OF_EVENT * self.timer_bytes
     }
 
     /// Whether `bytes` is within `limit_bytes` and so many transactions.

@@ -335,6 +335,16 @@ impl World<'_> {
             }
             Output::Done(trace) => {
                 (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
+                (0..trace.rounds).for_each(|_| self.coverage.note("rounds"));
+                for (is_so, what) in [
+                    (trace.executors > 1, "rounds beside other executors"),
+                    (trace.later_slices > 0, "rounds in sliced epochs"),
+                    (trace.unplanned, "rounds in unplanned epochs"),
+                ] {
+                    if is_so && trace.rounds > 0 {
+                        self.coverage.note(what);
+                    }
+                }
                 if trace.forwarded_ahead {
                     self.coverage.note("rows forwarded ahead");
                 }

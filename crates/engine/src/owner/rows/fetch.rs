@@ -3,7 +3,7 @@
 use ledgerline_protocol::codec::{Put, Reader};
 use ledgerline_protocol::{Epoch, RangeId};
 
-use super::PinnedScan;
+use super::{Asker, PinnedScan};
 
 /// Distinct stored keys whose rows a replica needs, or else a [scan](Fetch::scan).
 ///
@@ -62,8 +62,8 @@ impl Fetch {
 pub struct Fetched {
     pub(crate) epoch: Epoch,
     pub(crate) cells: Vec<(RangeId, u32)>,
-    /// The index of the scan whose page `rows` is.
-    pub(crate) scan: Option<usize>,
+    /// The scan whose page `rows` is, by its index.
+    pub(crate) scan: Option<(Asker, usize)>,
     pub(crate) rows: Vec<u8>,
 }
 

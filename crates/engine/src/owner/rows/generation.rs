@@ -162,6 +162,11 @@ impl Generation {
         (cell.state != State::InStore).then(|| self.row(cell))
     }
 
+    #[inline]
+    pub fn is_unfilled(&self, cell: CellId) -> bool {
+        self.cell(cell).state == State::Unfilled
+    }
+
     pub fn leave_in_store(&mut self, cell: CellId) {
         let cell = cell as usize;
         self.cells[cell / CELLS_PER_BLOCK][cell % CELLS_PER_BLOCK].state = State::InStore;

@@ -4,11 +4,11 @@
 //! Only the newest is open. A row gets a cell there when an epoch first needs it, and its value
 //! comes from an older generation or else from the state store. A checkpoint freezes the generation,
 //! which then *is* that checkpoint's changes; once the state store has taken them in, it is dropped
-//! whole. So nothing is ever pinned, copied out or evicted row by row, and a fetched value cannot be
-//! stale: no generation held the key, and nothing can write it before it has been lent.
+//! whole. So nothing is ever pinned, copied out or evicted row by row. A fetched value is stale only
+//! if an earlier epoch has written its key in a scope, and then its cell is filled already.
 //!
 //! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
-//! *closing*: it takes no new cells, and what the open one needs of it is copied when it freezes.
+//! *closing*: it takes new cells only for its own epochs' scopes, and what the open one needs of it is copied when it freezes.
 //!
 //! A checkpoint can only follow a whole epoch, and an epoch may touch any number of rows. So a
 //! generation that outgrows the memory is *flushed*: it goes into the state store ahead of its
@@ -80,8 +80,8 @@ impl Generations {
         }
     }
 
-    /// Finds or makes each key's cell in the open generation.
-    pub fn reserve(&mut self, keys: &[&[u8]]) -> Vec<Reserved> {
+    /// Finds or makes each key's cell: in the open generation, or for a round in the one that lends.
+    pub fn reserve(&mut self, keys: &[&[u8]], is_round: bool) -> Vec<Reserved> {
         let mut reserved = Vec::with_capacity(keys.len());
         let (mut hashes, mut found) = (Vec::new(), Vec::new());
         for keys in keys.chunks(WARMED_TOGETHER) {
@@ -90,14 +90,18 @@ impl Generations {
             self.open.warm(&hashes, &mut found);
             self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
             self.frozen.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
-            reserved.extend(keys.iter().zip(&hashes).map(|(key, &it)| self.reserve_one(key, it)));
+            let hashed = keys.iter().zip(&hashes);
+            match is_round {
+                true => reserved.extend(hashed.map(|(key, &it)| self.reserve_for_round(key, it))),
+                false => reserved.extend(hashed.map(|(key, &it)| self.reserve_one(key, it))),
+            }
         }
         // The filter knows only the state store, so it is asked only about what no generation has.
         let unfilled = keys.iter().zip(&reserved).filter(|(_, it)| it.is_unfilled);
         let are_absent = self.filter.rule_out(&unfilled.map(|(&key, _)| key).collect::<Vec<_>>());
         let unfilled = reserved.iter_mut().filter(|it| it.is_unfilled);
         for (reserved, _) in unfilled.zip(are_absent).filter(|&(_, is_absent)| is_absent) {
-            self.open.fill(reserved.cell, None);
+            if is_round { self.lending_mut() } else { &mut self.open }.fill(reserved.cell, None);
             reserved.is_unfilled = false;
         }
         reserved
@@ -120,6 +124,28 @@ impl Generations {
         let row = if is_overruled { Some(None) } else { find_frozen(&self.frozen, hash, key) };
         row.inspect(|&row| self.open.fill(cell, row));
         Reserved { cell, is_unfilled: row.is_none() }
+    }
+
+    /// A later epoch may have sent for the row already, but a round does not wait for its fetches.
+    fn reserve_for_round(&mut self, key: &[u8], hash: u64) -> Reserved {
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let cell = rows.find_or_add(hash, key);
+        if rows.is_unfilled(cell) {
+            find_frozen(&self.frozen, hash, key).inspect(|&row| rows.fill(cell, row));
+        }
+        Reserved { cell, is_unfilled: rows.is_unfilled(cell) }
+    }
+
+    /// The cell of a row that is about to be written, though it may never have been reserved.
+    fn find_for_write(&mut self, key: &[u8]) -> CellId {
+        let hash = xxh3_64_with_seed(key, self.seed);
+        let cell = self.lending_mut().find_or_add(hash, key);
+        if let Some(closing) = &mut self.closing
+            && !planted!("an-append-is-not-carried-over")
+        {
+            closing.carried.extend(self.open.find(hash, key).map(|later| (cell, later)));
+        }
+        cell
     }
 
     /// The generation that has an epoch's cells.
@@ -166,8 +192,8 @@ impl Generations {
     #[inline]
     pub fn set(&mut self, Address { key, cell, .. }: Address, row: Option<&[u8]>) {
         let is_ordered = self.is_ordered(table_of(key));
-        let (seed, rows) = (self.seed, self.lending_mut());
-        let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, seed), key));
+        let cell = cell.unwrap_or_else(|| self.find_for_write(key));
+        let rows = self.lending_mut();
         if is_ordered {
             rows.keep_in_order(cell, row.is_some());
         }

@@ -47,6 +47,7 @@ use self::range::read_returned;
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
 };
+pub(crate) use self::scan::Asker;
 pub use self::scan::{Merge, PinnedScan};
 use crate::context::Context;
 use crate::{Output, Setup, Threads};
@@ -209,6 +210,9 @@ impl Rows {
         for &(range, cell) in &fetched.cells {
             let generation = self.range(range).generations.generation_of(fetched.epoch);
             match rows.next() {
+                // An earlier epoch has written it meanwhile, in a scope.
+                _ if !generation.is_unfilled(cell)
+                    && !planted!("a-prefetch-overwrites-an-append") => {}
                 Some(row) => generation.fill(cell, row),
                 None => generation.leave_in_store(cell),
             }

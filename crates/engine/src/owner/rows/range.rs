@@ -38,7 +38,8 @@ pub(crate) struct SlotRange {
     /// For every possible table.
     homes: Box<[Home; 256]>,
     pub(super) generations: Generations,
-    /// The application, if any of its tables expires.
+    application: Arc<Application>,
+    /// The same, if any of its tables expires.
     expiring: Option<Arc<Application>>,
 }
 
@@ -53,6 +54,7 @@ impl SlotRange {
             slots,
             homes: Box::new(std::array::from_fn(|_| Home::Stored)),
             generations: Generations::new(setup, ranges),
+            application: application.clone(),
             expiring: application.expiring_tables().next().map(|_| application.clone()),
         }
     }
@@ -63,14 +65,22 @@ impl SlotRange {
     }
 
     /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
+    /// A scope gets none, and is lent as an absent row.
     /// Also returns the places of the rows that must be [fetched](super::Rows::prefetch).
-    pub fn reserve(&mut self, keys: Bytes) -> Result<(Addresses, Vec<usize>), Malformed> {
+    pub fn reserve(
+        &mut self,
+        keys: Bytes,
+        is_round: bool,
+    ) -> Result<(Addresses, Vec<usize>), Malformed> {
         let mut addresses = self.addresses(keys)?;
-        let has_cell = |key| matches!(self.homes[usize::from(table_of(key).0)], Home::Stored);
+        let has_cell = |key| {
+            matches!(self.homes[usize::from(table_of(key).0)], Home::Stored)
+                && !self.application.is_scope(key)
+        };
         let stored = addresses.iter().map(|address| address.key).enumerate();
         let (places, keys): (Vec<_>, Vec<_>) = stored.filter(|&(_, key)| has_cell(key)).unzip();
         let mut unfilled = Vec::new();
-        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys)) {
+        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys, is_round)) {
             addresses.set_cell(place, reserved.cell);
             unfilled.extend(reserved.is_unfilled.then_some(place));
         }
@@ -100,7 +110,13 @@ impl SlotRange {
 
     /// Whether only the state store knows a row.
     pub fn is_cold(&self, address: Address) -> bool {
-        self.locate(address).is_none() && self.generations.get(address).is_none()
+        self.locate(address).is_none() && self.get_unless_resident(address).is_none()
+    }
+
+    #[inline]
+    fn get_unless_resident(&self, address: Address) -> Option<Option<&[u8]>> {
+        let is_scope = address.cell.is_none() && self.application.is_scope(address.key);
+        if is_scope { Some(None) } else { self.generations.get(address) }
     }
 
     /// Gives `each` the rows from a place on, as they are stored, until it returns false. Returns the
@@ -122,7 +138,7 @@ impl SlotRange {
                 let address @ Address { key, .. } = addresses.get(place);
                 let row = match self.resident(table_of(key)).and_then(|_| lookups.next()) {
                     Some((slot, aim)) => Some(slot.get_aimed(aim, &key[KEY_PREFIX_BYTES..])),
-                    None => self.generations.get(address),
+                    None => self.get_unless_resident(address),
                 };
                 if !each(place, row) {
                     return Some(place);

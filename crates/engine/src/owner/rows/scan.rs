@@ -20,11 +20,19 @@ use super::generation::Generation;
 use super::{Fetch, Fetched, Rows};
 use crate::Output;
 use crate::context::Context;
+use crate::owner::rounds::run_on;
 
 /// A key and its stored row, or `None` if that was deleted.
 pub(super) type Write<'a> = (&'a [u8], Option<&'a [u8]>);
 type Copied = (Box<[u8]>, Option<Box<[u8]>>);
 type Run<'a> = Box<dyn Iterator<Item = Write<'a>> + 'a>;
+
+/// Whom a scan is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Asker {
+    Client,
+    Round,
+}
 
 /// A scan, with all that it needs but the state store's rows.
 #[derive(Clone)]
@@ -32,8 +40,10 @@ pub struct PinnedScan {
     /// What to read from the state store.
     pub scan: Scan,
     epoch: Epoch,
-    /// Its place among its shard's scans of that epoch.
-    index: usize,
+    /// Its place among the scans that were started with it.
+    index: (Asker, usize),
+    /// The page ends with the first row from this key on.
+    enough: Option<Vec<u8>>,
     time: LedgerTime,
     application: Arc<Application>,
     /// Oldest first.
@@ -54,18 +64,24 @@ impl Rows {
         &mut self,
         scans: Vec<Scan>,
         (epoch, time): (Epoch, LedgerTime),
+        asker: Asker,
         context: &mut Context,
     ) {
         assert!(!self.is_flushing, "no epoch reserves during a flush");
         let application = context.setup.application.clone();
+        let scans = Vec::from_iter(scans.into_iter().map(|mut scan| {
+            let enough = (asker == Asker::Round).then(|| run_on(&mut scan, &application));
+            (scan, enough.flatten())
+        }));
         let newest = self.copy_newest(&scans, time, context);
         self.scanning += scans.len();
-        for (index, scan) in scans.into_iter().enumerate() {
+        for (index, (scan, enough)) in scans.into_iter().enumerate() {
             let frozen = self.range(context.layout().range_of(&scan.start)).generations.frozen();
             let frozen = frozen.filter(|_| !planted!("a-scan-misses-a-frozen-generation"));
             let frozen = frozen.map(|(_, rows)| rows.clone()).collect();
-            let (application, newest) = (application.clone(), newest.clone());
-            let scan = PinnedScan { scan, epoch, index, time, application, frozen, newest };
+            let (application, newest, index) =
+                (application.clone(), newest.clone(), (asker, index));
+            let scan = PinnedScan { scan, epoch, index, enough, time, application, frozen, newest };
             context.output(Output::Fetch(Fetch {
                 epoch,
                 scan: Some(scan.into()),
@@ -78,15 +94,15 @@ impl Rows {
     /// Pages may pass very many deletes, so each write is copied once.
     fn copy_newest(
         &mut self,
-        scans: &[Scan],
+        scans: &[(Scan, Option<Vec<u8>>)],
         time: LedgerTime,
         context: &Context,
     ) -> Arc<[Copied]> {
         let (mut copy, mut copied_to) = (Vec::new(), Vec::new());
-        let mut reaches = Vec::from_iter(scans.iter().map(|scan| {
+        let mut reaches = Vec::from_iter(scans.iter().map(|(scan, enough)| {
             let rows = self.range(context.layout().range_of(&scan.start)).generations.lending();
             // Older rows can only make the page end sooner than these alone do.
-            let mut alone = PageWriter::new(scan, &context.setup.application, time);
+            let mut alone = PageWriter::new((scan, enough), &context.setup.application, time);
             let mut reach = Scan { is_descending: false, ..scan.clone() };
             match rows.rows_within(scan).find(|&write| !alone.push(write)) {
                 Some((last, _)) if scan.is_descending => reach.start_at(last),
@@ -136,7 +152,7 @@ impl PinnedScan {
         let frozen = self.frozen.iter().map(|rows| Box::new(rows.writes_within(scan)) as Run);
         let runs = frozen.chain([Box::new(in_order_of(scan, copied)) as Run]);
         let pinned: Run = Box::new(merge(runs, scan.is_descending));
-        let page = PageWriter::new(scan, &self.application, self.time);
+        let page = PageWriter::new((scan, &self.enough), &self.application, self.time);
         Merge { of: self, page, pinned: pinned.peekable() }
     }
 }
@@ -185,6 +201,7 @@ impl Merge<'_> {
 /// Applies deletes, expiry and then the limits.
 struct PageWriter<'a> {
     scan: &'a Scan,
+    enough: Option<&'a [u8]>,
     table: &'a TableSchema,
     time: LedgerTime,
     bytes: Vec<u8>,
@@ -193,9 +210,21 @@ struct PageWriter<'a> {
 }
 
 impl<'a> PageWriter<'a> {
-    fn new(scan: &'a Scan, application: &'a Application, time: LedgerTime) -> PageWriter<'a> {
+    fn new(
+        (scan, enough): (&'a Scan, &'a Option<Vec<u8>>),
+        application: &'a Application,
+        time: LedgerTime,
+    ) -> PageWriter<'a> {
         let table = &application.tables()[usize::from(table_of(&scan.start).0)];
-        PageWriter { scan, table, time, bytes: Vec::new(), rows: 0, has_more: false }
+        PageWriter {
+            scan,
+            enough: enough.as_deref(),
+            table,
+            time,
+            bytes: Vec::new(),
+            rows: 0,
+            has_more: false,
+        }
     }
 
     /// Takes the next key's last write, and says whether it needs more.
@@ -207,7 +236,8 @@ impl<'a> PageWriter<'a> {
         };
         self.has_more = self.rows >= scan.most_rows || self.bytes.len() >= scan.most_bytes;
         if !self.has_more {
-            self.rows += 1;
+            let is_enough = self.enough.is_some_and(|enough| key >= enough);
+            self.rows = if is_enough { scan.most_rows } else { self.rows + 1 };
             self.bytes.put_bytes(key);
             self.bytes.put_bytes(row);
         }

@@ -110,7 +110,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work and lowering its priority, and why both were deleted.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
-- [ordered-tables](ordered-tables.md): keys that sort, pages that owners answer, and the plan for scans in transactions.
+- [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
+- [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.
 - [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.

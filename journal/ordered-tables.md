@@ -48,22 +48,4 @@ A generation keeps its written keys of ordered tables in two B-trees, one for ro
   A node was killed, another paused, and one shard became two. All 56,684 pages had unbroken running balances, and each page of newest entries had the last one that was acknowledged. DuckDB found that every account in an export equals the sum of its entries.
 - That was a build with little optimization, on four shared cores, so it gives no rate. Pages under a full load, and the cost of an ordered write, are not measured.
 
-## The plan for transactions
-
-None of this is built. Each step can land alone.
-
-1. **Declare a prefix.** `keys.read_under(TABLE, &parent)` and `write_under` add one key: table, slot and the parent's columns. No row has that key, as a parent leaves at least one column.
-   Declaring a whole key of an ordered table must then declare its parent too, as written if the row is, or a scan could miss it. That joins all writers of a parent into one group,
-   and changes plans, so do it only for tables that opt in. `Conflicts` needs no change.
-2. **Lend nothing for it.** `SlotRange::reserve` gives a prefix no cell, and `Loan::write` lends it as absent. It stays in the loan, so that its owner awaits that executor's return.
-3. **Append.** `put` and `delete` accept any key whose parent is declared as written. `Effects` gains writes by key, which count toward `MAX_KEYS`, the receipt's digest and the change feed.
-   The executor keeps them in one sorted map, and a `Return` gains a section of keys and rows. `Generations::set` takes a key without a cell already.
-   *Trap:* a later epoch may have reserved or fetched that key. `set` must then also fill the open generation's cell, and a late fetch must not overwrite it.
-   It is simpler never to prefetch or forward a row of such a table, and to lend it only when its epoch is the oldest.
-4. **Scan.** `transaction.first(TABLE, &parent, n)` and `last` end the attempt with a need, which is a `Scan`. So does a `get` of a computed key. The executor passes over that transaction,
-   gathers the needs of later ones, asks for them as a sorted set with a new `Ask`, and runs again from the first. The owner answers with `Rows::start_scans`, once the epoch is the oldest.
-5. **Merge the executor's own writes** over the lent page with `scan::merge`. Own deletes can leave too few rows. If `has_more` is set, the need continues after the page's last key.
-   Keep pages for the rest of the slice, as covered ranges, so that a hot parent costs one round an epoch.
-6. **Bounds.** More than `Scan::MAX_ROWS` rows, or a page that ends by its bytes, rejects the event. It must never look like the end of the prefix.
-
-Plant a phantom (a whole key that does not declare its parent), a prefetch that overwrites an append, and a page that misses the executor's own insert.
+[scopes](scopes.md) goes on with scans and appends in transactions.

@@ -18,6 +18,7 @@ run() {
 
 run embedded --shards 0 --cores 4 --profiles thimLokq --faults kill export wipe pause kill
 run cluster --shards 2 --replicas 2 --cores 2 --profiles thimLq --faults kill pause wipe export kill-all
+run scopes --shards 2 --replicas 2 --cores 2 --profiles sssSi --faults kill export wipe
 
 echo "The judge must object to this run, in which the ledger forgets what it has answered."
 if run planted --shards 0 --cores 2 --profiles h --faults forget >"$scratch/planted.txt" || ! grep ^WRONG "$scratch/planted.txt"; then

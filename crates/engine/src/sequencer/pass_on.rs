@@ -6,10 +6,11 @@ use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{OutputRecord, Partition};
 
 /// The reasons that say that an event could not be run, and not that its rules refused it.
-const FAULTS: [&str; 7] = [
+const FAULTS: [&str; 8] = [
     Rejection::MALFORMED,
     Rejection::TOO_LARGE,
     Rejection::TOO_MANY_KEYS,
+    Rejection::TOO_MANY_LOOK_UPS,
     Rejection::UNDECLARED_ACCESS,
     Rejection::ENCODING_FAILED,
     Rejection::PANICKED,

@@ -17,8 +17,15 @@ use crate::{stalled, wrong};
 
 const PATIENCE: Duration = Duration::from_secs(150);
 const PHASE_S: u64 = 3;
-const REASONS: [&str; 6] =
-    ["aborted", "refused", "panicked", "too_large", "too_many_keys", "undeclared_access"];
+const REASONS: [&str; 7] = [
+    "aborted",
+    "refused",
+    "panicked",
+    "too_large",
+    "too_many_keys",
+    "too_many_look_ups",
+    "undeclared_access",
+];
 
 /// One line of an answer.
 #[derive(Deserialize)]

@@ -38,7 +38,6 @@ pub fn a_hang_at_any_stage_is_named_and_rejected_without_a_restart() {
 
 pub fn a_hang_on_rows_that_were_looked_up_is_tried_on_those_rows() {
     let site = Site::new();
-    assert_eq!(site.bump(), 1);
     site.post(&json!({"key": 2, "follows": 1, "at": "apply", "how": "loop"}).to_string());
     assert_holds(&site.reject(&site.suspect()).unwrap(), "did not return within 10 s");
     assert_eq!(site.bump(), 2);

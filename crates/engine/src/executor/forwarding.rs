@@ -26,6 +26,7 @@ use ledgerline_protocol::spilled::Opened;
 use ledgerline_protocol::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Step};
 
 use crate::Setup;
+use crate::executor::sieve::Sieve;
 use crate::executor::worked::Worked;
 use crate::owner::lending::Lent;
 use crate::owner::rows::Addresses;
@@ -67,12 +68,22 @@ pub(crate) fn redirect<'a>(
     if away.is_empty() {
         return Vec::new();
     }
+    // Few rows are in both epochs, so two sieves leave little for the hash table.
+    let mut maybe_away = Sieve::new(away.iter().map(|(_, loan)| loan.len()).sum());
+    away.iter().for_each(|(_, loan)| loan.hashes().for_each(|hash| maybe_away.add(hash)));
+    let loans = Vec::from_iter(loans.map(|loan| (maybe_away.places_in(loan.1), loan)));
+    let common = loans.iter().map(|(places, _)| places.len()).sum();
+    let mut maybe_wanted = Sieve::new(common);
+    for (places, (_, loan, _)) in &loans {
+        places.iter().for_each(|&place| maybe_wanted.add(loan.get(place as usize).hash));
+    }
     // Each row as its holder's index, and its place in that holder's loan.
-    let mut held = HashTable::with_capacity(away.iter().map(|(_, loan)| loan.len()).sum());
+    let mut held = HashTable::with_capacity(2 * common);
     let address_at = |&(holder, at): &(u16, u32)| away[usize::from(holder)].1.get(at as usize);
     let most = if planted!("only-one-holder-is-searched") { 1 } else { usize::MAX };
     for (holder, (_, loan)) in (0..).zip(away).take(most) {
-        for (at, address) in (0..).zip(loan.iter()) {
+        for at in maybe_wanted.places_in(loan) {
+            let address = loan.get(at as usize);
             let is_same = |it: &_| address_at(it).key == address.key;
             let entry = held.entry(address.table_hash(), is_same, |it| address_at(it).table_hash());
             // A row that several executors hold is written by none, so any copy will do.
@@ -81,9 +92,10 @@ pub(crate) fn redirect<'a>(
     }
     let mut bodies = vec![Vec::new(); away.len()];
     bodies.iter_mut().for_each(|body| body.put_number(time.0));
-    for (executor, addresses, redirected) in loans {
+    for (places, (executor, addresses, redirected)) in loans {
         let mut wanted = vec![Vec::new(); away.len()];
-        for (place, address) in addresses.iter().enumerate() {
+        for place in places.into_iter().map(|place| place as usize) {
+            let address = addresses.get(place);
             let is_same = |it: &_| address_at(it).key == address.key;
             if let Some(&(holder, at)) = held.find(address.table_hash(), is_same) {
                 let table = application.tables().get(usize::from(table_of(address.key).0));

@@ -16,5 +16,6 @@ pub(crate) mod holder;
 pub(crate) mod loading;
 pub(crate) mod run;
 pub(crate) mod run_loop;
+mod sieve;
 pub(crate) mod slices;
 pub(crate) mod worked;

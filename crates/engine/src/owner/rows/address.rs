@@ -64,6 +64,7 @@ impl Addresses {
         self.places[place].cell = cell;
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.places.len()
     }
@@ -75,6 +76,12 @@ impl Addresses {
         Address { key, hash, cell: (cell != NO_CELL).then_some(cell) }
     }
 
+    #[inline]
+    pub fn hashes(&self) -> impl Iterator<Item = u64> {
+        self.places.iter().map(|span| span.hash)
+    }
+
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Address<'_>> {
         (0..self.len()).map(|place| self.get(place))
     }

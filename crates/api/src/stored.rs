@@ -14,12 +14,6 @@ pub(crate) fn append(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) -> po
     postcard::serialize_with_flavor(value, Append(out))
 }
 
-/// The same for one integer, whose few bytes are quicker to push than to copy.
-#[inline(always)]
-pub(crate) fn append_number(number: &impl Serialize, out: &mut Vec<u8>) -> postcard::Result<()> {
-    number.serialize(&mut postcard::Serializer { output: Push(out) })
-}
-
 /// Whether `bytes` is the stored form of `value`. Comparing as it goes is much quicker than
 /// writing the value out first.
 #[inline]
@@ -95,22 +89,6 @@ impl Flavor for Append<'_> {
     }
 
     #[inline]
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
-struct Push<'a>(&'a mut Vec<u8>);
-
-impl Flavor for Push<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
     }

@@ -142,7 +142,7 @@ impl Origin {
         out.put_number(self.offset.cast_unsigned());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(stream: StreamId, reader: &mut Reader) -> Result<Origin, Malformed> {
         let (place, index) = (reader.number()?, reader.number()?);
         let offset = reader.number::<u64>()?.cast_signed();

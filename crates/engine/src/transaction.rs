@@ -19,7 +19,7 @@ impl<'a> Key<'a> {
         out.extend_from_slice(self.bytes);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Key<'a>, Malformed> {
         let head: u16 = reader.number()?;
         let bytes = reader.take(usize::from(head >> 1))?;
@@ -61,7 +61,7 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Transaction<'a>, Malformed> {
         let bits = match reader.number::<u32>()? {
             0 => return Ok(Transaction::Read(reader.bytes()?)),

@@ -29,6 +29,7 @@ pub trait Put {
     fn put_partition(&mut self, partition: Partition);
 
     /// A length or a number of items.
+    #[inline]
     fn put_count(&mut self, count: usize) {
         self.put_number(count as u64);
     }
@@ -113,10 +114,13 @@ impl<'a> Reader<'a> {
     /// What [`Put::put_number`] wrote, if it fits into `T`.
     #[inline(always)]
     pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
-        // Most numbers are lengths of one byte, and the general case is too large to inline.
+        // Most numbers are of one or two bytes, and the general case is too large to inline.
         let number;
         (number, self.0) = match *self.0 {
             [byte @ ..0x80, ref rest @ ..] => (byte.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => {
+                (u64::from(low & 0x7f) | u64::from(high) << 7, rest)
+            }
             _ => self.long_number()?,
         };
         T::try_from(number).map_err(|_| OUT_OF_RANGE)

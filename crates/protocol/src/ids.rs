@@ -117,6 +117,7 @@ impl Partition {
     }
 
     /// Whether its events were posted, and not read from a source.
+    #[inline]
     pub fn is_posted(self) -> bool {
         self.output == OutputKind::Posted
     }
@@ -127,6 +128,7 @@ impl Partition {
     }
 
     /// Its output and its index as one number, which is how they are stored and signed.
+    #[inline]
     pub fn code(self) -> u32 {
         match self.output {
             OutputKind::Results => self.index,
@@ -136,6 +138,7 @@ impl Partition {
     }
 
     /// The inverse of [`Partition::code`].
+    #[inline]
     pub fn from_code(stream: StreamId, code: u32) -> Partition {
         let (output, first) = match code {
             ..FIRST_POSTED_CODE => (OutputKind::Results, 0),

@@ -46,9 +46,10 @@ impl<'de> Deserialize<'de> for AccountId {
             u64::deserialize(deserializer)?
         } else {
             deserializer.deserialize_bytes(Checked("seven bytes", |stored: &[u8]| {
-                let mut bytes = [0; 8];
-                *bytes.first_chunk_mut::<ACCOUNT_ID_BYTES>()? = stored.try_into().ok()?;
-                Some(u64::from_le_bytes(bytes))
+                // Widening the bytes in memory would stall the processor.
+                let stored: &[u8; ACCOUNT_ID_BYTES] = stored.try_into().ok()?;
+                let half = |bytes: &[u8; 4]| u64::from(u32::from_le_bytes(*bytes));
+                Some(half(stored.first_chunk()?) | half(stored.last_chunk()?) << 24)
             }))?
         };
         number.try_into().map_err(Error::custom)
@@ -177,15 +178,15 @@ impl EventId {
 #[inline]
 fn parse_uuid(text: &[u8]) -> Option<[u8; UUID_BYTES]> {
     let text: &[u8; UUID_TEXT_BYTES] = text.try_into().ok()?;
-    let mut seen = 0;
-    let mut uuid = [0; UUID_BYTES];
-    for (byte, start) in uuid.iter_mut().zip(UUID_DIGITS) {
+    let (mut seen, mut uuid) = (0, 0);
+    for start in UUID_DIGITS {
         let high = HEX_VALUES[usize::from(text[start])];
         let low = HEX_VALUES[usize::from(text[start + 1])];
         seen |= high | low;
-        *byte = high << 4 | low;
+        uuid = uuid << 8 | u128::from(high << 4 | low);
     }
-    (seen != NOT_HEX && UUID_DASHES.iter().all(|&dash| text[dash] == b'-')).then_some(uuid)
+    let is_uuid = seen != NOT_HEX && UUID_DASHES.iter().all(|&dash| text[dash] == b'-');
+    is_uuid.then_some(uuid.to_be_bytes())
 }
 
 #[inline]

@@ -13,7 +13,7 @@ use postcard::ser_flavors::{Flavor, Slice};
 
 use self::read::Reader;
 use self::write::Writer;
-use crate::stored::{Compare, append_number};
+use crate::stored::Compare;
 use crate::{Record, columns, panics};
 
 /// Calls a macro with each type of integer, its tag, and serde's methods for it.
@@ -81,22 +81,85 @@ pub(crate) fn read<R: Record>(decoded: &[u8]) -> postcard::Result<R> {
 
 /// Appends the stored form of what [`write`] made. This calls no code of the application.
 pub(crate) fn encode(decoded: &[u8], out: &mut Vec<u8>) {
-    let mut reader = Reader(decoded);
+    // No value grows by more than an eighth, and a varint may be followed by a word of scratch.
+    let start = out.len();
+    out.resize(start + decoded.len() + decoded.len() / 8 + 16, 0);
+    let (mut reader, mut room) = (Reader(decoded), Room(&mut out[start..], 0));
     while let Some(&tag) = reader.0.first() {
         macro_rules! encode_value {
             ($($type:ident $tag:literal $write:ident $read:ident $visit:ident)*) => {
                 match tag {
-                    $($tag => (reader.value($tag))
-                        .and_then(|it| append_number(&$type::from_le_bytes(it), out)),)*
-                    FLAG => reader.value(FLAG).map(|[flag]| out.push(flag)),
-                    VARIANT => reader.position().and_then(|it| append_number(&it, out)),
-                    COUNT => reader.count().and_then(|it| append_number(&it, out)),
-                    _ => reader.bytes().and_then(|bytes| {
-                        append_number(&bytes.len(), out).map(|()| out.extend_from_slice(bytes))
+                    $($tag => reader.value($tag).map(|bytes| {
+                        let wide = $type::from_le_bytes(bytes) as i128;
+                        match ($type::BITS, $type::MIN) {
+                            (8, _) => room.put(&bytes),
+                            (_, 0) => room.put_varint(wide as u128),
+                            (128, _) => room.put_varint((wide << 1 ^ wide >> 127) as u128),
+                            _ => room.put_varint(((wide << 1 ^ wide >> 127) as u64).into()),
+                        }
+                    }),)*
+                    FLAG => reader.value(FLAG).map(|flag: [u8; 1]| room.put(&flag)),
+                    VARIANT => reader.position().map(|it| room.put_varint(it.into())),
+                    COUNT => reader.count().map(|it| room.put_varint(it as u128)),
+                    _ => reader.bytes().map(|bytes| {
+                        room.put_varint(bytes.len() as u128);
+                        room.put(bytes);
                     }),
                 }
             };
         }
         for_integers!(encode_value).expect("it has been read back");
+    }
+    let end = start + room.1;
+    out.truncate(end);
+}
+
+/// Bytes to write a row to, and how many it has taken.
+struct Room<'a>(&'a mut [u8], usize);
+
+impl Room<'_> {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        self.0[self.1..][..bytes.len()].copy_from_slice(bytes);
+        self.1 += bytes.len();
+    }
+
+    /// Seven bits to a byte, as postcard has them. Lengths vary, so a loop would be mispredicted.
+    #[inline(always)]
+    fn put_varint(&mut self, mut number: u128) {
+        while number >= 1 << 56 {
+            self.put(&[number as u8 | 0x80]);
+            number >>= 7;
+        }
+        let mut word = number as u64;
+        let continued = (word | 1).ilog2() / 7;
+        word = word & 0x0fff_ffff | (word & 0x00ff_ffff_f000_0000) << 4;
+        word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+        word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+        word |= 0x8080_8080_8080_8080 & !(u64::MAX << (8 * continued));
+        self.0[self.1..][..8].copy_from_slice(&word.to_le_bytes());
+        self.1 += continued as usize + 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integers_of_every_width_are_encoded_as_postcard_does() {
+        macro_rules! check {
+            ($($type:ident $tag:literal $write:ident $read:ident $visit:ident)*) => {$(
+                for power in (0..$type::BITS).map(|bit| $type::from(true) << bit) {
+                    for value in [power, power.wrapping_sub(1), !power, power.wrapping_neg()] {
+                        let (row, mut room, mut stored) = (vec![value; 50], [0; 1024], vec![7]);
+                        let size = write(&row, &mut room).unwrap();
+                        encode(&room[..size.decoded_bytes], &mut stored);
+                        assert_eq!(&stored[1..], postcard::to_slice(&row, &mut room).unwrap());
+                    }
+                }
+            )*};
+        }
+        for_integers!(check);
     }
 }

@@ -55,7 +55,7 @@ pub(crate) enum Lent<'a> {
 }
 
 impl<'a> Lent<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn write(self, body: &mut Vec<u8>) {
         let row = match self {
             Lent::Row(row) => row,

@@ -92,8 +92,26 @@ impl SlotRange {
         }
     }
 
+    /// Replaces `lookups` with those of the resident rows at some places, which begin to be loaded.
+    #[inline(always)]
+    fn aim<'a>(
+        &'a self,
+        addresses: &Addresses,
+        places: impl Iterator<Item = usize>,
+        lookups: &mut Vec<(&'a PackedRows, Aim)>,
+    ) {
+        lookups.clear();
+        for place in places {
+            if let Some(lookup) = self.locate(addresses.get(place)) {
+                lookup.0.prefetch_head();
+                lookups.push(lookup);
+            }
+        }
+        PackedRows::aim(lookups);
+    }
+
     /// Where a row is, if it is read and written in place.
-    #[inline]
+    #[inline(always)]
     fn locate(&self, Address { key, hash, .. }: Address) -> Option<(&PackedRows, Aim)> {
         Some((self.resident(table_of(key))?.slot_of(key), Aim::at(hash)))
     }
@@ -115,9 +133,8 @@ impl SlotRange {
         let mut lookups = Vec::with_capacity(WARMED_TOGETHER);
         for first in (from..addresses.len()).step_by(WARMED_TOGETHER) {
             let places = first..addresses.len().min(first + WARMED_TOGETHER);
-            lookups.extend(places.clone().filter_map(|place| self.locate(addresses.get(place))));
-            PackedRows::aim(&mut lookups);
-            let mut lookups = lookups.drain(..);
+            self.aim(addresses, places.clone(), &mut lookups);
+            let mut lookups = lookups.iter().copied();
             for place in places {
                 let address @ Address { key, .. } = addresses.get(place);
                 let row = match self.resident(table_of(key)).and_then(|_| lookups.next()) {
@@ -151,8 +168,7 @@ impl SlotRange {
         let (mut stamped, mut aims) = (Vec::new(), Vec::with_capacity(WARMED_TOGETHER));
         for rows in rows.chunks(WARMED_TOGETHER) {
             let mut lookups = Vec::with_capacity(rows.len());
-            lookups.extend(rows.iter().filter_map(|&(place, _)| self.locate(addresses.get(place))));
-            PackedRows::aim(&mut lookups);
+            self.aim(addresses, rows.iter().map(|&(place, _)| place), &mut lookups);
             aims.extend(lookups.into_iter().rev().map(|(_, aim)| aim));
             for &(place, mut row) in rows {
                 let address @ Address { key, .. } = addresses.get(place);

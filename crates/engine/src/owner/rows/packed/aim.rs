@@ -38,6 +38,12 @@ fn prefetch<T>(items: &[T], index: usize, load: impl Fn(&T) -> u32) {
 }
 
 impl PackedRows {
+    /// Begins to load its own fields. There are too many slots for those to stay in the CPU's cache.
+    #[inline]
+    pub(crate) fn prefetch_head(&self) {
+        (0..2).for_each(|end| prefetch(std::slice::from_ref(self), end, |it| it.offset_mask));
+    }
+
     /// Finds the cell that each lookup most likely wants, and begins to load its record into the
     /// CPU's cache. Each pass asks for what the next one reads, so the waits overlap.
     #[inline]

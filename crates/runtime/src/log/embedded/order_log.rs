@@ -1,8 +1,8 @@
 //! The thread that writes and reads the embedded order log.
 //!
-//! Batches are compressed, and all that arrive during one fsync share the next. A batch leaves the
-//! queue only once it is durable, so a full disk holds results back, loses nothing, and is tried
-//! again until it has room.
+//! Batches are compressed, the large ones on other threads, and all that are ready by the end of one
+//! fsync share the next. A batch leaves the queue only once it is durable, so a full disk holds
+//! results back, loses nothing, and is tried again until it has room.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use ledgerline_engine::Input;
 use ledgerline_protocol::LaneId;
 use ledgerline_support::{Inputs, background};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::segments::{AppendError, Segments};
 use super::synced_end::SyncedEnd;
@@ -25,6 +25,10 @@ use crate::log::order::{Packer, Unpacker};
 const MAX_QUEUED_BATCHES: usize = 64;
 /// An answer to a read is closed once it holds this much.
 const ANSWER_BYTES: usize = 4 << 20;
+/// Each compresses about three million small events a second.
+const PACKERS: usize = 3;
+/// A smaller batch is compressed in less time than it takes to hand it to one of those.
+const LARGE_BATCH_BYTES: usize = 64 << 10;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
 
 /// Dropping it waits for the write that is under way, so the log can be opened again at once.
@@ -37,16 +41,52 @@ pub(super) struct OrderLog {
 struct Shared {
     requests: Mutex<Requests>,
     requested: Condvar,
+    has_large_batch: Condvar,
     problem: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
 struct Requests {
     /// Batches that are not yet durable, including those being written.
-    appends: Vec<Bytes>,
+    appends: Vec<(Bytes, Form)>,
     read_offset: Option<u64>,
     retire_offset: Option<u64>,
     closed: bool,
+}
+
+#[derive(Clone)]
+enum Form {
+    Small,
+    Large,
+    Packing,
+    Packed(Bytes),
+}
+
+impl Requests {
+    /// The batches that may be written now.
+    fn ready(&self) -> impl Iterator<Item = &(Bytes, Form)> {
+        self.appends.iter().take_while(|(_, form)| matches!(form, Form::Small | Form::Packed(_)))
+    }
+}
+
+impl Shared {
+    /// Compresses large batches until the log is closed.
+    fn pack_large_batches(&self) {
+        let (mut packer, mut requests) = (Packer::quick(), self.requests.lock());
+        while !requests.closed {
+            let large = requests.appends.iter_mut().find(|it| matches!(it.1, Form::Large));
+            let Some((batch, form)) = large else {
+                self.has_large_batch.wait(&mut requests);
+                continue;
+            };
+            *form = Form::Packing;
+            let batch = batch.clone();
+            let record = MutexGuard::unlocked(&mut requests, || packer.pack(&batch));
+            let queued = requests.appends.iter_mut().find(|it| std::ptr::eq(&*it.0, &*batch));
+            queued.expect("a batch is queued until it is written").1 = Form::Packed(record);
+            self.requested.notify_one();
+        }
+    }
 }
 
 impl OrderLog {
@@ -65,17 +105,28 @@ impl OrderLog {
             told_of_end: false,
         };
         let thread = inputs.spawn("order-log", move || worker.run())?;
-        Ok(OrderLog { shared, thread: Some(thread) })
+        let log = OrderLog { shared, thread: Some(thread) };
+        for shared in std::iter::repeat_n(log.shared.clone(), PACKERS) {
+            inputs.spawn("pack", move || {
+                shared.pack_large_batches();
+                Ok(())
+            })?;
+        }
+        Ok(log)
     }
 
     pub fn append(&self, batch: Bytes) {
-        self.request(|Requests { appends, .. }| {
-            // The replica appends a batch again if it is slow to appear. Drop the duplicate, which
-            // would only slow the disk further.
-            if appends.len() < MAX_QUEUED_BATCHES && !appends.contains(&batch) {
-                appends.push(batch);
-            }
-        });
+        let (form, worker) = match batch.len() < LARGE_BATCH_BYTES {
+            true => (Form::Small, &self.shared.requested),
+            false => (Form::Large, &self.shared.has_large_batch),
+        };
+        let appends = &mut self.shared.requests.lock().appends;
+        // The replica appends a batch again if it is slow to appear. Drop the duplicate, which
+        // would only slow the disk further.
+        if appends.len() < MAX_QUEUED_BATCHES && appends.iter().all(|it| it.0 != batch) {
+            appends.push((batch, form));
+            worker.notify_one();
+        }
     }
 
     pub fn read(&self, offset: u64) {
@@ -138,19 +189,26 @@ impl Worker {
     fn wait_for_requests(&self) -> Option<Option<u64>> {
         let mut requests = self.shared.requests.lock();
         self.shared.requested.wait_while(&mut requests, |requests| {
-            let Requests { appends, read_offset, retire_offset, closed } = requests;
-            appends.is_empty() && read_offset.is_none() && retire_offset.is_none() && !*closed
+            let Requests { read_offset, retire_offset, closed, .. } = &*requests;
+            requests.ready().next().is_none()
+                && read_offset.is_none()
+                && retire_offset.is_none()
+                && !*closed
         });
         (!requests.closed).then(|| requests.retire_offset.take())
     }
 
     fn append(&mut self) -> Result<()> {
-        let batches = self.shared.requests.lock().appends.clone();
-        if batches.is_empty() {
+        let ready = Vec::from_iter(self.shared.requests.lock().ready().cloned());
+        if ready.is_empty() {
             return Ok(());
         }
         let first_offset = self.segments.end_offset();
-        let records: Vec<_> = batches.iter().map(|batch| self.packer.pack(batch)).collect();
+        let with_record = |(batch, form)| match form {
+            Form::Packed(record) => (record, batch),
+            _ => (self.packer.pack(&batch), batch),
+        };
+        let (records, batches): (Vec<_>, Vec<_>) = ready.into_iter().map(with_record).unzip();
         let size = |all: &[Bytes]| all.iter().map(|it| it.len() as u64).sum::<u64>();
         match self.segments.append(&records) {
             Ok(()) => self.segments.saved_bytes += size(&batches).saturating_sub(size(&records)),

@@ -14,8 +14,10 @@ const EPOCHS_BEING_ORDERED: u32 = 3;
 pub(crate) struct Cadence {
     /// From lending rows to having them back, divided by how many epochs may be out at once.
     round_trip: Duration,
-    /// From an epoch's beginning to its plan, divided by [`EPOCHS_BEING_ORDERED`].
+    /// From an epoch's beginning to its plan, less its jobs, divided by [`EPOCHS_BEING_ORDERED`].
     ordering: Duration,
+    /// What this shard's last plan took to make.
+    planning: Duration,
 }
 
 impl Cadence {
@@ -25,7 +27,10 @@ impl Cadence {
         let side_by_side = 1 + u32::from(trace.forwards_rows);
         let round_trip = between(trace.lent, trace.returned);
         blend(&mut self.round_trip, round_trip.map(|time| time / side_by_side));
-        let ordering = between(trace.begun, trace.planned);
+        // Jobs run side by side, and grow with their epoch. Waiting for them would make the next larger.
+        self.planning = between(trace.gathered, trace.planned).unwrap_or(self.planning);
+        let jobs = between(trace.logged, trace.declared).unwrap_or_default() + self.planning;
+        let ordering = between(trace.begun, trace.planned).map(|time| time.saturating_sub(jobs));
         blend(&mut self.ordering, ordering.map(|time| time / EPOCHS_BEING_ORDERED));
     }
 

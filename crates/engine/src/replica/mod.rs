@@ -169,6 +169,11 @@ impl Replica {
         self.shard.context.outputs.pop_front()
     }
 
+    /// Whether the next [`Replica::poll`] has an output without any further work.
+    pub fn has_output(&self) -> bool {
+        !self.shard.context.outputs.is_empty()
+    }
+
     /// Makes a table resident, on [`Output::ReadyForTables`]. It is given back untouched if it has
     /// no room for the latest writes. Otherwise the state store may skip its changes until it comes
     /// back, by [`Output::Evicted`] or when the replica ends.

@@ -260,8 +260,8 @@ impl Driver {
                 self.review_tables();
             }
             while let Some(output) = self.replica.poll(self.started.elapsed()) {
-                // A fetch means that the replica is working ahead, and inputs may be more pressing.
-                let may_yield = matches!(output, Output::Fetch(_));
+                // The next step may be a long one on a later epoch's rows, and inputs may be more pressing.
+                let may_yield = matches!(output, Output::Fetch(_)) || !self.replica.has_output();
                 if let Output::Done(trace) = &output
                     && has_caught_up
                 {

@@ -150,6 +150,7 @@ impl OrderLog {
 impl Drop for OrderLog {
     fn drop(&mut self) {
         self.request(|requests| requests.closed = true);
+        self.shared.has_large_batch.notify_all();
         if let Some(thread) = self.thread.take() {
             let _ = thread.join();
         }

@@ -95,6 +95,9 @@ impl Layout {
     /// ones, and with the same number of lanes it leaves every partition where it is.
     pub fn after(mut self, running: &Layout) -> Layout {
         self.keep_outputs_of(running);
+        if self.shards == running.shards {
+            self.halves_shards = running.halves_shards;
+        }
         let moved = if self.lanes == running.lanes { running.moved.clone() } else { Vec::new() };
         Layout { retired_lanes: running.lanes_ever().saturating_sub(self.lanes), moved, ..self }
     }

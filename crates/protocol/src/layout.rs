@@ -42,6 +42,10 @@ pub struct Layout {
     pub events_per_executor: u32,
     /// With more shards than this, payloads for or from most of them go through relays.
     pub relay_above_shards: u16,
+    /// Whether four to seven shards have two ranges each. Plans depend on that, so a layout that was
+    /// stored without it gets it only with another number of shards.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub halves_shards: bool,
     /// The bounds on an epoch's bytes. They belong to the protocol, and are not stored.
     #[serde(skip)]
     pub limits: Limits,
@@ -61,6 +65,7 @@ impl Default for Layout {
             routes: Vec::new(),
             events_per_executor: 1500,
             relay_above_shards: 48,
+            halves_shards: false,
             limits: Limits::default(),
         }
     }
@@ -76,7 +81,8 @@ impl Layout {
             dealt += u64::from(stream.partitions);
             first as u16
         });
-        Layout { shards, replicas, lanes, first_lanes: first_lanes.collect(), ..Layout::default() }
+        let (first_lanes, halves_shards) = (first_lanes.collect(), (4..8).contains(&shards));
+        Layout { shards, replicas, lanes, first_lanes, halves_shards, ..Layout::default() }
             .with_outputs_of(application)
     }
 
@@ -155,6 +161,7 @@ impl Layout {
         match self.shards {
             1 | 2 => 8,
             3 => 6,
+            shards @ 4..8 if self.halves_shards => 2 * shards,
             shards => shards,
         }
     }

@@ -222,6 +222,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [The order log drowned in copies of its own batches](bug-copies-choke-the-order-log.md)
 - [Clients saw two histories while the only witness was down](bug-dead-witness-allows-two-histories.md)
 - [Old folders passed for whole on the machines that a move had left](bug-moved-log-servers-leave-their-proofs.md)
+- [Four faults that native topics were left with](bug-native-topics-leftovers.md)
 - [A file that was edited for a resize kept the nodes down](bug-edited-file-keeps-nodes-down.md)
 - [A node on an empty disk erased the only proof that the order log had lost answered events](bug-empty-disk-erases-its-deposition.md)
 - [A full order log stopped the ledger for good](bug-full-order-log-stays-full.md)

@@ -49,7 +49,5 @@ It now begins that only while it has clients. So a node that is cut off with non
 
 ## What remains
 
-- After an accepted loss, a lane that lost nothing replays its batches under their old history. Their results can differ, and a consumer that had read them is not told.
-- Nothing patrols the segments. A damaged one shows when a consumer asks for it.
 - The engine's thread copies every partition's producers at a checkpoint. It has not been timed with thousands of them.
 - Retention runs after checkpoints, so an idle ledger deletes nothing.

@@ -1,8 +1,12 @@
 //! How often an operator has given up the order log's receipts, by which a replay is checked.
 
+use ledgerline_protocol::Epoch;
+use ledgerline_protocol::topics::Histories;
+
 use super::{CheckpointStore, Result, document};
 
 const ACCEPTED: &str = "answers/accepted.json";
+const RERUNS: &str = "answers/reruns.json";
 
 impl CheckpointStore {
     /// How often [`CheckpointStore::accept_changed_results`] has been called.
@@ -10,10 +14,28 @@ impl CheckpointStore {
         Ok(self.objects.find(ACCEPTED).await?.unwrap_or_default())
     }
 
+    /// The histories of the ledger's own topics.
+    pub async fn histories(&self) -> Result<Histories> {
+        let reruns: Vec<(u32, Epoch)> = self.objects.find(RERUNS).await?.unwrap_or_default();
+        // A loss that an earlier release accepted has no rerun.
+        let losses = self.log_losses().await?.accepted as u32;
+        Ok(Histories { current: reruns.iter().map(|it| it.0).fold(losses, u32::max), reruns })
+    }
+
+    /// Notes that the epochs after this one may get other results than consumers have read. No node
+    /// may run.
+    pub async fn begin_history_after(&self, epoch: Epoch) -> Result<()> {
+        let Histories { current, mut reruns } = self.histories().await?;
+        reruns.push((current + 1, epoch));
+        self.objects.put(RERUNS, document::encode(&reruns)).await
+    }
+
     /// Lets replicas that start from now on give other results than earlier ones did. No node
     /// may run, as the parts of an unfinished checkpoint go too.
     pub async fn accept_changed_results(&self) -> Result<()> {
-        self.discard_parts_after(self.newest_manifest().await?.epoch()).await?;
+        let newest = self.newest_manifest().await?.epoch();
+        self.discard_parts_after(newest).await?;
+        self.begin_history_after(newest).await?;
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await
     }

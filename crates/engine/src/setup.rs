@@ -45,8 +45,8 @@ pub struct Issuer {
     pub has_regrouped: bool,
     /// How many times they have accepted changed results, or a loss from the order log.
     pub waivers: u64,
-    /// How many of those were losses. Offsets of native topics may be used again after each.
-    pub losses: u32,
+    /// What those mean for native topics.
+    pub histories: ledgerline_protocol::topics::Histories,
     /// The epochs of the events that they have rejected as poison. A verdict changes all that follows.
     pub verdicts: Vec<Epoch>,
     /// Whether they are judging an event now, and so must know of every receipt in the log.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_kafka::ProducedLimits;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::groups::Groups;
 use crate::memory::Memory;
+use crate::produce::Numbering;
 use crate::{Clock, Gatekeeper, Ledger};
 
 /// One node's settings.
@@ -53,6 +55,8 @@ pub struct Broker {
     pub(crate) groups: Groups,
     pub(crate) is_open: watch::Sender<bool>,
     pub(crate) connections: AtomicU64,
+    /// What connections have left. The last to end is the first to be used again.
+    pub(crate) spare_numberings: Mutex<Vec<Numbering>>,
     next_serial: AtomicU64,
 }
 
@@ -85,6 +89,7 @@ impl Broker {
             groups,
             is_open,
             connections,
+            spare_numberings: Mutex::default(),
             next_serial,
         })
     }

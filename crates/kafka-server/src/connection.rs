@@ -70,7 +70,7 @@ impl Connection {
             reached,
             login: Login::new(broker.settings.tokens.as_ref()),
             allowance: Share::new(ALLOWANCE_BYTES),
-            flows: Flows::new(&broker),
+            flows: Flows::new(broker.clone()),
             unanswered: VecDeque::new(),
             is_closing: false,
             is_librdkafka: false,

@@ -3,6 +3,8 @@
 //! A newcomer is a *stranger* until it has finished TLS and logged in, or sent its first bytes where
 //! there are no tokens. It then needs a *place*. While newcomers wait for one, idle connections give
 //! theirs up, and clients that may only read never hold more than three quarters.
+//!
+//! A connection from before a pause of the process is closed, and its requests are not taken.
 
 use std::io;
 use std::net::IpAddr;
@@ -14,6 +16,8 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::{BoxFuture, poll_fn};
 use futures::{FutureExt, StreamExt, stream};
+use ledgerline_config::LONGEST_PAUSE;
+use ledgerline_security::pauses::{HEARTBEAT, Pauses, accept_waiting};
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Acceptor, Strangers, split};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -68,6 +72,7 @@ struct Port {
     places: Arc<Semaphore>,
     readers_places: Arc<Semaphore>,
     crowded: Notify,
+    pauses: Pauses,
     closing: CancellationToken,
 }
 
@@ -86,14 +91,29 @@ pub async fn serve(
         places: Arc::new(Semaphore::new(places)),
         readers_places: Arc::new(Semaphore::new(places - places / 4)),
         crowded: Notify::new(),
+        pauses: Pauses::new(LONGEST_PAUSE),
         closing: closing.clone(),
     });
     let accept = async {
-        let mut strangers = Strangers::new(seats);
+        let (mut strangers, mut pauses) = (Strangers::new(seats), 0);
         loop {
-            match listener.accept().await {
+            let accepted = timeout(HEARTBEAT, listener.accept()).await;
+            let count = port.pauses.count();
+            if count > pauses {
+                let failure =
+                    std::iter::repeat_with(|| accept_waiting(&listener)).find_map(Result::err);
+                // A backlog that could not be emptied still holds connections from before the pause.
+                if failure.is_some_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+                    pauses = count;
+                } else {
+                    sleep(ACCEPT_RETRY).await;
+                }
+                continue;
+            }
+            let Ok(accepted) = accepted else { continue };
+            match accepted {
                 Ok((socket, from)) => {
-                    let greeting = greet(port.clone(), socket, from.ip());
+                    let greeting = greet(port.clone(), socket, from.ip(), pauses);
                     let greeting = timeout(STRANGER_PATIENCE, greeting);
                     strangers.seat(from.ip(), || tokio::spawn(greeting).abort_handle()).await;
                 }
@@ -108,7 +128,7 @@ pub async fn serve(
 }
 
 /// A stranger's errors are its own business, so they are not reported.
-async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr) -> io::Result<()> {
+async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) -> io::Result<()> {
     let mut is_open = port.broker.is_open.subscribe();
     let patience = if port.broker.settings.is_alone { STRANGER_PATIENCE } else { OPENING_PATIENCE };
     drop(timeout(patience, is_open.wait_for(|&is_open| is_open)).await?);
@@ -132,7 +152,7 @@ async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr) -> io::Result<(
     let places = (readers_place, port.place(&port.places).await);
     tokio::spawn(port.closing.clone().run_until_cancelled_owned(async move {
         port.broker.connections.fetch_add(1, Relaxed);
-        if let Err(error) = converse(&port, &mut connection, reader, writer).await {
+        if let Err(error) = converse(&port, &mut connection, pauses, reader, writer).await {
             match error.get_ref().and_then(|cause| cause.downcast_ref()) {
                 Some(Close::Unencodable(_)) => tracing::error!(%from, "{error}"),
                 _ => tracing::debug!(%from, "a Kafka client's connection has ended: {error}"),
@@ -160,6 +180,7 @@ impl Port {
 async fn converse(
     port: &Port,
     connection: &mut Connection,
+    earlier_pauses: u64,
     reader: impl AsyncRead + Unpin,
     writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
@@ -201,6 +222,7 @@ async fn converse(
             }
             sent = outbox.send(), if outbox.since.is_some() => sent?,
             Some(request) = requests.next(), if connection.wants_request() => match request {
+                Ok(_) if port.pauses.count() > earlier_pauses => break,
                 Ok((frame, room)) => connection.handle_request(frame, room),
                 Err(error) => connection.close(error.downcast()?),
             },

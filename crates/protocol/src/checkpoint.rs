@@ -113,7 +113,7 @@ pub struct LaneState {
     /// Which of the posted requests' keys it remembers.
     #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
     pub keys: KeyWindow,
-    /// Once it serves native topics, how many losses of the order log came before that batch.
+    /// Once it serves native topics, the history that that batch was cut in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub topics_history: Option<u32>,
     /// The retired lanes whose results its sequencer publishes, and whose records it trims.

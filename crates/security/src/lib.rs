@@ -9,9 +9,11 @@
 //! What was read from files is a [`Renewed`] value, which follows them without a restart.
 //!
 //! [`Strangers`] and [`resources`] bound what anybody can take from a process without a credential.
+//! A port drops the requests that have waited out one of the process's [`pauses`].
 
 mod certificate;
 pub mod frames;
+pub mod pauses;
 pub mod renewal;
 pub mod resources;
 mod secret;

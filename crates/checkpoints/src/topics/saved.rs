@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Each shard's part has one such file with all of its partitions, and the manifest lists them. A
-//! shard reads whichever files hold its partitions, so a new layout copies nothing.
+//! shard reads whichever files hold its partitions, so a new layout copies nothing. It is small, and
+//! nothing else could stand in for it, so it is stored twice.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use ledgerline_engine::TopicsPart;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
 use ledgerline_protocol::{Epoch, Partition, ShardId};
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -53,6 +55,8 @@ pub(crate) struct TopicNotes {
     cut: Epoch,
     /// The segments before this checkpoint are known to be deleted.
     deleted: Epoch,
+    /// An offset that cannot be read, and why.
+    lost: Option<(PartitionId, u64, String)>,
 }
 
 impl Manifest {
@@ -154,7 +158,8 @@ impl CheckpointStore {
         partitions.dedup();
         let checksum = xxh3_64(&file);
         let path = name.file_path(checksum, "topics");
-        self.objects.upload(&path, file.into()).await?;
+        let (file, copies) = (Bytes::from(file), copies_of(&path));
+        try_join_all(copies.iter().map(|path| self.objects.upload(path, file.clone()))).await?;
         Ok(TopicsFile { path, checksum, partitions, cut, time_ms })
     }
 
@@ -182,11 +187,8 @@ impl CheckpointStore {
             let noted = self.topic_notes.lock().files.get(path).cloned();
             let bytes = match noted {
                 Some(bytes) => bytes,
-                None => self.objects.get(path).await?.ok_or_else(|| self.objects.missing(path))?,
+                None => self.whole_copy_of(path, *checksum).await?,
             };
-            if xxh3_64(&bytes) != *checksum {
-                return Err(self.objects.corrupt(path, "it fails its checksum"));
-            }
             let unknown = Malformed("it is in a format that this binary does not read");
             let found =
                 bytes.strip_prefix(HEAD).ok_or(unknown).and_then(|it| read(&mut Reader(it)));
@@ -197,6 +199,52 @@ impl CheckpointStore {
         self.topic_notes.lock().files = files;
         Ok(items)
     }
+
+    async fn whole_copy_of(&self, path: &str, checksum: u64) -> Result<Bytes> {
+        let mut damage = self.objects.missing(path);
+        for copy in copies_of(path) {
+            match self.objects.get(&copy).await? {
+                Some(bytes) if xxh3_64(&bytes) == checksum => return Ok(bytes),
+                Some(_) => damage = self.objects.corrupt(&copy, "it fails its checksum"),
+                None => {}
+            }
+        }
+        Err(damage)
+    }
+
+    /// Reads one block of these catalogs back: the one that was last found damaged, for as long as it
+    /// is kept, and otherwise any. A week of records is too much to read whole.
+    pub async fn sample_records(&self, catalogs: &[Catalog]) -> Result<()> {
+        let known = self.topic_notes.lock().lost.as_ref().and_then(|&(id, offset, _)| {
+            let holds = |it: &&Catalog| it.partition() == id && it.offsets().contains(&offset);
+            Some((catalogs.iter().find(holds)?, offset))
+        });
+        let any = || {
+            let count = |it: &Catalog| it.offsets().end - it.offsets().start;
+            let catalog = catalogs.choose_weighted(&mut rand::rng(), count).ok()?;
+            Some((catalog, rand::random_range(catalog.offsets())))
+        };
+        let mut lost = None;
+        if let Some((catalog, offset)) = known.or_else(any) {
+            match self.topics_shelf(0).read(catalog, offset, 0).await {
+                Err(error) if error.is_damage() => {
+                    lost = Some((catalog.partition(), offset, error.to_string()));
+                }
+                read => _ = read?,
+            }
+        }
+        self.topic_notes.lock().lost = lost;
+        Ok(())
+    }
+
+    /// What is wrong with the records of topics, as far as this node's samples have shown.
+    pub fn lost_records(&self) -> Option<String> {
+        self.topic_notes.lock().lost.as_ref().map(|(.., problem)| problem.clone())
+    }
+}
+
+fn copies_of(path: &str) -> [String; 2] {
+    [path.into(), format!("{path}.copy")]
 }
 
 /// What replicas compare. Their lanes' states and their results cover the offsets and the records.

@@ -112,3 +112,36 @@ fn a_running_node_makes_the_next_checkpoint_though_the_store_has_lost_the_catalo
     let restarted = open_folder(ledger.folder());
     assert_eq!(offsets_at(&restarted, ledger.newest(), ShardId(0)), Some(0..10));
 }
+
+#[test]
+fn a_ledger_that_is_down_restores_though_its_file_of_catalogs_is_lost_or_corrupt() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    checkpoint_at(&mut ledger, 1);
+    let mut files = files_under(ledger.folder());
+    files.retain(|file| file.extension().is_some_and(|it| it == "topics"));
+    let restored = || offsets_at(&open_folder(ledger.folder()), ledger.newest(), ShardId(0));
+    std::fs::write(&files[0], "garbled").unwrap();
+    assert_eq!(restored(), Some(0..5));
+    std::fs::remove_file(&files[0]).unwrap();
+    assert_eq!(restored(), Some(0..5));
+}
+
+#[test]
+fn a_lost_segment_is_reported_from_when_a_sample_meets_it_until_it_is_back() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    (1..4).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));
+    let store = &ledger.checkpoint_store;
+    let manifest = wait(store.newest_manifest()).unwrap();
+    let catalogs = wait(store.catalogs_at(&manifest, ShardId(0))).unwrap();
+    let sample = |_| wait(store.sample_records(&catalogs)).map(|()| store.lost_records()).unwrap();
+    assert_eq!((0..10).find_map(sample), None);
+
+    let file = files_under(&ledger.folder().join("topics")).remove(1);
+    let content = std::fs::read(&file).unwrap();
+    std::fs::remove_file(&file).unwrap();
+    let problem = (0..200).find_map(sample).unwrap();
+    assert!(problem.contains(file.file_name().unwrap().to_str().unwrap()), "{problem}");
+    assert_eq!((0..10).filter_map(sample).count(), 10);
+    std::fs::write(&file, content).unwrap();
+    assert_eq!(sample(0), None);
+}

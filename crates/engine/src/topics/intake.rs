@@ -243,7 +243,8 @@ impl Intake for ProducedIntake {
             || !taken.is_empty()
         {
             let produced = taken.iter().map(|it| it.copy.clone()).collect();
-            draft.topics = Some(TopicsSection { history: context.setup.issuer.losses, produced });
+            let history = context.setup.issuer.histories.current;
+            draft.topics = Some(TopicsSection { history, produced });
         }
         self.under_way.push_back(taken);
     }

@@ -64,6 +64,7 @@ impl Context {
         let (Some(history), Some(&Results { epoch, .. })) = (history, results.first()) else {
             return;
         };
+        let history = self.setup.issuer.histories.of_results(epoch, history);
         let newest_timestamp_ms = self.trace(epoch).calendar.0.cast_signed();
         let batch = |it @ &Results { first, count, .. }: &Results| {
             let bytes = Bytes::clone(&it.records.open());

@@ -5,8 +5,12 @@
 //! starts again from its oldest batch, so one that has all its answers and comes back with the
 //! lowest refused sequence has nothing earlier to send. If it does that for long, the missing batch
 //! will never come.
+//!
+//! A connection that ends with every batch taken leaves its numbering to a later one. So a partition
+//! knows only as many such producers as were connected at once, however often clients reconnect.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_kafka::Produced;
@@ -22,16 +26,20 @@ const MOST_UNANSWERED_BATCHES: u8 = 64;
 const GAP_PATIENCE: (u32, Duration) = (5, Duration::from_secs(30));
 
 pub(crate) struct Flows {
-    /// The producer that stands for the connection.
-    own: ProducerId,
+    broker: Arc<Broker>,
+    /// From its first batch that has no sequence.
+    own: Option<Numbering>,
+    is_own_broken: bool,
     partitions: BTreeMap<PartitionId, Flow>,
     /// How many of them have all the unanswered batches that they may.
     full: usize,
 }
 
+/// A producer that stands for a connection, with its next sequence in each partition.
+pub(crate) struct Numbering(ProducerId, BTreeMap<PartitionId, u32>);
+
 #[derive(Default)]
 struct Flow {
-    own_sequence: u32,
     unanswered: u8,
     gap: Option<Gap>,
 }
@@ -54,9 +62,8 @@ impl Gap {
 }
 
 impl Flows {
-    pub fn new(broker: &Broker) -> Flows {
-        let own = ProducerId::of_connection(broker.ledger.epoch(), broker.serial());
-        Flows { own, partitions: BTreeMap::new(), full: 0 }
+    pub fn new(broker: Arc<Broker>) -> Flows {
+        Flows { broker, own: None, is_own_broken: false, partitions: BTreeMap::new(), full: 0 }
     }
 
     pub fn have_room(&self) -> bool {
@@ -64,29 +71,46 @@ impl Flows {
     }
 
     pub(super) fn is_own(&self, stamp: &Stamp) -> bool {
-        stamp.producer == self.own
+        self.own.as_ref().is_some_and(|Numbering(own, _)| stamp.producer == *own)
+    }
+
+    /// Notes that a batch which the connection has numbered was not taken.
+    pub(super) fn break_own(&mut self) {
+        self.is_own_broken = true;
     }
 
     /// Stamps a batch that is about to be handed to the ledger.
     pub(super) fn stamp(&mut self, partition: PartitionId, batch: &Produced) -> Stamp {
-        let flow = self.partitions.entry(partition).or_default();
-        let mut stamp = Stamp {
-            producer: self.own,
-            producer_epoch: 0,
-            sequence: flow.own_sequence,
-            count: batch.count,
-            unanswered: flow.unanswered,
-            is_oldest: flow.unanswered == 0,
+        let (broker, flow) = (&self.broker, self.partitions.entry(partition).or_default());
+        let (count, unanswered) = (batch.count, flow.unanswered);
+        let stamp = |producer, producer_epoch, sequence| Stamp {
+            producer,
+            producer_epoch,
+            sequence,
+            count,
+            unanswered,
+            is_oldest: unanswered == 0,
         };
-        match batch.sequence {
-            None => flow.own_sequence = stamp.next_sequence(),
-            Some(sequence) => {
-                stamp.producer = ProducerId::from_kafka(sequence.producer_id.cast_unsigned());
-                stamp.producer_epoch = sequence.producer_epoch.cast_unsigned();
-                stamp.sequence = sequence.base_sequence.cast_unsigned();
-                stamp.is_oldest &= flow.gap.as_ref().is_some_and(|gap| gap.is_at(&stamp));
+        let stamp = match batch.sequence {
+            None => {
+                let new = || ProducerId::of_connection(broker.ledger.epoch(), broker.serial());
+                let Numbering(own, sequences) = self.own.get_or_insert_with(|| {
+                    let spare = broker.spare_numberings.lock().pop();
+                    spare.unwrap_or_else(|| Numbering(new(), BTreeMap::new()))
+                });
+                let next = sequences.entry(partition).or_default();
+                let stamp = stamp(*own, 0, *next);
+                *next = stamp.next_sequence();
+                stamp
             }
-        }
+            Some(given) => {
+                let producer = ProducerId::from_kafka(given.producer_id.cast_unsigned());
+                let epoch = given.producer_epoch.cast_unsigned();
+                let mut stamp = stamp(producer, epoch, given.base_sequence.cast_unsigned());
+                stamp.is_oldest &= flow.gap.as_ref().is_some_and(|gap| gap.is_at(&stamp));
+                stamp
+            }
+        };
         flow.unanswered += 1;
         self.full += usize::from(flow.unanswered == MOST_UNANSWERED_BATCHES);
         stamp
@@ -113,5 +137,13 @@ impl Flows {
             _ => flow.gap = Some(Gap { stamp: *stamp, since: now, refusals: 1 }),
         }
         false
+    }
+}
+
+impl Drop for Flows {
+    fn drop(&mut self) {
+        if !self.is_own_broken && self.partitions.values().all(|flow| flow.unanswered == 0) {
+            self.broker.spare_numberings.lock().extend(self.own.take());
+        }
     }
 }

@@ -20,7 +20,7 @@ use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::{Produced, Refusal, Scratch};
 use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
-pub(crate) use self::flows::Flows;
+pub(crate) use self::flows::{Flows, Numbering};
 use crate::connection::Asker;
 use crate::wire::{Call, code};
 use crate::{Close, Cluster, ProducedBatch, Reply, Response};
@@ -145,7 +145,10 @@ impl HandedOver {
         Ok(Err(match verdict {
             Verdict::Taken(offset) | Verdict::Repeat(Some(offset)) => return Ok(Ok(offset)),
             // The connection's numbering is broken, and the client knows nothing of it.
-            _ if flows.is_own(&self.stamp) => return Err(Close::UnknownOutcome),
+            _ if flows.is_own(&self.stamp) => {
+                flows.break_own();
+                return Err(Close::UnknownOutcome);
+            }
             Verdict::Repeat(None) => {
                 (ResponseError::DuplicateSequenceNumber, "it was taken before")
             }

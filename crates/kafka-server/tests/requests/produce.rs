@@ -124,6 +124,31 @@ fn a_connection_whose_own_numbering_breaks_ends_without_reordering() {
 }
 
 #[test]
+fn clients_that_connect_for_each_event_never_fill_a_partitions_table() {
+    let rig = Rig::new();
+    rig.ledger.state.lock().limits.producers = 2;
+    for offset in 0..50 {
+        // Now and then the partition has forgotten them all.
+        rig.ledger.state.lock().now.time.0 += if offset % 20 == 19 { 100 * 3600 * 1000 } else { 0 };
+        assert_eq!(rig.connect(0).produce(SOURCE, 0, plain("event")), Ok(offset));
+    }
+}
+
+#[test]
+fn a_batch_that_was_refused_or_is_in_doubt_does_no_harm_to_the_next_connection() {
+    for (mishap, expected) in [(Mishap::Overtaken, &["b"][..]), (Mishap::InDoubt, &["a", "b"])] {
+        let rig = Rig::new();
+        rig.ledger.state.lock().mishaps.insert(0, mishap);
+        let mut client = rig.connect(0);
+        client.send(9, &produce(SOURCE, 0, plain("a")));
+        assert_eq!(client.next().unwrap_err(), Close::UnknownOutcome);
+        drop(client);
+        assert!(rig.connect(0).produce(SOURCE, 0, plain("b")).is_ok());
+        assert_eq!(rig.ledger.values(0), expected);
+    }
+}
+
+#[test]
 fn a_bad_batch_is_refused_at_once_and_costs_the_next_nothing() {
     let rig = Rig::new();
     let (mut client, good) = (rig.connect(0), batch(&["a", "b"], 0, None));

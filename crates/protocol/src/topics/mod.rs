@@ -64,6 +64,23 @@ impl PartitionId {
     }
 }
 
+/// A ledger begins a new *history* whenever an operator accepts a loss, or changed results. Offsets
+/// may then be used again, and consumers learn of it as of a new leader epoch.
+#[derive(Clone, Debug, Default)]
+pub struct Histories {
+    /// That of new batches.
+    pub current: u32,
+    /// Some histories, each with the epoch after which it has run the earlier batches again.
+    pub reruns: Vec<(u32, Epoch)>,
+}
+
+impl Histories {
+    /// That of the results of a batch of this epoch, which was cut in the history `cut_in`.
+    pub fn of_results(&self, epoch: Epoch, cut_in: u32) -> u32 {
+        self.reruns.iter().filter(|(_, after)| *after < epoch).map(|it| it.0).fold(cut_in, u32::max)
+    }
+}
+
 /// Consecutive records of one partition, with their final offsets.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicBatch {
@@ -73,7 +90,7 @@ pub struct TopicBatch {
     pub count: u32,
     /// The epoch that ordered them.
     pub epoch: Epoch,
-    /// How often the ledger had lost its tail before then. Consumers see it as the leader epoch.
+    /// Which of the ledger's [`Histories`] wrote them. Consumers see it as the leader epoch.
     pub history: u32,
     /// The newest timestamp among the records.
     pub newest_timestamp_ms: i64,

@@ -78,7 +78,7 @@ impl Produced {
 /// A lane's batch has this section if the ledger serves its own topics, even if nothing was produced.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TopicsSection {
-    /// How many losses of the order log operators had accepted when the batch was cut.
+    /// Which of the ledger's [histories](super::Histories) the batch was cut in.
     pub history: u32,
     /// The producers' batches, which are judged in this order.
     pub produced: Vec<Produced>,

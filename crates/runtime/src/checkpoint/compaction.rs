@@ -53,11 +53,13 @@ pub const DAMAGE_ALERT: &str = "checkpoint_store_damaged";
 pub fn damage_alert(checkpoint_store: &CheckpointStore) -> Option<Alert> {
     let subject = checkpoint_store.url().into();
     let Some(damage) = checkpoint_store.damage() else {
-        let message = format!(
-            "the checkpoint store has lost results, so some retries get 504 in place of their \
-             answers: {}",
-            checkpoint_store.lost_results()?
-        );
+        let results = checkpoint_store.lost_results().map(|problem| {
+            format!("results, so some retries get 504 in place of their answers: {problem}")
+        });
+        let records = checkpoint_store.lost_records().map(|problem| {
+            format!("records of topics, so consumers that reach them get an error: {problem}")
+        });
+        let message = format!("the checkpoint store has lost {}", results.or(records)?);
         return Some(Alert { kind: "stored_results_lost".into(), subject, message });
     };
     let message = format!(

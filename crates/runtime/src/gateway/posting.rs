@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::LONGEST_RECEIPT;
 use ledgerline_engine::Input;
 use ledgerline_protocol::{Epoch, LineResults, Metadata, Post, Request, RequestKey, Seal, Ticket};
+pub use ledgerline_security::pauses::Moment;
 use tokio::time::{sleep, timeout};
 
 use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
@@ -40,29 +41,6 @@ pub struct Submission {
     pub body: Bytes,
     /// Where in `body` each event is. There are 1 to [`Request::MAX_LINES`].
     pub ranges: Vec<Range<usize>>,
-}
-
-/// A moment by two clocks, since the monotonic one may stand still with a suspended machine.
-#[derive(Clone, Copy)]
-pub struct Moment(Instant, SystemTime);
-
-impl Moment {
-    /// Reads both clocks.
-    pub fn now() -> Moment {
-        Moment(Instant::now(), SystemTime::now())
-    }
-
-    /// The moment that much earlier. A span may come from a wall clock that has stepped by years,
-    /// further back than the monotonic one reaches.
-    pub fn minus(self, span: Duration) -> Moment {
-        let wall = self.1.checked_sub(span).unwrap_or(SystemTime::UNIX_EPOCH);
-        Moment(self.0.checked_sub(span).unwrap_or(self.0), wall)
-    }
-
-    /// The longer of the two clocks' spans.
-    pub fn since(self, earlier: Moment) -> Duration {
-        (self.0 - earlier.0).max(self.1.duration_since(earlier.1).unwrap_or_default())
-    }
 }
 
 impl Gateway {

@@ -96,8 +96,8 @@ impl Node {
 
         let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
-        let place = (checkpoint.epoch, node.shard);
-        let sequences = topics::restore(logs, checkpoint_store, place, issuer.losses, topics_bytes);
+        let (place, history) = ((checkpoint.epoch, node.shard), issuer.histories.current);
+        let sequences = topics::restore(logs, checkpoint_store, place, history, topics_bytes);
         let Some((sequences, catalogs)) = sequences.await? else { return Ok(None) };
         let upkeep = topics::Upkeep {
             logs: logs.clone(),
@@ -300,7 +300,7 @@ async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Resu
         build,
         has_regrouped,
         waivers: changes + losses,
-        losses: losses as u32,
+        histories: patiently(|| checkpoint_store.histories()).await?,
         verdicts,
         is_fenced,
     })

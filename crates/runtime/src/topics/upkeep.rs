@@ -57,39 +57,61 @@ pub(crate) struct Upkeep {
 impl Upkeep {
     /// Works whenever `complete` changes, until the tasks are dropped.
     pub fn start(self, complete: watch::Receiver<Epoch>) -> JoinSet<()> {
-        let (mut tasks, (adopted, adoptions)) = (JoinSet::new(), watch::channel(()));
+        let (mut tasks, (adopted, adoptions)) = (JoinSet::new(), watch::channel(Vec::new()));
+        tasks.spawn(sample(self.store.clone(), adoptions.clone()));
         tasks.spawn(retain(self.store.clone(), self.retention, adoptions));
         tasks.spawn(self.follow(complete, adopted));
         tasks
     }
 
-    async fn follow(self, mut complete: watch::Receiver<Epoch>, adopted: watch::Sender<()>) {
+    async fn follow(
+        self,
+        mut complete: watch::Receiver<Epoch>,
+        adopted: watch::Sender<Vec<Catalog>>,
+    ) {
         while complete.changed().await.is_ok() {
             while self.logs.are_in_use() {
                 let checkpoint = *complete.borrow_and_update();
-                let Err(error) = self.adopt(checkpoint).await else {
-                    adopted.send_replace(());
-                    break;
-                };
-                tracing::warn!("the records of topics stay in memory for now: {error}");
+                match self.adopt(checkpoint).await {
+                    Ok(catalogs) => {
+                        adopted.send_replace(catalogs);
+                        break;
+                    }
+                    Err(error) => {
+                        tracing::warn!("the records of topics stay in memory for now: {error}")
+                    }
+                }
                 sleep(RETRY_AFTER).await;
             }
         }
     }
 
-    async fn adopt(&self, checkpoint: Epoch) -> Result<(), CheckpointStoreError> {
+    async fn adopt(&self, checkpoint: Epoch) -> Result<Vec<Catalog>, CheckpointStoreError> {
         let manifest = self.store.manifest(checkpoint).await?;
-        if manifest.configuration == self.configuration {
-            let catalogs = self.store.catalogs_at(&manifest, self.shard).await?;
-            let (logs, room_bytes) = (self.logs.clone(), self.room_bytes);
-            let adopt = spawn_blocking(move || logs.adopt(checkpoint, false, catalogs, room_bytes));
-            adopt.await.expect("a later checkpoint's catalogs continue the earlier ones");
+        if manifest.configuration != self.configuration {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let catalogs = self.store.catalogs_at(&manifest, self.shard).await?;
+        let (logs, room_bytes, own) = (self.logs.clone(), self.room_bytes, catalogs.clone());
+        let adopt = spawn_blocking(move || logs.adopt(checkpoint, false, own, room_bytes));
+        adopt.await.expect("a later checkpoint's catalogs continue the earlier ones");
+        Ok(catalogs)
     }
 }
 
-async fn retain(store: CheckpointStore, retention: TopicRetention, mut turns: watch::Receiver<()>) {
+/// The catalogs of each checkpoint that the logs have adopted.
+type Adoptions = watch::Receiver<Vec<Catalog>>;
+
+async fn sample(store: CheckpointStore, mut turns: Adoptions) {
+    while turns.changed().await.is_ok() {
+        let catalogs = turns.borrow_and_update().clone();
+        if let Err(error) = store.sample_records(&catalogs).await {
+            tracing::debug!(%error, "cannot look for damage in the records of topics");
+        }
+    }
+}
+
+async fn retain(store: CheckpointStore, retention: TopicRetention, mut turns: Adoptions) {
     while turns.changed().await.is_ok() {
         let began = Instant::now();
         match store.retain_topics(retention).await {

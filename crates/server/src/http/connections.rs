@@ -1,6 +1,6 @@
 //! Accepts connections, bounds how many there are and what each may buffer, and ends them in order.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,8 +12,9 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use ledgerline_runtime::gateway::Moment;
+use ledgerline_config::LONGEST_PAUSE;
 use ledgerline_security::Acceptor;
+use ledgerline_security::pauses::{HEARTBEAT, Moment, Pauses, accept_waiting};
 use ledgerline_security::resources::share_of_files;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -23,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::arrivals::Watched;
 use super::floods::Floods;
-use super::pauses::{Connection, HEARTBEAT, Pauses};
+use super::pauses::Connection;
 use crate::server::BACKLOG;
 
 /// Further clients wait in the kernel's backlog.
@@ -130,7 +131,8 @@ pub(super) async fn serve(
     ConnectionSlots { most, most_after_a_pause, tenure }: ConnectionSlots,
     closing: CancellationToken,
 ) {
-    let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
+    let pauses = Arc::new(Pauses::new(LONGEST_PAUSE));
+    let (mut connections, mut made_after) = (JoinSet::new(), 0);
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (sweeps, mut swept_at) = (Arc::new(Notify::new()), Instant::now());
@@ -208,13 +210,6 @@ pub(super) async fn serve(
     }
     drop((listener, next));
     while connections.join_next().await.is_some() {}
-}
-
-/// Accepts straight from the kernel's backlog, which may hold connections that tokio has not
-/// noticed yet.
-fn accept_waiting(listener: &TcpListener) -> io::Result<TcpStream> {
-    let socket = std::net::TcpStream::from(rustix::net::accept(listener)?);
-    socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket))
 }
 
 enum Ending {

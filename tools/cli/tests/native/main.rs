@@ -6,6 +6,7 @@ mod faults;
 #[path = "../../../../crates/kafka-server/tests/clients/librdkafka.rs"]
 mod librdkafka;
 mod moving;
+mod pauses;
 #[path = "../../../../crates/kafka-server/tests/clients/programs.rs"]
 mod programs;
 mod stage;

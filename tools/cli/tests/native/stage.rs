@@ -115,6 +115,11 @@ impl Site {
         wait_until("it is ready", || status().is_ok_and(|it| it.contains("Every node is ready")));
     }
 
+    pub fn signal(&self, signal: rustix::process::Signal) {
+        let embedded = rustix::process::Pid::from_child(self.embedded.as_ref().unwrap());
+        rustix::process::kill_process(embedded, signal).unwrap();
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
     }

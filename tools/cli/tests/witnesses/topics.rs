@@ -3,6 +3,7 @@
 use std::ops::ControlFlow::Continue;
 use std::time::Duration;
 
+use ledgerline_checkpoints::block_on;
 use ledgerline_kafka::{
     BatchWriter, Batches, Client, Compression, FetchLimits, FetchOutcome, FetchPartition, OffsetOf,
     Position, Result, Scratch, TopicPartition,
@@ -82,6 +83,40 @@ fn a_lost_acknowledgement_halts_the_ledger_and_after_accepting_it_consumers_lear
     for topic in ["transfers", "transfers.results"] {
         assert_eq!(histories(&cluster, topic), (Some(3), vec![0, 0, 0, 1, 1]));
     }
+}
+
+#[test]
+fn consumers_learn_of_results_that_ran_again_because_another_lane_lost_batches() {
+    let cluster = Cluster::with_lanes(0, 2);
+    assert_eq!(produce(&cluster, "a"), 0);
+    cluster.checkpoint(NODES[0]);
+    cluster.back_up("old");
+    assert_eq!(["b", "c"].map(|event| produce(&cluster, event)), [1, 2]);
+    let lanes = block_on(cluster.store().newest_manifest()).unwrap().checkpoint.lanes;
+    let own = lanes.iter().find(|lane| lane.sources.iter().any(|it| it.results > 0)).unwrap().lane;
+    cluster.kill(&[&NODES[..], &LOGS].concat());
+    cluster.restore_lane("old", 1 - i64::from(own.0));
+    cluster.launch(&LOGS);
+
+    cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    cluster.launch(&NODES);
+    cluster.checkpoint(NODES[0]);
+    assert_eq!(histories(&cluster, "transfers"), (Some(3), vec![0; 3]));
+    assert_eq!(histories(&cluster, "transfers.results"), (Some(1), vec![0, 1, 1]));
+}
+
+#[test]
+fn consumers_learn_of_the_results_that_an_operator_has_let_change() {
+    let cluster = Cluster::start(0);
+    assert_eq!(produce(&cluster, "a"), 0);
+    cluster.checkpoint(NODES[0]);
+    assert_eq!(produce(&cluster, "b"), 1);
+    cluster.kill(&NODES);
+    cluster.succeeds(&format!("results accept-changes {CONFIG}"));
+    cluster.launch(&NODES);
+    assert_eq!(produce(&cluster, "c"), 2);
+    assert_eq!(histories(&cluster, "transfers"), (Some(2), vec![0, 0, 1]));
+    assert_eq!(histories(&cluster, "transfers.results"), (Some(1), vec![0, 1, 1]));
 }
 
 #[test]

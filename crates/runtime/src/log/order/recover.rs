@@ -80,6 +80,9 @@ pub async fn recover(
         ),
         Err(other) => other,
     })?;
+    if accepts_data_loss {
+        checkpoint_store.begin_history_after(epoch).await?;
+    }
     checkpoint_store.lift_order_log_halt(accepts_data_loss).await?;
     Ok(Recovery { lanes, epoch })
 }

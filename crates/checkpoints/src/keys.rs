@@ -28,7 +28,7 @@ type FoundPart = (Option<PartRecord>, LayerName);
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeysFile {
     lane: LaneId,
-    path: String,
+    pub path: String,
     range: Range<u64>,
     checksum: u64,
 }

@@ -36,6 +36,14 @@ pub fn a_hang_at_any_stage_is_named_and_rejected_without_a_restart() {
     });
 }
 
+pub fn a_hang_on_rows_that_were_looked_up_is_tried_on_those_rows() {
+    let site = Site::new();
+    site.post(&json!({"key": 2, "follows": 1, "at": "apply", "how": "loop"}).to_string());
+    assert_holds(&site.reject(&site.suspect()).unwrap(), "did not return within 10 s");
+    assert_eq!(site.bump(), 2);
+    assert_eq!(site.exported_rows(), ["1,2"]);
+}
+
 pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
     let mut site = Site::new();
     let on_third = json!({"key": 1, "at": "apply", "how": "overflow", "from": 3}).to_string();
@@ -266,4 +274,22 @@ pub fn an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation(
     site.restart();
     assert_eq!(site.bump(), 3);
     assert_holds(&site.reject(&name).unwrap(), "already");
+}
+
+pub fn a_backup_ends_before_an_event_that_hangs_and_then_replays_its_verdict() {
+    let site = Site::new();
+    let mut follow = site.command(&["backup", "follow", "--to", "backup"]);
+    let mut follower = follow.stderr(Stdio::null()).spawn().unwrap();
+    let restores = |rows: &str| {
+        site.run(&["snapshot", "export", "--from-backup", "backup", "--out", "then"]).ok()?;
+        (ledgerline_local::sorted_rows(&site.path("then"), "counts") == [rows]).then_some(())
+    };
+    eventually("the backup has begun", || restores("1,1"));
+    site.post(&[HEALTHY, &failing("apply", "loop")].join("\n"));
+    let name = site.suspect();
+    restores("1,1").expect("the epoch that hangs is no moment yet");
+    site.reject(&name).unwrap();
+    assert_eq!(site.bump(), 3);
+    eventually("the backup has the verdict", || restores("1,3"));
+    _ = (follower.kill(), follower.wait());
 }

@@ -45,7 +45,7 @@ async fn restore_through_a_merge(loses_its_pin: bool) {
         if loses_its_pin {
             for epoch in EPOCHS + 1..=last {
                 ledger.upload(epoch..=epoch).await;
-                let _ = fs::remove_dir_all(ledger.folder.join("pins"));
+                let _ = fs::remove_dir_all(ledger.folder.join("checkpoints/pins"));
                 ledger.compact_and_collect().await;
             }
         }

@@ -21,7 +21,7 @@
 //! genesis/       epoch 0, as the ledger's creator described it
 //! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
 //! creator.json   a random mark, with which the ledger claims its results topics
-//! created/       the sources that the ledger has asked Kafka to create
+//! created/       the topics that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
 //! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
 //! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker

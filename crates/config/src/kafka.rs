@@ -54,6 +54,10 @@ pub struct KafkaConfig {
     /// Allows topics whose settings Kafka hides or denies. One that is unsafe then goes unnoticed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_loss_by_unchecked_settings: bool,
+    /// Lets the ledger take results topics that it did not create and cannot claim. A second ledger can
+    /// then take them too, and consumers get the results of both.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_unclaimed_topics: bool,
     /// How long an event stays in its source after the ledger has ordered it, by default 604800,
     /// which is a week. The ledger trims only the sources that it created.
     pub trim_sources_after_seconds: Option<u64>,
@@ -154,6 +158,7 @@ impl KafkaConfig {
             allow_result_loss_on_power_cut: "a power cut of Kafka can erase old results",
             allow_event_loss_by_unmended_brokers: "brokers can lose acknowledged events",
             allow_loss_by_unchecked_settings: "an unsafe setting of a topic can go unnoticed",
+            allow_unclaimed_topics: "a second ledger can write to the same results topics",
         };
         risks.into_iter().flatten().collect()
     }

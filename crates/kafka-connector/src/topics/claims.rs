@@ -1,11 +1,13 @@
 //! Keeps a new ledger off the results topics of another one. Both would run every event.
 //!
 //! A topic that has records shows that it is taken. Until then, a note in the consumer group
-//! `TOPIC.ledgerline` does, for as long as Kafka keeps offsets.
+//! `TOPIC.ledgerline` does, for as long as Kafka keeps offsets. Where Kafka denies that group, only the
+//! ledger that has created a topic may take it.
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_kafka::{Client, ErrorCode, OffsetOf, Settings, TopicId};
 
+use super::creation::Creator;
 use super::visible_settings;
 
 /// The ways in which a cluster can have no such group for this user.
@@ -26,12 +28,30 @@ pub async fn check_unused(client: &Client, name: &str) -> Result<()> {
 }
 
 /// Claims a topic, and refuses one that a ledger with another mark has claimed.
-pub async fn claim(client: &Client, (name, id): (&str, TopicId), mark: u32) -> Result<()> {
+pub(super) async fn claim(
+    creator: &Creator<'_>,
+    (name, id): (&str, TopicId),
+    mark: u32,
+) -> Result<()> {
+    let client = &creator.client;
     let is_ours = match earlier_claimant(&visible_settings(client, name).await?) {
         Some(claimant) => claimant == mark,
-        None => bid(client, (name, id), mark)
-            .await
-            .with_context(|| format!("cannot claim topic `{name}`"))?,
+        None => match bid(client, (name, id), mark).await {
+            Err(error) if error.code().is_some_and(|code| NO_GROUP.contains(&code)) => {
+                ensure!(
+                    creator.config.allow_unclaimed_topics || creator.has_created(name).await?,
+                    "topic `{name}` cannot be claimed, so another ledger may have it, and consumers \
+                     would then get the results of both. Grant `Read` on the group \
+                     `{name}.ledgerline`. Or make sure that no other ledger names this topic, and set \
+                     `allow_unclaimed_topics = true` under [kafka]. Kafka says: {error}"
+                );
+                tracing::warn!(
+                    "topic `{name}` cannot be claimed, so give it to no other ledger: {error}"
+                );
+                true
+            }
+            won => won.with_context(|| format!("cannot claim topic `{name}`"))?,
+        },
     };
     ensure!(
         is_ours,
@@ -50,15 +70,7 @@ async fn bid(
 ) -> ledgerline_kafka::Result<bool> {
     let (group, prefix) = (format!("{name}.ledgerline"), format!("topic {id} is claimed by "));
     let own = format!("{prefix}{mark}");
-    match client.note_once((&group, name), &own, |note| note.starts_with(&prefix)).await {
-        Err(error) if error.code().is_some_and(|code| NO_GROUP.contains(&code)) => {
-            tracing::warn!(
-                "topic `{name}` cannot be claimed, so make sure that no other ledger has it: {error}"
-            );
-            Ok(true)
-        }
-        note => Ok(note? == own),
-    }
+    Ok(client.note_once((&group, name), &own, |note| note.starts_with(&prefix)).await? == own)
 }
 
 /// Ledgers before format 4 have their claim in a setting, as their mark plus 222 years.

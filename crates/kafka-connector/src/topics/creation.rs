@@ -19,7 +19,7 @@ pub(super) struct Creator<'a> {
     pub names: TopicNames,
     application: &'a Application,
     layout: &'a Layout,
-    /// Where the sources that it creates are noted.
+    /// Where the topics that it creates are noted.
     store: Option<&'a CheckpointStore>,
 }
 
@@ -90,11 +90,11 @@ impl<'a> Creator<'a> {
         };
         let placement = placement.filter(|_| !config.let_kafka_place_partitions);
         let (new, placement) = within_policy(client, config, role, (new, placement)).await?;
-        if let Some(store) = self.store.filter(|_| role == Role::Source) {
+        if let Some(store) = self.store.filter(|_| role != Role::Posted) {
             store.note_creation(name, &Creation::Asked(new.settings.clone())).await?;
         }
         if let Err(error) = client.create_topic_on(&new, placement).await {
-            if let Some(store) = self.store.filter(|_| role == Role::Source && !error.may_pass()) {
+            if let Some(store) = self.store.filter(|_| role != Role::Posted && !error.may_pass()) {
                 store.note_creation(name, &Creation::Refused).await?;
             }
             return Err(self.explain(name, error));
@@ -132,7 +132,7 @@ impl<'a> Creator<'a> {
         Ok(())
     }
 
-    /// Whether this ledger has created a source, now or in a command that was interrupted.
+    /// Whether this ledger has created a topic, now or in a command that was interrupted.
     pub async fn has_created(&self, name: &str) -> Result<bool> {
         let Some(store) = self.store else { return Ok(false) };
         let id = find(&self.client, name).await?.id.to_string();

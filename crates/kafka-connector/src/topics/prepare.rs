@@ -129,7 +129,7 @@ async fn take(
         }
         check_unused(client, name).await?;
         if !matches!(topic, StreamTopic::Posted(_)) {
-            claim(client, (name, found.id), mark).await?;
+            claim(creator, (name, found.id), mark).await?;
         }
         creator.grow(topic, found.partitions.len() as u32, partitions).await?;
     }

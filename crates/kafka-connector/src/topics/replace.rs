@@ -70,7 +70,7 @@ impl NewTopics {
             // More partitions in a source would part each key's next events from its earlier ones.
             if role != Role::Source {
                 if role != Role::Posted {
-                    claim(&client, (name, id), mark).await?;
+                    claim(&creator, (name, id), mark).await?;
                 }
                 creator.grow(topic, found.partitions.len() as u32, partitions).await?;
                 for index in 0..partitions {

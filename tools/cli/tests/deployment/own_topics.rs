@@ -34,6 +34,16 @@ impl Site {
         all
     }
 
+    fn administrator(&self, kafka: &TestCluster) -> ClientConfig {
+        let password = fs::read_to_string(self.path("secrets/kafka.password")).unwrap();
+        let mut client = ClientConfig::new();
+        client.set("bootstrap.servers", kafka.bootstrap()).set("security.protocol", "SASL_SSL");
+        client.set("ssl.ca.location", self.path("secrets/ca.pem").display().to_string());
+        client.set("sasl.mechanism", "PLAIN").set("sasl.username", KAFKA_USER);
+        client.set("sasl.password", password.trim());
+        client
+    }
+
     fn refusal(&self, arguments: &str) -> String {
         let output = self.command(arguments).output().unwrap();
         assert!(!output.status.success(), "{arguments}: {output:?}");
@@ -159,19 +169,17 @@ fn the_rights_to_read_and_write_suffice_for_topics_that_exist_and_for_transactio
     kafka.grant(Topics("ours."), "Read");
     kafka.grant(Topics(results), "Write");
     site.configure_secured(&kafka, LIMITED_USER, &settings(""));
+    assert!(site.refusal("init").contains("`allow_unclaimed_topics = true`"));
+    site.configure_secured(&kafka, LIMITED_USER, &settings("allow_unclaimed_topics = true"));
     assert!(site.refusal("init").contains("`allow_loss_by_unchecked_settings = true`"));
 
     let accepted = "allow_loss_by_unchecked_settings = true\nallow_event_loss_on_power_cut = true\n\
         allow_event_loss_by_skipped_markers = true";
-    site.configure_secured(&kafka, LIMITED_USER, &settings(accepted));
+    let accepted = settings(&format!("{accepted}\nallow_unclaimed_topics = true"));
+    site.configure_secured(&kafka, LIMITED_USER, &accepted);
     site.succeeds("init");
     let mut processes = site.start_ledger();
-    let password = fs::read_to_string(site.path("secrets/kafka.password")).unwrap();
-    let mut client = ClientConfig::new();
-    client.set("bootstrap.servers", kafka.bootstrap()).set("security.protocol", "SASL_SSL");
-    client.set("ssl.ca.location", site.path("secrets/ca.pem").display().to_string());
-    client.set("sasl.mechanism", "PLAIN").set("sasl.username", KAFKA_USER);
-    client.set("sasl.password", password.trim());
+    let client = site.administrator(&kafka);
     let producer: BaseProducer = client.clone().set("transactional.id", "flink").create().unwrap();
     producer.init_transactions(PATIENCE).unwrap();
     for end in [BaseProducer::abort_transaction::<Duration>, BaseProducer::commit_transaction] {
@@ -187,6 +195,38 @@ fn the_rights_to_read_and_write_suffice_for_topics_that_exist_and_for_transactio
     processes.push(site.serve(&mut site.command("node --name a"), 7));
     wait_until(|| site.succeeds("status").contains("Kafka does not show whether topic"));
     processes.into_iter().for_each(end);
+}
+
+#[test]
+fn without_its_group_a_second_ledger_is_refused_and_if_it_is_forced_in_neither_loses_a_result() {
+    let sites = [Site::new(), Site::new()];
+    let settings = |lines: &str| format!("replication = 1\n{lines}\n{STREAMS}posted = false");
+    let kafka = sites[0].start_secured(1, &settings(""));
+    for operation in ["Create", "Read", "Write", "DescribeConfigs"] {
+        kafka.grant(Topics("ours."), operation);
+    }
+    sites[0].succeeds("init");
+    std::os::unix::fs::symlink(sites[0].path("secrets"), sites[1].path("secrets")).unwrap();
+    sites[1].configure_secured(&kafka, LIMITED_USER, &settings(""));
+    assert!(sites[1].refusal("init").contains("another ledger may have it"));
+
+    sites[1].configure_secured(&kafka, LIMITED_USER, &settings("allow_unclaimed_topics = true"));
+    sites[1].succeeds("init");
+    let mut processes = sites.each_ref().map(Site::start_ledger);
+    let client = sites[0].administrator(&kafka);
+    let (producer, mut offsets) = (client.create().unwrap(), Vec::new());
+    for round in 0..4 {
+        (0..3).for_each(|_| send(&producer, "ours.prod.transfers.v1", TRANSFER.as_bytes()));
+        let new =
+            (6 * round..6 * round + 6).map(|it| record_at(&client, "ours.prod.decisions.v1", it));
+        offsets.extend(new.map(|it| result_in(&it)["offset"].as_u64().unwrap()));
+        let (site, own) = (&sites[round as usize % 2], &mut processes[round as usize % 2]);
+        end(own.pop().unwrap());
+        own.push(site.serve(&mut site.command("node --name a"), 7));
+    }
+    offsets.sort();
+    assert_eq!(offsets, Vec::from_iter((0..24).map(|it| it / 2)));
+    processes.into_iter().flatten().for_each(end);
 }
 
 #[test]

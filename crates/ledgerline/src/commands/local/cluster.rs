@@ -257,6 +257,7 @@ impl Cluster {
                 allow_result_loss_on_power_cut: false,
                 allow_event_loss_by_unmended_brokers: false,
                 allow_loss_by_unchecked_settings: false,
+                allow_unclaimed_topics: false,
                 oauth: None,
                 msk_iam_region: None,
                 let_kafka_place_partitions: false,

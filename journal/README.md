@@ -69,6 +69,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [unsynced-results](unsynced-results.md): fsyncing results every 5,000 records, and the tails that keep as many.
+- [schemas](schemas.md): Avro and Protobuf without a value tree, and a registry that no replay needs.
 - [own-topics](own-topics.md): the user's topic names, headers and dead letters, claims without labels, and managed services.
 - [naming-a-slow-broker](naming-a-slow-broker.md): three nodes time requests that write nothing, and two must agree.
 - [deleting-sidelining](deleting-sidelining.md): the nodes only name a slow broker, and an operator stops it.

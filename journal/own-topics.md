@@ -32,4 +32,8 @@ Which sources the ledger created is now noted in the checkpoint store. `a_topic_
 It now asks where the local log begins, and calls such a partition unreadable until the store answers.
 We saw both alerts on Kafka 4.2.2, with a remote store that took 800 ms for each read.
 
-**Not built:** Avro, Protobuf and the schema registry.
+**A claim that only warned.** Without the right to its group, `init` took an empty results topic that another ledger had. Neither ledger loses or repeats a result then, as each counts only its own signed batches.
+But a consumer cannot tell their results apart, so it may act on the wrong ledger's. Holding the later ledger's partition was no cure: both read the same source, so their first batches race.
+`init` now refuses a topic that it can neither claim nor has created, and names the setting that accepts the risk.
+
+Avro, Protobuf and the schema registry are in [schemas](schemas.md).

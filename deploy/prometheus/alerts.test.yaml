@@ -143,6 +143,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="time_held_back",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="schema_awaited",subject="a",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="client_clock",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -153,6 +155,7 @@ tests:
           - { labels: '{alertname="LedgerlineSplitStore"}', value: 1 }
           - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
           - { labels: '{alertname="LedgerlineTimeHeldBack"}', value: 1 }
+          - { labels: '{alertname="LedgerlineSchemaAwaited"}', value: 1 }
           - { labels: '{alertname="LedgerlineClientClock"}', value: 1 }
 
   - interval: 1m

@@ -200,6 +200,13 @@ groups:
           summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
           runbook: docs/operations.md#ledgerlinetimeheldback
 
+      - alert: LedgerlineSchemaAwaited
+        expr: max by (job, subject) (ledgerline_alert{kind="schema_awaited"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Events wait, because {{ $labels.subject }} gets no answer from the schema registry."
+          runbook: docs/operations.md#ledgerlineschemaawaited
+
       - alert: LedgerlineClientClock
         expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1
         labels: { severity: warning }

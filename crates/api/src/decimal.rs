@@ -114,7 +114,7 @@ pub(crate) fn rescale(units: i128, from: u32, to: u8) -> Option<i128> {
 
 /// The units of a number in text. Only a negative exponent is read, as a spreadsheet writes a
 /// positive one for a number that it has rounded.
-pub(crate) fn parse(text: &str, places: u8) -> Option<i128> {
+pub fn parse(text: &str, places: u8) -> Option<i128> {
     let (number, shift) = match text.split_once(['e', 'E']) {
         Some((number, exponent)) => (number, exponent.strip_prefix('-')?.parse::<u8>().ok()?),
         None => (text, 0),
@@ -132,11 +132,12 @@ pub(crate) fn parse(text: &str, places: u8) -> Option<i128> {
 }
 
 /// The units of a float, if it has so few digits that it cannot have been rounded.
-pub(crate) fn of_float(value: f64, places: u8) -> Option<i128> {
+pub fn of_float(value: f64, places: u8) -> Option<i128> {
     parse(&value.to_string(), places).filter(|it| it.unsigned_abs() <= MOST_UNITS_OF_FLOAT)
 }
 
-pub(crate) fn format(units: i128, places: u8, formatter: &mut fmt::Formatter) -> fmt::Result {
+/// Shows so many units of the last of these places.
+pub fn format(units: i128, places: u8, formatter: &mut fmt::Formatter) -> fmt::Result {
     let places = usize::from(places);
     let mut digits = format!("{:01$}", units.unsigned_abs(), places + 1);
     if places > 0 {

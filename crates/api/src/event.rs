@@ -6,7 +6,7 @@ use std::fmt::Display;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Keys, Rejection, SourceRecord, Transaction};
+use crate::{Fields, Keys, Rejection, SourceRecord, Transaction};
 
 /// The events of one stream, and what they do.
 ///
@@ -52,6 +52,12 @@ pub trait Codec<E>: Send + Sync + 'static {
     /// Reads a record's value, which may be any bytes.
     fn parse(&self, value: &[u8]) -> Result<E, Rejection>;
 
+    /// Whether [`parse`](Self::parse) looks for [`Fields::of`] its value. If not, it gets an event that
+    /// came through a schema registry as JSON, which costs more.
+    fn reads_fields(&self) -> bool {
+        false
+    }
+
     /// Appends the form in which `event`, parsed from `value`, travels to its executor.
     fn pack(&self, event: &E, value: &[u8], packed: &mut Vec<u8>) {
         let _ = event;
@@ -67,7 +73,14 @@ pub trait Codec<E>: Send + Sync + 'static {
 pub(crate) struct Json;
 
 impl<E: DeserializeOwned> Codec<E> for Json {
+    fn reads_fields(&self) -> bool {
+        true
+    }
+
     fn parse(&self, value: &[u8]) -> Result<E, Rejection> {
+        if let Some(fields) = Fields::of(value) {
+            return fields.deserialize();
+        }
         serde_json::from_slice(value)
             .map_err(|error| Rejection::new(Rejection::MALFORMED).with_detail(error.to_string()))
     }

@@ -53,6 +53,7 @@ mod decimal;
 mod decoded;
 pub mod erased;
 mod event;
+mod fields;
 mod harness;
 mod key_set;
 mod keys;
@@ -72,6 +73,7 @@ pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverf
 pub use captured::{Change, Emitted};
 pub use decimal::{Decimal, ParseDecimalError};
 pub use event::{Codec, Event};
+pub use fields::{Fields, Token};
 pub use harness::Harness;
 pub use keys::Keys;
 pub use output::Output;

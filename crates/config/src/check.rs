@@ -22,6 +22,7 @@ impl Config {
         let is_flat = self.checkpoints.more.iter().all(|location| location.more.is_empty());
         require(is_flat, "more", 0, || "list every location as [[checkpoints.more]]".into())?;
         self.check_streams()?;
+        self.check_schemas()?;
         self.tuning.check()?;
         self.change_feed.check()?;
         self.check_order_log()?;

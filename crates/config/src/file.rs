@@ -26,6 +26,7 @@ impl Config {
         }
         config.order_log.tmpfs.iter_mut().for_each(|tmpfs| *tmpfs = folder.join(&tmpfs));
         config.security.start_at(&folder);
+        config.start_schemas_at(&folder);
         let lane_count = config.lanes();
         if let Some(kafka) = &mut config.kafka {
             kafka.lanes = lane_count;

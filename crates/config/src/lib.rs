@@ -7,6 +7,7 @@ mod file;
 pub mod identity;
 mod kafka;
 mod order_log;
+mod schemas;
 pub mod security;
 mod streams;
 mod topics;
@@ -25,6 +26,7 @@ pub use ledgerline_kafka::Mechanism;
 use ledgerline_protocol::{Layout, NodeId, ShardId};
 use ledgerline_security::SecretSource;
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
+pub use schemas::{SchemaConfig, SchemaRegistryConfig};
 use serde::{Deserialize, Serialize};
 pub use streams::{StreamConfig, TopicChoice, check_topics};
 pub use topics::{TopicsAccess, TopicsConfig};
@@ -47,6 +49,12 @@ pub struct Config {
     /// Each stream's own topics, under `[streams.NAME]`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub streams: BTreeMap<String, StreamConfig>,
+    /// A schema registry with Confluent's API, for Avro, Protobuf and JSON in its wire format.
+    pub schema_registry: Option<SchemaRegistryConfig>,
+    /// The schema that a results topic or an output is written in. `NAME` is the topic's, in quotes and
+    /// without any `topic_prefix`. After a change, run `layout apply`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub schemas: BTreeMap<String, SchemaConfig>,
     /// The shape of a cluster's order log.
     #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
     pub order_log: OrderLogConfig,

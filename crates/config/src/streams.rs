@@ -28,6 +28,9 @@ pub struct StreamConfig {
     /// The headers that a result takes over from its event, such as `traceparent`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub copy_headers: Vec<String>,
+    /// Decodes the events in its topic that are in the wire format of `[schema_registry]`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub registry: bool,
 }
 
 /// Whether there is a topic, or what it is called.
@@ -64,8 +67,9 @@ impl Config {
             }
             let results = choose(&own.results, format!("{source}.results"), true);
             let posted = choose(&own.posted, format!("{source}.posted"), results.is_some());
-            let copy_headers = own.copy_headers.clone();
-            let route = StreamRoute { stream, source, results, posted, copy_headers };
+            let (copy_headers, uses_registry) = (own.copy_headers.clone(), own.registry);
+            let route =
+                StreamRoute { stream, source, results, posted, copy_headers, uses_registry };
             if route != StreamRoute::from_source(stream, &schema.name) {
                 layout.routes.push(route);
             }

@@ -1,8 +1,11 @@
 //! Everything that goes into a [`crate::Replica`] and comes out of it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ledgerline_api::erased::{CalendarTime, StreamId, TableId};
 use ledgerline_protocol::mark::Published;
+use ledgerline_protocol::schemas::Resolution;
 use ledgerline_protocol::topics::{GroupCall, Produced, Verdict};
 use ledgerline_protocol::{
     Chunk, Decision, Epoch, LaneId, Message, Name, NodeId, Partition, Payload, Pedigree, Position,
@@ -39,6 +42,15 @@ pub enum Input {
     Fetched(Fetched),
     /// The answer to an [`Output::FindTimers`].
     TimersFound(FoundTimers),
+    /// The answer to an [`Output::LookUpSchema`].
+    Schema {
+        /// The lane that asked.
+        lane: LaneId,
+        /// The id that it asked about.
+        id: u32,
+        /// What the registry has said.
+        resolution: Resolution,
+    },
     /// A calendar time that has surely come, and only just; `None` if the shell knows none. Batches
     /// carry the last that was given. An application with timers orders no events without one.
     Calendar(Option<CalendarTime>),
@@ -109,6 +121,15 @@ pub enum Output {
     /// Run this on the state store on any thread, and answer with [`Input::TimersFound`]. A table of
     /// timers must never be resident.
     FindTimers(TimerSearch),
+    /// Ask the schema registry until it gives a definite answer, and pass that on as [`Input::Schema`].
+    LookUpSchema {
+        /// The lane that asks.
+        lane: LaneId,
+        /// The schema's id.
+        id: u32,
+        /// How long to wait before the first request.
+        after: Duration,
+    },
     /// Tables may be [adopted](crate::Replica::adopt), before the replica is next polled.
     ReadyForTables,
     /// A table is resident no longer. The state store must have its rows before the replica is

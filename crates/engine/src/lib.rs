@@ -39,6 +39,7 @@ mod posted;
 mod replica;
 mod report;
 mod saving;
+mod schemas;
 mod sequencer;
 mod setup;
 mod shard;

@@ -92,6 +92,8 @@ pub struct ProducedBatch {
     pub newest_timestamp_ms: i64,
     /// About its size once it is decompressed.
     pub expanded_bytes: u64,
+    /// The first distinct schema ids that its records begin with.
+    pub schema_ids: Vec<u32>,
     /// The batch as it was sent. It shares its request's buffer, so whoever keeps it beyond the
     /// reply should copy it.
     pub bytes: Bytes,

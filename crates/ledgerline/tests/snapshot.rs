@@ -34,6 +34,8 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
         topics: Default::default(),
         checkpoints,
         streams: Default::default(),
+        schema_registry: None,
+        schemas: Default::default(),
         order_log: Default::default(),
         log_servers: Vec::new(),
         kafka: None,

@@ -6,6 +6,7 @@ use ledgerline_api::erased::{CalendarTime, LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
+use crate::schemas::LaneSchemas;
 use crate::topics::ConsumerGroups;
 use crate::{
     Claim, Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement,
@@ -116,6 +117,9 @@ pub struct LaneState {
     /// Once it serves native topics, how many losses of the order log came before that batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub topics_history: Option<u32>,
+    /// The schemas that its batches have carried.
+    #[serde(default, skip_serializing_if = "LaneSchemas::is_empty")]
+    pub schemas: LaneSchemas,
     /// The retired lanes whose results its sequencer publishes, and whose records it trims.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<RetiredLane>,

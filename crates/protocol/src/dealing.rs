@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use ledgerline_api::erased::StreamId;
 use serde::{Deserialize, Serialize};
 
+use crate::schemas::LaneSchemas;
 use crate::{Checkpoint, KeyWindow, LaneId, LaneState, Layout, Partition, Replacement};
 
 /// Where a lane stood when a layout with fewer lanes left it out. It goes on from there if a later
@@ -33,6 +34,7 @@ impl Checkpoint {
         }
         let calendar = self.calendar();
         let (time, old) = (self.time(), std::mem::take(&mut self.lanes));
+        let schemas = LaneSchemas::joined(old.iter().map(|it| &it.schemas));
         let mut ends = BTreeMap::new();
         for LaneState { lane, log_offset, digest, posted, retired, .. } in old.iter().cloned() {
             let own = RetiredLane { lane, log_offset, digest, posted };
@@ -68,6 +70,7 @@ impl Checkpoint {
                 emitted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),
                 topics_history: old.iter().filter_map(|it| it.topics_history).max(),
+                schemas: schemas.clone(),
                 retired: Vec::new(),
             });
         }
@@ -95,6 +98,7 @@ impl Layout {
     /// ones, and with the same number of lanes it leaves every partition where it is.
     pub fn after(mut self, running: &Layout) -> Layout {
         self.keep_outputs_of(running);
+        self.schemas.clone_from(&running.schemas);
         let moved = if self.lanes == running.lanes { running.moved.clone() } else { Vec::new() };
         Layout { retired_lanes: running.lanes_ever().saturating_sub(self.lanes), moved, ..self }
     }

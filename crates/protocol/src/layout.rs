@@ -6,6 +6,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
+use crate::schemas::TopicSchema;
 use crate::{
     Epoch, ExecutorId, LaneId, Limits, NodeId, OutputId, OutputKind, OutputTopic, Partition,
     RangeId, RequestKey, ShardId, StreamRoute,
@@ -38,6 +39,9 @@ pub struct Layout {
     /// The streams whose topics are not the usual ones, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routes: Vec<StreamRoute>,
+    /// The topics that are written in a schema.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub schemas: Vec<TopicSchema>,
     /// An epoch gets one executor for about this many events.
     pub events_per_executor: u32,
     /// With more shards than this, payloads for or from most of them go through relays.
@@ -59,6 +63,7 @@ impl Default for Layout {
             retired_lanes: 0,
             outputs: Vec::new(),
             routes: Vec::new(),
+            schemas: Vec::new(),
             events_per_executor: 1500,
             relay_above_shards: 48,
             limits: Limits::default(),

@@ -29,6 +29,7 @@ pub mod replacement;
 pub mod results;
 pub mod routes;
 pub mod scan;
+pub mod schemas;
 pub mod settings;
 pub mod source;
 pub mod spilled;

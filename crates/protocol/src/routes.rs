@@ -25,13 +25,23 @@ pub struct StreamRoute {
     pub posted: Option<String>,
     /// The headers that a result takes over from its event.
     pub copy_headers: Vec<String>,
+    /// Whether its source's records may be in a schema registry's wire format.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uses_registry: bool,
 }
 
 impl StreamRoute {
     /// The route whose other topics are named after `source`.
     pub fn from_source(stream: StreamId, source: &str) -> StreamRoute {
         let [results, posted] = ["results", "posted"].map(|it| Some(format!("{source}.{it}")));
-        StreamRoute { stream, source: source.into(), results, posted, copy_headers: Vec::new() }
+        StreamRoute {
+            stream,
+            source: source.into(),
+            results,
+            posted,
+            copy_headers: Vec::new(),
+            uses_registry: false,
+        }
     }
 }
 

@@ -202,7 +202,7 @@ fn run_history(seed: u64, seen: &mut BTreeMap<&'static str, u32>) {
                 Crowded => {
                     ("crowded", table.producers() == LIMITS.producers && (*next == 0 || has_paused))
                 }
-                Fenced | OutOfOrder => ("refused", false),
+                Fenced | OutOfOrder | Verdict::PutOff => ("refused", false),
             };
             assert!(is_right, "seed {seed}: {verdict:?} for {stamp:?}, with {next} next");
             *seen.entry(kind).or_default() += 1;

@@ -55,6 +55,16 @@ impl Produced {
         limits: ProducedLimits,
         scratch: &mut Scratch,
     ) -> Result<Produced, Refusal> {
+        Self::check_with(bytes, limits, scratch, |_| {})
+    }
+
+    /// The same, and shows each record's value to `see`.
+    pub fn check_with(
+        bytes: &[u8],
+        limits: ProducedLimits,
+        scratch: &mut Scratch,
+        mut see: impl FnMut(&[u8]),
+    ) -> Result<Produced, Refusal> {
         if bytes.len() > limits.bytes {
             return Err(Refusal::TooLarge);
         }
@@ -86,6 +96,7 @@ impl Produced {
         let (mut newest_delta_ms, mut budget_bytes) = (i64::MIN, limits.expanded_bytes);
         let ending = batch.read_within(scratch, 0, &mut budget_bytes, |record| {
             newest_delta_ms = newest_delta_ms.max(record.timestamp_delta_ms);
+            see(record.value.unwrap_or_default());
             Continue(())
         });
         let newest_timestamp_ms = batch.first_timestamp_ms().saturating_add(newest_delta_ms);

@@ -18,6 +18,7 @@ mod node;
 pub mod poison;
 mod reconfiguration;
 pub mod samples;
+mod schemas;
 mod spill;
 mod state_stores;
 pub mod status;

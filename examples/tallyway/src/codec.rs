@@ -5,13 +5,15 @@
 
 use std::ops::RangeInclusive;
 
-use ledgerline_api::{Codec, Rejection};
+use ledgerline_api::{Codec, Fields, Rejection};
 
-use crate::json::{Invalid, Reader, Scratch};
+use crate::input::Input;
+use crate::json::{Invalid, Reader};
 use crate::values::MAX_SAFE_INTEGER;
 use crate::{AccountId, Credit, Currency, EventId, Kind, Movement};
 
 const MAX_AMOUNT: u64 = 10_u64.pow(15);
+const NOT_SAFE_INTEGER: &str = "must be plain digits, from 0 to 2^53 - 1";
 const DAY_MS: u64 = 86_400_000;
 /// More than two ids and all other fields at their longest.
 const MAX_PACKED_BYTES: usize = 200;
@@ -23,15 +25,25 @@ pub struct MovementCodec(pub Kind);
 impl Codec<Movement> for MovementCodec {
     fn parse(&self, value: &[u8]) -> Result<Movement, Rejection> {
         let mut reader = Reader::new(value);
-        read_movement(self.0, &mut reader).map_err(|malformed| {
+        let fields = Fields::of(value);
+        let movement = match fields {
+            Some(mut fields) => read_movement(self.0, &mut fields),
+            None => read_movement(self.0, &mut reader),
+        };
+        movement.map_err(|malformed| {
             Rejection::new(Rejection::MALFORMED).with_detail(match malformed {
                 Malformed::Field(name, problem) => format!("{name} {problem}"),
+                Malformed::Json if fields.is_some() => "expected a record or a message".into(),
                 Malformed::Json => format!(
                     "expected one JSON object in UTF-8, nested at most 64 deep; stopped near byte {}",
                     value.len() - reader.unread_bytes()
                 ),
             })
         })
+    }
+
+    fn reads_fields(&self) -> bool {
+        true
     }
 
     fn pack(&self, movement: &Movement, _: &[u8], packed: &mut Vec<u8>) {
@@ -58,7 +70,7 @@ impl From<Invalid> for Malformed {
     }
 }
 
-fn read_movement(kind: Kind, reader: &mut Reader) -> Result<Movement, Malformed> {
+fn read_movement(kind: Kind, reader: &mut impl Input) -> Result<Movement, Malformed> {
     let (payer_name, payee_name) = match kind {
         Kind::Transfer => ("from", "to"),
         Kind::Payment => ("wallet", "merchant"),
@@ -68,11 +80,10 @@ fn read_movement(kind: Kind, reader: &mut Reader) -> Result<Movement, Malformed>
     let (mut payer, mut payee) = (Field::named(payer_name), Field::named(payee_name));
     let (mut amount, mut currency) = (Field::named("amount"), Field::named("currency"));
     let (mut day, mut fx) = (Field::named("time"), Field::named("fx"));
-    let mut scratch: Scratch = [0; _];
-    if !reader.take(b'{') {
+    if !reader.begin_object() {
         return Err(Malformed::Json);
     }
-    reader.members(|reader, name| match (name.decode(&mut scratch), kind) {
+    reader.each_member(|reader, name| match (name, kind) {
         (b"id", _) => id.set(read_id(reader)?),
         (b"time", _) => day.set(read_day(reader)),
         (b"amount", _) => amount.set(read_amount(reader)),
@@ -85,9 +96,9 @@ fn read_movement(kind: Kind, reader: &mut Reader) -> Result<Movement, Malformed>
         (b"to", Kind::Transfer) | (b"merchant", Kind::Payment) | (b"wallet", Kind::Refund) => {
             payee.set(read_account(reader))
         }
-        _ => Ok(reader.skip_value(1)?),
+        _ => Ok(reader.ignore(1)?),
     })?;
-    reader.finish()?;
+    reader.end()?;
     let movement = Movement {
         id: id.required()?,
         kind,
@@ -134,59 +145,55 @@ impl<T> Field<T> {
     }
 }
 
-fn read_fx(reader: &mut Reader) -> Result<Checked<Option<Credit>>, Malformed> {
-    if !reader.take(b'{') {
-        return Ok(if reader.take_word(b"null") {
-            Ok(None)
-        } else {
-            Err("must be an object or null")
-        });
+fn read_fx(reader: &mut impl Input) -> Result<Checked<Option<Credit>>, Malformed> {
+    if !reader.begin_object() {
+        return Ok(if reader.take_null() { Ok(None) } else { Err("must be an object or null") });
     }
     let (mut amount, mut currency) = (Field::named("fx.amount"), Field::named("fx.currency"));
-    let mut scratch: Scratch = [0; _];
-    reader.members(|reader, name| match name.decode(&mut scratch) {
+    reader.each_member(|reader, name| match name {
         b"amount" => amount.set(read_amount(reader)),
         b"currency" => currency.set(read_currency(reader)?),
-        _ => Ok(reader.skip_value(2)?),
+        _ => Ok(reader.ignore(2)?),
     })?;
     Ok(Ok(Some(Credit { currency: currency.required()?, amount: amount.required()? })))
 }
 
 #[inline(always)]
-fn read_id(reader: &mut Reader) -> Result<Checked<EventId>, Invalid> {
-    let id = reader.text()?.and_then(|text| EventId::new(text.decode(&mut [0; _])));
+fn read_id(reader: &mut impl Input) -> Result<Checked<EventId>, Invalid> {
+    let id = reader.string(EventId::new)?;
     Ok(id.ok_or("must be a string of 1 to 64 characters of A-Z a-z 0-9 _ . : -"))
 }
 
 #[inline(always)]
-fn read_currency(reader: &mut Reader) -> Result<Checked<Currency>, Invalid> {
-    let currency = reader.text()?.and_then(|text| Currency::new(text.decode(&mut [0; _])));
+fn read_currency(reader: &mut impl Input) -> Result<Checked<Currency>, Invalid> {
+    let currency = reader.string(Currency::new)?;
     Ok(currency.ok_or("must be a string of three capital letters"))
 }
 
 #[inline(always)]
-fn read_amount(reader: &mut Reader) -> Checked<i64> {
+fn read_amount(reader: &mut impl Input) -> Checked<i64> {
     let amount =
         read_number(reader, 1..=MAX_AMOUNT).ok_or("must be plain digits, from 1 to 10^15")?;
     Ok(amount.cast_signed())
 }
 
 #[inline(always)]
-fn read_account(reader: &mut Reader) -> Checked<AccountId> {
+fn read_account(reader: &mut impl Input) -> Checked<AccountId> {
     read_safe_integer(reader).map(AccountId)
 }
 
 #[inline(always)]
-fn read_day(reader: &mut Reader) -> Checked<i64> {
-    read_safe_integer(reader).map(|time_ms| (time_ms / DAY_MS).cast_signed())
+fn read_day(reader: &mut impl Input) -> Checked<i64> {
+    let time_ms = reader.time_ms().filter(|&it| it <= MAX_SAFE_INTEGER).ok_or(NOT_SAFE_INTEGER);
+    time_ms.map(|time_ms| (time_ms / DAY_MS).cast_signed())
 }
 
 #[inline(always)]
-fn read_safe_integer(reader: &mut Reader) -> Checked<u64> {
-    read_number(reader, 0..=MAX_SAFE_INTEGER).ok_or("must be plain digits, from 0 to 2^53 - 1")
+fn read_safe_integer(reader: &mut impl Input) -> Checked<u64> {
+    read_number(reader, 0..=MAX_SAFE_INTEGER).ok_or(NOT_SAFE_INTEGER)
 }
 
 #[inline(always)]
-fn read_number(reader: &mut Reader, range: RangeInclusive<u64>) -> Option<u64> {
-    reader.plain_number().filter(|number| range.contains(number))
+fn read_number(reader: &mut impl Input, range: RangeInclusive<u64>) -> Option<u64> {
+    reader.number().filter(|number| range.contains(number))
 }

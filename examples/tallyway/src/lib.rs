@@ -13,6 +13,7 @@
 //! ```
 
 mod codec;
+mod input;
 mod json;
 mod rules;
 mod tables;

@@ -28,6 +28,10 @@ pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
+pub use crate::decimal::{
+    format as format_decimal, of_float as decimal_of_float, parse as parse_decimal,
+};
+pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
 pub use crate::key_set::PackedKeys;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 

@@ -13,6 +13,7 @@ use super::{
     EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
     OutputSchema, ParsedEvent, Rows, TableSchema, once,
 };
+use crate::fields::Fields;
 use crate::key_set::{Access, KeySet, PackedKeys};
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::transaction::Writes;
@@ -391,6 +392,9 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         (record, value, firing): (&SourceRecord, &[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection> {
+        let unread = Fields::of(value).filter(|_| !self.codec.reads_fields());
+        let json = unread.map(Fields::to_json).transpose()?;
+        let value = json.as_deref().unwrap_or(value);
         let mut event = self.codec.parse(value)?;
         record.show_to(&mut event)?;
         if let Some(id) = event.id() {

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use ledgerline_api::erased::{Emit, table_of, write_headers};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::{
-    Epoch, LaneId, Name, OutputId, OutputRecord, Partition, Payload, ShardId, Step,
+    Epoch, LaneId, Name, OutputId, OutputRecord, Partition, Payload, ShardId, Step, StreamTopic,
 };
 
 use super::capture::Write;
 use super::{envelope, holders};
 use crate::Setup;
+use crate::schemas::records::RecordEncoder;
 
 /// One item of a [`Step::Emit`] payload. Its last byte says whether another slice follows.
 pub(super) enum Item<'a> {
@@ -37,6 +38,7 @@ pub(crate) struct Parcels<'a> {
     open: BTreeMap<ShardId, (Name, Vec<u8>)>,
     full: Vec<Payload>,
     scratch: Vec<u8>,
+    encoder: Option<Box<RecordEncoder>>,
 }
 
 impl<'a> Parcels<'a> {
@@ -44,7 +46,13 @@ impl<'a> Parcels<'a> {
         let name = |to: ShardId| Name { epoch, slice: 0, step: Step::Emit, from: lane.0, to: to.0 };
         let open =
             holders(&setup.layout, |_| true).into_iter().map(|to| (to, (name(to), Vec::new())));
-        Parcels { setup, open: open.collect(), full: Vec::new(), scratch: Vec::new() }
+        Parcels {
+            setup,
+            open: open.collect(),
+            full: Vec::new(),
+            scratch: Vec::new(),
+            encoder: None,
+        }
     }
 
     /// Adds what the transaction at `position` has emitted and written.
@@ -55,14 +63,20 @@ impl<'a> Parcels<'a> {
         position: usize,
     ) -> Result<(), Malformed> {
         let (setup, mut scratch) = (self.setup, std::mem::take(&mut self.scratch));
+        let mut encoder = self.encoder.take();
         while !emitted.is_empty() {
             let emit = Emit::take(&mut emitted).ok_or(Malformed("a record is cut short"))?;
             scratch.clear();
             write_headers(emit.headers().map(|it| (it.0, Some(it.1))), &mut scratch);
             let (key, value) = (Some(emit.key), Some(emit.value));
-            let record = OutputRecord { key, value, raw_headers: &scratch };
-            self.add_record(OutputId::named(emit.output), record, position)?;
+            let mut record = OutputRecord { key, value, raw_headers: &scratch };
+            let id = OutputId::named(emit.output);
+            if let Some(schema) = setup.layout.schema_of(StreamTopic::Output(id)) {
+                record = encoder.get_or_insert_default().encode(schema, record, None);
+            }
+            self.add_record(id, record, position)?;
         }
+        self.encoder = encoder;
         let mut writes = Reader(writes);
         while !writes.is_empty() {
             let write = Write::read(&mut writes)?;

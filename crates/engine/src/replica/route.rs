@@ -58,6 +58,10 @@ impl Replica {
             Input::TimersFound(found) => {
                 self.shard.timers.as_mut().expect("it has searched").handle_found(found, context);
             }
+            Input::Schema { lane, id, resolution } => {
+                let lane = find(&mut self.lanes, lane).expect("only this sequencer's lanes ask");
+                lane.sequencer.intakes.handle_schema(id, resolution, context.now);
+            }
             Input::Calendar(time) => context.calendar = time,
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),

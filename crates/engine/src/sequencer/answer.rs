@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 
 use ledgerline_api::erased::{Outcome, OutcomeFrame, Status, StreamId};
+use ledgerline_formats::ResultParts;
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::USUAL_OUTCOME_BYTES;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{
-    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, Ticket,
+    Digest, Epoch, LaneId, NodeId, OutputRecord, Payload, Reply, Results, Spillable, StreamTopic,
+    Ticket,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::outputs::capture;
 use crate::outputs::parcels::Parcels;
 use crate::posted::lines::{Lines, Passage};
+use crate::schemas::records::RecordEncoder;
 use crate::sequencer::declare::{Declared, Envelope};
 use crate::sequencer::pass_on;
 use crate::{Setup, StreamCounts};
@@ -76,12 +79,14 @@ pub(crate) fn answer(
     let (mut kept_runs, mut json, mut headers) = (declared.records.iter(), Vec::new(), Vec::new());
     let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
     let mut parcels = Parcels::new(setup, (epoch, lane));
+    let mut encoder = RecordEncoder::default();
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
         let mut events = kept_runs.next().and_then(Option::as_ref).map(|records| Reader(records));
         let (stream, is_posted) = (partition.stream, partition.is_posted());
         let (copied, dead_letters) =
             (setup.layout.copied_headers(stream), setup.layout.dead_letters(stream));
+        let schema = setup.layout.schema_of(StreamTopic::for_results_of(partition));
         answers.streams.entry(stream).or_default().events += count;
         let (mut first, end) = (first, first + u64::from(count));
         let usual_bytes = if is_posted && publishes { 320 } else { 176 };
@@ -128,7 +133,13 @@ pub(crate) fn answer(
                 let raw_headers =
                     event.map_or(&[][..], |it| pass_on::copied_headers(&it, copied, &mut headers));
                 let key = envelope.id.filter(|_| publishes);
-                OutputRecord { key, value: Some(&json), raw_headers }.write(&mut records);
+                let mut record = OutputRecord { key, value: Some(&json), raw_headers };
+                if let Some(schema) = schema {
+                    let (Envelope { offset, id, .. }, position) = (envelope, position as u64 - 1);
+                    let parts = ResultParts { offset, epoch: epoch.0, position, id, outcome };
+                    record = encoder.encode(schema, record, Some(&parts));
+                }
+                record.write(&mut records);
             }
             let keep = |bytes: Vec<u8>| match bytes.len() > count as usize * USUAL_OUTCOME_BYTES {
                 true => setup.spill.keep(bytes),

@@ -14,6 +14,7 @@ use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, S
 use crate::Setup;
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::planner::plan::Route;
+use crate::schemas::events::EventDecoder;
 use crate::transaction::{Key, Transaction};
 
 /// An executor may [declare an event again](crate::planner::remainder), deeper in its stack and without a
@@ -140,6 +141,7 @@ pub(crate) fn declare(
     out.keys.push(false.into());
     let keys_start = out.keys.len();
     let (mut scratch, mut records) = (Scratch::default(), Vec::new());
+    let mut decoder = EventDecoder::new(batch);
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
             return Err(Malformed("a batch holds events of an unknown stream").into());
@@ -149,11 +151,20 @@ pub(crate) fn declare(
             !layout.copied_headers(stream).is_empty() || layout.dead_letters(stream).is_some();
         // A producer's batch may be compressed, so its records are copied as they are read.
         let mut copy = (passes_on && !is_posted).then(ChunkBuilder::default);
+        decoder.begin_run(!is_posted && layout.uses_registry(stream));
         run.read(&mut scratch, |it| {
             if let Some(copy) = &mut copy {
                 copy.push_record(it.offset, it.payload, Some(it.metadata));
             }
-            out.add_event(application, guard, batch, run.partition, it)
+            let logged_bytes = it.payload.value().map_or(0, <[u8]>::len);
+            match decoder.decode(it.payload) {
+                Ok(payload) => {
+                    let event = (Record { payload, ..it }, logged_bytes);
+                    out.add_event(application, guard, batch, run.partition, event)?;
+                }
+                Err(rejection) => out.add_undecodable(it.offset, &rejection),
+            }
+            Ok::<(), Unfinished>(())
         })?;
         records.push(
             copy.map(|it| it.into_records().1).or_else(|| is_posted.then(|| run.records.clone())),
@@ -211,6 +222,11 @@ struct Buffers {
 }
 
 impl Buffers {
+    fn add_undecodable(&mut self, offset: i64, rejection: &[u8]) {
+        self.events += 1;
+        Envelope { offset, id: None, rejection: Some(rejection) }.write(&mut self.envelopes);
+    }
+
     #[inline]
     fn add_event(
         &mut self,
@@ -218,7 +234,7 @@ impl Buffers {
         guard: &dyn Guard,
         batch: &Batch,
         partition: Partition,
-        record: Record,
+        (record, logged_bytes): (Record, usize),
     ) -> Result<(), Unfinished> {
         let origin = Origin { place: self.events, partition, offset: record.offset };
         self.events += 1;
@@ -268,7 +284,7 @@ impl Buffers {
             // The packed event has a copy of the keys.
             self.event_bytes += declaration.keys().len() * KEY_OVERHEAD_BYTES
                 + (key_bytes + declaration.packed().len())
-                    .saturating_sub(event.len())
+                    .saturating_sub(logged_bytes)
                     .max(key_bytes);
             self.parcel.clear();
             origin.write(&mut self.parcel);

@@ -174,6 +174,8 @@ impl Lane {
             batch.calendar = batch.calendar.max(state.calendar);
         }
         state.calendar = batch.calendar;
+        batch.remembered_schemas = state.schemas.clone();
+        state.schemas.learn(&batch.schemas);
         state.digest = batch.digest;
         if !planted!("a-checkpoint-forgets-the-claim") {
             state.claim = self.claim;

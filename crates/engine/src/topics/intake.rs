@@ -11,6 +11,7 @@ use ledgerline_protocol::topics::{
 };
 use ledgerline_protocol::{Epoch, LaneState, NodeId, Partition, Position, Ticket};
 
+use super::held::Held;
 use super::queues::{Queued, Queues};
 use crate::context::Context;
 use crate::sequencer::head::Head;
@@ -34,6 +35,7 @@ pub(crate) struct ProducedIntake {
     /// For the gateways, until the replica sends them.
     pub replies: BTreeMap<NodeId, Vec<ProduceReply>>,
     queues: Queues,
+    held: Held,
     /// The copies in each batch under way, oldest first.
     under_way: VecDeque<Vec<Queued>>,
     /// The batches that are judged and not yet final, oldest first.
@@ -54,9 +56,15 @@ impl ProducedIntake {
     /// Queues a copy if there is room. Its gateway inquires after one that is dropped.
     pub fn push(&mut self, copy: Produced, context: &Context) {
         let is_judged = self.verdicts.contains_key(&(copy.ticket, copy.attempt));
-        if !is_judged && !self.answer_repeat(&copy) && self.has_room(context) {
+        let is_held = self.held.queues.has(copy.ticket, copy.attempt);
+        if !is_judged && !is_held && !self.answer_repeat(&copy) && self.has_room(context) {
             self.queues.push(Queued { copy, arrived_at: context.now }, context.now);
         }
+    }
+
+    /// Lets the batches that wait for schemas try again.
+    pub fn wake(&mut self, now: Duration) {
+        self.held.release(&mut self.queues, now);
     }
 
     /// Repeats the verdicts that are final, and asks for the copies that it lacks.
@@ -75,7 +83,8 @@ impl ProducedIntake {
                 Some(&(epoch, verdict)) if epoch <= last_final => Some(verdict),
                 None if has_room
                     && !under_way.contains(&copy)
-                    && !self.queues.has(copy.0, attempt) =>
+                    && !self.queues.has(copy.0, attempt)
+                    && !self.held.queues.has(copy.0, attempt) =>
                 {
                     None
                 }
@@ -117,7 +126,10 @@ impl ProducedIntake {
             };
             let (_, table) =
                 self.sequences.entry(copy.partition).or_insert_with(|| (now.epoch, inherited()));
-            let verdict = table.admit(&copy.stamp, now, &SequenceLimits::default());
+            let verdict = match copy.is_put_off() {
+                true => Verdict::PutOff,
+                false => table.admit(&copy.stamp, now, &SequenceLimits::default()),
+            };
             if let Verdict::Taken(first) = verdict {
                 taken.push((copy, first));
             }
@@ -206,7 +218,7 @@ impl ProducedIntake {
     }
 
     fn has_room(&self, context: &Context) -> bool {
-        self.queues.size.bytes < context.settings().post_buffer_bytes
+        self.queues.size.bytes + self.held.queues.size.bytes < context.settings().post_buffer_bytes
     }
 }
 
@@ -226,6 +238,7 @@ impl Intake for ProducedIntake {
             if self.answer_repeat(&queued.copy) {
                 continue;
             }
+            let Some(queued) = self.held.filter(queued, &mut draft.gate, context) else { continue };
             // A retry of a batch that is being cut stays behind, to be answered as a repeat.
             let Produced { partition, stamp, .. } = queued.copy;
             if !places.insert((partition, stamp.producer, stamp.producer_epoch, stamp.sequence)) {
@@ -251,6 +264,7 @@ impl Intake for ProducedIntake {
     fn handle_ordered(&mut self, ordered: Ordered, _: &mut Head, context: &mut Context) {
         self.under_way.pop_front_if(|_| ordered.is_ours);
         self.queues.handle_ordered(ordered.batch.produced(), ordered.had_room, context.now);
+        self.held.queues.handle_ordered(ordered.batch.produced(), false, context.now);
         let mut queues = std::mem::take(&mut self.queues);
         queues.drop_first(|copy| self.answer_repeat(copy));
         self.queues = queues;
@@ -263,6 +277,10 @@ impl Intake for ProducedIntake {
     }
 
     fn advance(&mut self, context: &mut Context) {
+        // The gateways' inquiries wake the replica for this.
+        if self.held.until.is_some_and(|until| until <= context.now) {
+            self.wake(context.now);
+        }
         if self.swept_at + QUEUE_PATIENCE <= context.now {
             self.swept_at = context.now;
             self.queues.drop_arrivals_before(context.now - QUEUE_PATIENCE);

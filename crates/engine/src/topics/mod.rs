@@ -14,6 +14,7 @@
 //! plans of all earlier epochs. They do not wait for their own epoch to run.
 
 pub(crate) mod courier;
+mod held;
 pub(crate) mod intake;
 mod queues;
 

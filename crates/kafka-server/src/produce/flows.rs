@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_kafka::Produced;
-use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp};
+use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
 use crate::Broker;
 
@@ -32,6 +32,8 @@ pub(crate) struct Flows {
 #[derive(Default)]
 struct Flow {
     own_sequence: u32,
+    /// It rises when a batch is put off, since that leaves a hole in the sequence.
+    own_epoch: u16,
     unanswered: u8,
     gap: Option<Gap>,
 }
@@ -67,12 +69,29 @@ impl Flows {
         stamp.producer == self.own
     }
 
+    /// Whether a batch that the connection has numbered was put off, or refused for following one
+    /// that was. The client may then send it again, and the numbering begins anew.
+    pub(super) fn is_put_off(
+        &mut self,
+        partition: PartitionId,
+        stamp: &Stamp,
+        verdict: Verdict,
+    ) -> bool {
+        let flow = self.partitions.get_mut(&partition).filter(|_| stamp.producer == self.own);
+        let Some(flow) = flow else { return false };
+        let can_rise = stamp.producer_epoch == flow.own_epoch && flow.own_epoch < i16::MAX as u16;
+        if verdict == Verdict::PutOff && can_rise {
+            (flow.own_epoch, flow.own_sequence) = (flow.own_epoch + 1, 0);
+        }
+        stamp.producer_epoch < flow.own_epoch
+    }
+
     /// Stamps a batch that is about to be handed to the ledger.
     pub(super) fn stamp(&mut self, partition: PartitionId, batch: &Produced) -> Stamp {
         let flow = self.partitions.entry(partition).or_default();
         let mut stamp = Stamp {
             producer: self.own,
-            producer_epoch: 0,
+            producer_epoch: flow.own_epoch,
             sequence: flow.own_sequence,
             count: batch.count,
             unanswered: flow.unanswered,

@@ -18,6 +18,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::{Produced, Refusal, Scratch};
+use ledgerline_protocol::schemas::schema_id;
 use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
 pub(crate) use self::flows::Flows;
@@ -30,6 +31,10 @@ pub(crate) const NO_TRANSACTIONS: Failure = (
     ResponseError::TransactionalIdAuthorizationFailed,
     "a ledger takes no Kafka transactions; remove `transactional.id`, and keep idempotence on",
 );
+
+const NO_SCHEMA: &str = "the ledger waits for the schema registry";
+/// A producer's batch is never split, so this bounds the schemas that it brings into the order log.
+const MOST_SCHEMA_IDS: usize = 64;
 
 thread_local! {
     /// A decoder can take megabytes, so connections share their thread's.
@@ -71,7 +76,10 @@ impl Producing {
                 return Err((ResponseError::InvalidRequest, "the partition is listed twice"));
             }
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
-            let checked = SCRATCH.with_borrow_mut(|it| Produced::check(&bytes, limits, it));
+            let mut schema_ids = Vec::new();
+            let see = |value: &[u8]| note_schema_id(value, &mut schema_ids);
+            let checked =
+                SCRATCH.with_borrow_mut(|it| Produced::check_with(&bytes, limits, it, see));
             let checked = checked.map_err(explain)?;
             let Produced { newest_timestamp_ms, expanded_bytes, .. } = checked;
             let stamp = flows.stamp(partition, &checked);
@@ -80,6 +88,7 @@ impl Producing {
                 stamp,
                 newest_timestamp_ms,
                 expanded_bytes,
+                schema_ids,
                 bytes,
             });
             Ok(HandedOver { partition, stamp, verdict: MaybeDone::Gone })
@@ -137,13 +146,14 @@ impl HandedOver {
     fn outcome(mut self, flows: &mut Flows, now: Duration) -> Result<Result<u64, Failure>, Close> {
         let verdict = Pin::new(&mut self.verdict).take_output().expect("the verdict is in");
         let verdict = verdict.map_err(|_| Close::UnknownOutcome)?;
-        let must_wait = matches!(verdict, Verdict::Gap | Verdict::Crowded);
+        let must_wait = matches!(verdict, Verdict::Gap | Verdict::Crowded | Verdict::PutOff);
         let is_hopeless = flows.answered(self.partition, &self.stamp, must_wait, now);
         // Every client retries this error as it is, without a new epoch or a look at metadata.
         let retry = ResponseError::NotEnoughReplicas;
         let out_of_order = ResponseError::OutOfOrderSequenceNumber;
         Ok(Err(match verdict {
             Verdict::Taken(offset) | Verdict::Repeat(Some(offset)) => return Ok(Ok(offset)),
+            _ if flows.is_put_off(self.partition, &self.stamp, verdict) => (retry, NO_SCHEMA),
             // The connection's numbering is broken, and the client knows nothing of it.
             _ if flows.is_own(&self.stamp) => return Err(Close::UnknownOutcome),
             Verdict::Repeat(None) => {
@@ -152,10 +162,16 @@ impl HandedOver {
             Verdict::Gap if is_hopeless => (out_of_order, "an earlier batch is missing for good"),
             Verdict::Gap => (retry, "an earlier batch of this producer has yet to arrive"),
             Verdict::Crowded => (retry, "the partition has too many producers; reuse them"),
+            Verdict::PutOff => (retry, NO_SCHEMA),
             Verdict::OutOfOrder => (out_of_order, "it overlaps an earlier batch"),
             Verdict::Fenced => (ResponseError::InvalidProducerEpoch, "a later epoch has begun"),
         }))
     }
+}
+
+#[inline]
+fn note_schema_id(value: &[u8], ids: &mut Vec<u32>) {
+    ids.extend(schema_id(value).filter(|id| ids.len() < MOST_SCHEMA_IDS && !ids.contains(id)));
 }
 
 fn source_partition(

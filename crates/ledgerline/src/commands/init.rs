@@ -117,6 +117,8 @@ impl Init {
         checkpoint_store: &CheckpointStore,
     ) -> anyhow::Result<()> {
         config.change_feed.check_tables(application)?;
+        let mut layout = config.layout(application);
+        ledgerline_registry::settle_schemas(config, application, &mut layout).await?;
         checkpoint_store.claim().await?;
         let origin = match &self.from_store {
             Some(named) => {
@@ -137,7 +139,7 @@ impl Init {
         let exported = origin.past(application).await?;
         let Some(brokers) = &config.kafka else {
             self.check_nothing_is_missing(&exported, None)?;
-            let identity = Identity::draw(application, config, None);
+            let identity = Identity { layout, ..Identity::draw(application, config, None) };
             let loaded = origin.load(application, &identity.layout, checkpoint_store).await?;
             self.create(config, checkpoint_store, &identity, Vec::new(), loaded).await?;
             let intake = match config.serves_topics() {
@@ -147,7 +149,6 @@ impl Init {
             println!("Created the ledger in {}. {intake}.", checkpoint_store.url());
             return Ok(());
         };
-        let layout = config.layout(application);
         let existing =
             kafka::prepare_existing(brokers, (application, &layout), checkpoint_store).await?;
         self.check_nothing_is_missing(&exported, Some(&existing.identity))?;
@@ -179,6 +180,7 @@ impl Init {
         starts.sort_by_key(|(partition, _)| *partition);
         let trimmed = &prepared.identity.created_sources;
         let identity = Identity::draw(application, config, Some(prepared.identity.clone()));
+        let identity = Identity { layout, ..identity };
         self.create(config, checkpoint_store, &identity, starts, loaded).await?;
 
         println!("Created the ledger in {}", checkpoint_store.url());

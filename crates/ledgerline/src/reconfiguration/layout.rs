@@ -35,6 +35,7 @@ pub async fn apply_layout(
     next.configure(config).check_zones()?;
     config.check_stream_names(application)?;
     check_topics((version, &next.layout), Some((version, &running.layout)))?;
+    ledgerline_registry::settle_schemas(config, version, &mut next.layout).await?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = store.proposal_after(running.configuration.number).await? {
         if balances {
@@ -50,9 +51,10 @@ pub async fn apply_layout(
     if !describes(config, version, running) {
         let mut fed = running.clone();
         fed.layout.outputs.clone_from(&next.layout.outputs);
+        fed.layout.routes.clone_from(&next.layout.routes);
         ensure!(
             config.is_cluster() || describes(config, version, &fed),
-            "an embedded ledger's layout cannot be changed, apart from its change feed"
+            "an embedded ledger's layout cannot be changed, apart from its change feed, streams and schemas"
         );
         let history = store.all_identities().await?;
         let mut earlier =

@@ -90,9 +90,10 @@ pub async fn activate_version(
 
     let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
     let layout = Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next);
-    let layout = config.route_streams(layout, next, versions.0.streams().len());
+    let mut layout = config.route_streams(layout, next, versions.0.streams().len());
     config.check_stream_names(application)?;
     check_topics((next, &layout), Some((versions.0, &running.layout)))?;
+    ledgerline_registry::settle_schemas(config, next, &mut layout).await?;
     let identity = Identity {
         fingerprint: next.fingerprint(),
         layout: layout.clone(),

@@ -19,6 +19,7 @@ pub use self::sections::Sections;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::Pieces;
+use crate::schemas::{LaneSchemas, Resolution};
 use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
@@ -89,6 +90,10 @@ pub struct Batch {
     pub topics: Option<TopicsSection>,
     /// The calendar time when it was cut. An epoch has the latest of its batches'.
     pub calendar: CalendarTime,
+    /// The answers for those of its events' schema ids that its lane does not remember, sorted.
+    pub schemas: Vec<(u32, Resolution)>,
+    /// The schemas that its lane remembers before it. The lane fills them in.
+    pub remembered_schemas: LaneSchemas,
 }
 
 impl Batch {

@@ -14,6 +14,7 @@ use ledgerline_api::erased::CalendarTime;
 use super::{Batch, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::posted::{Piece, Pieces};
+use crate::schemas::{Resolution, read_resolution, write_resolution};
 use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Chunk, Position, Proposal, Read, Scan, Trail};
 
@@ -27,6 +28,7 @@ mod tag {
     pub const SCANS: u8 = 8;
     pub const GROUP_CALLS: u8 = 12;
     pub const CALENDAR: u8 = 20;
+    pub const SCHEMAS: u8 = 24;
 }
 
 /// Earlier versions have the first three sections, and perhaps the fourth, without tags or lengths.
@@ -50,6 +52,8 @@ pub struct Sections<'a> {
     pub topics: Option<&'a TopicsSection>,
     /// The calendar time.
     pub calendar: CalendarTime,
+    /// The schema registry's answers, sorted by id.
+    pub schemas: &'a [(u32, Resolution)],
 }
 
 impl Sections<'_> {
@@ -81,6 +85,7 @@ impl Sections<'_> {
         if !self.calendar.is_unknown() {
             put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
         }
+        put_list(out, tag::SCHEMAS, self.schemas, write_resolution);
     }
 }
 
@@ -138,6 +143,7 @@ impl Batch {
                     read.scan = Some(Scan::read(reader)?.into());
                 }
             }
+            tag::SCHEMAS => self.schemas = reader.list(read_resolution)?,
             tag::CALENDAR => self.calendar = CalendarTime(reader.number()?),
             _ => return Err(Malformed("it has a section that only a later Ledgerline can run")),
         }

@@ -28,6 +28,8 @@ pub struct Produced {
     pub newest_timestamp_ms: i64,
     /// Its size once it is decompressed.
     pub expanded_bytes: u32,
+    /// The schema ids that its records begin with. The order log leaves them out.
+    pub schema_ids: Vec<u32>,
     /// One Kafka batch, as the producer sent it.
     #[serde(with = "sliced")]
     pub bytes: Bytes,
@@ -42,6 +44,16 @@ impl Produced {
     /// About what it takes in a queue, a message or the order log.
     pub fn sent_bytes(&self) -> usize {
         self.bytes.len() + Self::OVERHEAD_BYTES
+    }
+
+    /// Drops its records, so that it gets [`Verdict::PutOff`] when it is logged.
+    pub fn put_off(&mut self) {
+        (self.bytes, self.schema_ids, self.expanded_bytes) = Default::default();
+    }
+
+    /// Whether it has been [put off](Produced::put_off).
+    pub fn is_put_off(&self) -> bool {
+        self.bytes.is_empty()
     }
 
     /// Whether a ledger of this layout can judge it.
@@ -70,6 +82,7 @@ impl Produced {
             stamp: Stamp::read(reader)?,
             newest_timestamp_ms: reader.fixed()?.cast_signed(),
             expanded_bytes: reader.number()?,
+            schema_ids: Vec::new(),
             bytes: record.slice_ref(reader.bytes()?),
         })
     }

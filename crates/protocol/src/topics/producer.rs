@@ -135,4 +135,6 @@ pub enum Verdict {
     Fenced,
     /// Its producer is new, and the partition has no room for it until others have been idle.
     Crowded,
+    /// It needs a schema, and the registry does not answer.
+    PutOff,
 }

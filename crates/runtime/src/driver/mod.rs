@@ -34,6 +34,7 @@ use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;
 use crate::log::Log;
 use crate::poison::Sentry;
+use crate::schemas::SchemaFinder;
 use crate::spill::Spiller;
 
 /// The replica is polled after at most this many inputs, so that a flood of them does not delay the
@@ -66,6 +67,7 @@ pub(crate) struct Shell {
     /// It ends with the replica.
     pub _topics_upkeep: JoinSet<()>,
     pub timekeeper: Timekeeper,
+    pub schemas: SchemaFinder,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -349,6 +351,7 @@ impl Shell {
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => self.workers.reads.run(StoreRead::Fetch(fetch)),
             Output::FindTimers(search) => self.workers.reads.run(StoreRead::Timers(search)),
+            Output::LookUpSchema { lane, id, after } => self.schemas.look_up(lane, id, after),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),

@@ -121,6 +121,7 @@ pub struct Gateway {
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
+    pub(crate) schemas: crate::schemas::SchemaTroubles,
     stored: StoredAnswers,
     clocks: Clocks,
     pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
@@ -169,6 +170,7 @@ impl Gateway {
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             calendar: Arc::default(),
+            schemas: Default::default(),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
             quarantine: Arc::default(),
@@ -428,6 +430,7 @@ impl Gateway {
                 *error = error.take().or_else(|| checkpoint_store.upload_failure());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
+                status.alerts.extend(self.schemas.alert(&self.name));
                 self.calendar.lock().report(&self.name, &mut status);
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();

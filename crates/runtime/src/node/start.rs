@@ -29,6 +29,7 @@ use crate::log::embedded::EmbeddedLog;
 use crate::log::order::HaltedLog;
 use crate::log::{Log, cluster};
 use crate::poison::{Sentry, Tenure};
+use crate::schemas::SchemaFinder;
 use crate::spill::Spiller;
 use crate::{checkpoint, topics};
 
@@ -121,7 +122,9 @@ impl Node {
         // A replay is told no time, so that it fires no timer.
         let first_lane = identity.layout.lanes_of(node.shard).find(|_| !self.only_replays);
         let duty = Duty::of(first_lane, application.has_timers());
+        let registry = self.config.schema_registry.clone();
         let shell = Shell {
+            schemas: SchemaFinder::new(registry, inputs.clone(), &self.gateway.schemas),
             timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty),
             gateway: self.gateway.clone(),
             log: log.clone(),

@@ -75,6 +75,7 @@ impl Records {
             partition: batch.partition.partition().expect("only sources are produced to"),
             stamp: batch.stamp,
             newest_timestamp_ms: batch.newest_timestamp_ms,
+            schema_ids: batch.schema_ids,
             expanded_bytes: batch.expanded_bytes.try_into().unwrap_or(u32::MAX),
             bytes: batch.bytes,
         };

@@ -188,6 +188,8 @@ fn first_config() -> Config {
         },
         kafka: None,
         streams: Default::default(),
+        schema_registry: None,
+        schemas: Default::default(),
         order_log: Default::default(),
         log_servers: Vec::new(),
         change_feed: Default::default(),
@@ -223,9 +225,10 @@ async fn create(
             folder.display(),
         ),
     }
-    let identity = Identity::draw(&application, config, None);
+    let mut identity = Identity::draw(&application, config, None);
     config.check_stream_names(&application)?;
     ledgerline_config::check_topics((&application, &identity.layout), None)?;
+    ledgerline_registry::settle_schemas(config, &application, &mut identity.layout).await?;
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
     let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());

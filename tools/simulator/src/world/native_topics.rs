@@ -201,6 +201,7 @@ impl World<'_> {
                     stamp,
                     newest_timestamp_ms: 0,
                     expanded_bytes: 0,
+                    schema_ids: Vec::new(),
                     bytes,
                 });
             }

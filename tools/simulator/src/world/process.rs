@@ -329,6 +329,7 @@ impl World<'_> {
                 let delay = self.delay(self.scenario.latencies.fetch);
                 self.later(id, delay, move |world| world.fetch(id, &fetch));
             }
+            Output::LookUpSchema { .. } => unreachable!("no stream uses a registry"),
             Output::FindTimers(search) => {
                 let delay = self.delay(self.scenario.latencies.fetch);
                 self.later(id, delay, move |world| world.find_timers(id, search));

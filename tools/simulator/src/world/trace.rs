@@ -112,6 +112,7 @@ fn describe_input(input: &Input) -> String {
         Input::CheckpointSetAside(epoch) => format!("CheckpointSetAside {epoch}"),
         Input::TimersFound(_) => "TimersFound".into(),
         Input::Calendar(time) => format!("{time:?}"),
+        Input::Schema { id, .. } => format!("Schema {id}"),
         Input::Flushed => "Flushed".into(),
         Input::Published(counts) => format!("Published {counts:?}"),
         Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
@@ -136,6 +137,7 @@ fn describe_output(output: &Output) -> String {
         Output::Job(_) => "Job".into(),
         Output::Fetch(fetch) => format!("Fetch {} rows", fetch.keys().len()),
         Output::FindTimers(_) => "FindTimers".into(),
+        Output::LookUpSchema { id, .. } => format!("LookUpSchema {id}"),
         Output::ReadyForTables => "ReadyForTables".into(),
         Output::Evicted(evicted) => {
             format!("Evicted table {}, as of {}", evicted.table.0, evicted.epoch)

@@ -17,6 +17,7 @@ use std::time::Duration;
 use ledgerline_api::erased::CalendarTime;
 use ledgerline_protocol::batch::{Batch, Sections};
 use ledgerline_protocol::posted::Pieces;
+use ledgerline_protocol::schemas::Resolution;
 use ledgerline_protocol::topics::{GroupCall, TopicsSection};
 use ledgerline_protocol::{Chunk, LaneState, Proposal, Read};
 
@@ -30,6 +31,7 @@ use self::sources::Sources;
 use crate::context::Context;
 use crate::posted::posts::Posts;
 use crate::posted::request_keys::KeyTable;
+use crate::schemas::gate::SchemaGate;
 use crate::sequencer::head::Head;
 use crate::topics::intake::ProducedIntake;
 
@@ -113,6 +115,9 @@ pub(crate) struct Draft {
     pub posted: Pieces,
     pub topics: Option<TopicsSection>,
     pub calendar: CalendarTime,
+    /// The lane's gate, for as long as the intakes cut. What it has let in then becomes `schemas`.
+    pub gate: SchemaGate,
+    pub schemas: Vec<(u32, Resolution)>,
 }
 
 impl Draft {
@@ -126,6 +131,7 @@ impl Draft {
             posted: Some(posted),
             topics: self.topics.as_ref(),
             calendar: self.calendar,
+            schemas: &self.schemas,
         }
     }
 }
@@ -139,6 +145,7 @@ pub(crate) struct Intakes {
     pub firings: Firings,
     pub produced: ProducedIntake,
     pub sources: Sources,
+    pub gate: SchemaGate,
 }
 
 impl Intakes {
@@ -152,7 +159,15 @@ impl Intakes {
             firings: Firings::new(context),
             produced: ProducedIntake::default(),
             sources: Sources::new(state),
+            gate: SchemaGate::new(state),
         }
+    }
+
+    /// Takes the schema registry's answer, and wakes what has waited for it.
+    pub fn handle_schema(&mut self, id: u32, resolution: Resolution, now: Duration) {
+        self.gate.handle_answer(id, resolution);
+        self.sources.wake(id, now);
+        self.produced.wake(now);
     }
 
     /// In the order in which they get room.
@@ -188,7 +203,8 @@ impl Intakes {
 
     /// Cuts a batch. An intake of events leaves later ones up to half the room, if they need it.
     pub fn cut(&mut self, room: Room, turn: &Turn, context: &mut Context) -> Draft {
-        let (mut draft, mut all) = (Draft { room, ..Draft::default() }, self.all_mut());
+        let gate = std::mem::take(&mut self.gate);
+        let (mut draft, mut all) = (Draft { room, gate, ..Draft::default() }, self.all_mut());
         let mut rest = &mut all[..];
         while let Some((intake, later)) = rest.split_first_mut() {
             let shares = intake.backlog().events > 0;
@@ -205,6 +221,8 @@ impl Intakes {
             draft.room = Room { events: events + left.events, bytes: (bytes + left.bytes).max(1) };
             rest = later;
         }
+        self.gate = std::mem::take(&mut draft.gate);
+        draft.schemas = self.gate.finish_batch();
         draft
     }
 }

@@ -4,13 +4,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_protocol::codec::Reader;
+use ledgerline_protocol::schemas::schema_id;
 use ledgerline_protocol::source::Record;
 use ledgerline_protocol::{Chunk, Partition, Position};
 
 use super::Room;
 use crate::context::Context;
+use crate::schemas::gate::SchemaGate;
 use crate::sequencer::head::Head;
 use crate::{LogCommand, Stop};
+
+/// How many schema ids a partition asks about at once.
+const IDS_AHEAD: usize = 32;
 
 pub(crate) struct Queue {
     partition: Partition,
@@ -23,6 +28,10 @@ pub(crate) struct Queue {
     pub unserved_since: Option<Duration>,
     /// How many batches in a row have had no room left for it.
     pub times_left_out: u64,
+    /// The schema that its first record waits for.
+    awaited: Option<u32>,
+    /// The records before this position were here by this time.
+    arrived: Option<(Position, Duration)>,
     reader: ReaderState,
     /// Whether the reader must be told to go back to `tail`.
     must_rewind: bool,
@@ -48,14 +57,23 @@ impl Queue {
             bytes: 0,
             unserved_since: None,
             times_left_out: 0,
+            awaited: None,
+            arrived: None,
             reader: ReaderState::Paused,
             must_rewind: false,
             has_rewound: false,
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.chunks.is_empty()
+    /// Whether a batch could take from it.
+    pub fn is_ready(&self) -> bool {
+        !self.chunks.is_empty() && self.awaited.is_none()
+    }
+
+    pub fn wake(&mut self, id: u32, now: Duration) {
+        if self.awaited.take_if(|awaited| *awaited == id).is_some() {
+            self.unserved_since = Some(now);
+        }
     }
 
     pub fn push(&mut self, mut chunk: Chunk, now: Duration) -> Result<(), Stop> {
@@ -80,7 +98,12 @@ impl Queue {
     }
 
     /// Removes records from the front until `room` is used up; the last one may overfill it.
-    pub fn take(&mut self, mut room: Room) -> Vec<Chunk> {
+    pub fn take(
+        &mut self,
+        mut room: Room,
+        gate: &mut SchemaGate,
+        context: &mut Context,
+    ) -> Vec<Chunk> {
         let mut taken = Vec::new();
         while room.events > 0 && room.bytes > 0 {
             let Some(mut chunk) = self.pop() else { break };
@@ -90,6 +113,16 @@ impl Queue {
                     self.put_back(vec![rest]);
                 }
             }
+            if let Some((admitted, awaited)) = self.first_refused(&chunk, gate, context) {
+                let rest = match admitted {
+                    0 => Some(chunk),
+                    _ => split_off(taken.push_mut(chunk), |count, _, _| count < admitted),
+                };
+                self.put_back(Vec::from_iter(rest));
+                self.awaited = awaited;
+                self.ask_ahead(gate, context);
+                break;
+            }
             room.events -= chunk.count;
             room.bytes = room.bytes.saturating_sub(chunk.bytes());
             taken.push(chunk);
@@ -97,8 +130,40 @@ impl Queue {
         taken
     }
 
+    /// The index of a chunk's first record that the gate keeps out, with its id unless only the
+    /// batch is too full for that.
+    fn first_refused(
+        &mut self,
+        chunk: &Chunk,
+        gate: &mut SchemaGate,
+        context: &Context,
+    ) -> Option<(usize, Option<u32>)> {
+        if !context.layout().uses_registry(self.partition.stream) {
+            return None;
+        }
+        self.arrived.take_if(|(end, _)| *end < chunk.to);
+        let (_, arrived_by) = *self.arrived.get_or_insert((self.tail, context.now));
+        schema_ids(chunk).find_map(|(index, id)| match gate.knows(id, arrived_by) {
+            true => (!gate.admit(&[id])).then_some((index, None)),
+            false => Some((index, Some(id))),
+        })
+    }
+
+    /// Asks about the awaited schema, and meanwhile about the next ones.
+    fn ask_ahead(&self, gate: &mut SchemaGate, context: &mut Context) {
+        let Some((awaited, (end, arrived_by))) = self.awaited.zip(self.arrived) else { return };
+        gate.ask(awaited, arrived_by, context);
+        let chunks = self.chunks.iter().take_while(|chunk| chunk.to <= end);
+        for (_, id) in chunks.flat_map(schema_ids).take(IDS_AHEAD) {
+            if gate.may_ask() {
+                gate.ask(id, arrived_by, context);
+            }
+        }
+    }
+
     /// Undoes the latest [`Queue::take`], whose batch will not count.
     pub fn put_back(&mut self, chunks: Vec<Chunk>) {
+        self.awaited = None;
         for chunk in chunks.into_iter().rev() {
             self.add(&chunk);
             self.chunks.push_front(chunk);
@@ -110,6 +175,7 @@ impl Queue {
         // What was read from another log says nothing of what follows `ordered`. After a batch of
         // our own the tail must not step back, as the batches under way hold records before it.
         let is_other_log = !is_ours && self.chunks.iter().any(|it| departs(it, ordered));
+        let awaited = self.awaited.filter(|_| is_ours);
         while let Some(mut chunk) = self.pop() {
             if chunk.to > ordered && !is_other_log {
                 drop_before(&mut chunk, ordered);
@@ -117,8 +183,10 @@ impl Queue {
                 break;
             }
         }
-        self.unserved_since = (!self.is_empty()).then_some(now);
+        self.awaited = awaited;
+        self.unserved_since = (!self.chunks.is_empty()).then_some(now);
         if is_other_log {
+            self.arrived = None;
             self.tail = ordered;
             self.rewind_reader();
         } else if ordered > self.tail {
@@ -170,6 +238,14 @@ impl Queue {
         self.bytes -= chunk.bytes();
         Some(chunk)
     }
+}
+
+/// Each schema id in a chunk that differs from the one before, after the index of its record.
+fn schema_ids(chunk: &Chunk) -> impl Iterator<Item = (usize, u32)> {
+    let records = chunk.records().enumerate();
+    let ids = records.filter_map(|(index, (_, it))| Some((index, schema_id(it.value()?)?)));
+    let mut last = None;
+    ids.filter(move |&(_, id)| last.replace(id) != Some(id))
 }
 
 /// Whether a chunk was read from another log than the one in which `position` was reached.

@@ -29,16 +29,28 @@ impl Sources {
         self.queues.entry(partition).or_insert_with(|| Queue::new(partition, Position::START))
     }
 
+    /// Lets the partitions go on that wait for this schema.
+    pub fn wake(&mut self, id: u32, now: Duration) {
+        self.queues.values_mut().for_each(|queue| queue.wake(id, now));
+    }
+
+    /// The queues that a batch could take from. One that waits for a schema crowds out no other.
+    fn ready(&self) -> impl Iterator<Item = &Queue> {
+        self.queues.values().filter(|queue| queue.is_ready())
+    }
+
     /// Shares the room fairly: short queues go first, and leave what they don't need to the rest.
     /// One large event can use it all up, so queues that were left out go before even those.
-    fn take_runs(&mut self, room: &mut Room) -> Vec<Vec<Chunk>> {
-        let mut queues: Vec<_> = self.queues.values_mut().filter(|q| !q.is_empty()).collect();
+    fn take_runs(&mut self, draft: &mut Draft, context: &mut Context) -> Vec<Vec<Chunk>> {
+        let Draft { room, gate, .. } = draft;
+        let mut queues: Vec<_> = self.queues.values_mut().filter(|q| q.is_ready()).collect();
         queues.sort_by_key(|queue| (queue.times_left_out, Reverse(queue.bytes)));
         let mut runs = Vec::new();
         while let Some(queue) = queues.pop() {
             let sharing = queues.len() + 1;
             let events = (room.events / sharing).max(1);
-            let chunks = queue.take(Room { events, bytes: room.bytes.div_ceil(sharing) });
+            let share = Room { events, bytes: room.bytes.div_ceil(sharing) };
+            let chunks = queue.take(share, gate, context);
             queue.times_left_out = if chunks.is_empty() { queue.times_left_out + 1 } else { 0 };
             for chunk in &chunks {
                 room.events = room.events.saturating_sub(chunk.count);
@@ -52,11 +64,11 @@ impl Sources {
 
 impl Intake for Sources {
     fn is_due(&self, turn: &Turn, _: &Context) -> bool {
-        turn.takes_sources && self.queues.values().any(|queue| !queue.is_empty())
+        turn.takes_sources && self.ready().next().is_some()
     }
 
-    fn cut(&mut self, draft: &mut Draft, turn: &Turn, _: &mut Context) {
-        let runs = if turn.takes_sources { self.take_runs(&mut draft.room) } else { Vec::new() };
+    fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
+        let runs = if turn.takes_sources { self.take_runs(draft, context) } else { Vec::new() };
         draft.runs.splice(..0, runs.iter().cloned());
         self.under_way.push_back(runs);
     }
@@ -64,6 +76,9 @@ impl Intake for Sources {
     fn handle_ordered(&mut self, ordered: Ordered, head: &mut Head, context: &mut Context) {
         let (Ordered { batch, is_ours, .. }, state) = (ordered, &mut head.state);
         self.under_way.pop_front_if(|_| is_ours);
+        for (id, _) in batch.schemas.iter().filter(|_| !is_ours) {
+            self.wake(*id, context.now);
+        }
         for run in
             batch.runs.iter().filter(|run| !run.partition.is_posted() && run.produced.is_empty())
         {
@@ -96,11 +111,11 @@ impl Intake for Sources {
             events: sum.events + it.events,
             bytes: sum.bytes + it.bytes,
         };
-        self.queues.values().fold(Room::default(), add)
+        self.ready().fold(Room::default(), add)
     }
 
     fn is_neglected(&self, patience: Duration, turn: &Turn, context: &Context) -> bool {
-        let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
+        let unserved_since = self.ready().filter_map(|queue| queue.unserved_since).min();
         turn.takes_sources && unserved_since.is_some_and(|since| since + patience <= context.now)
     }
 }

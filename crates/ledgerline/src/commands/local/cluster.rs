@@ -271,6 +271,8 @@ impl Cluster {
                 }),
             }),
             streams: Default::default(),
+            schema_registry: None,
+            schemas: Default::default(),
             order_log: OrderLogConfig { lanes: Some(self.shape.lanes), ..Default::default() },
             log_servers: self.log_servers.iter().map(LogServer::config).collect(),
             change_feed: Default::default(),

@@ -1,0 +1,101 @@
+//! Decoding a batch's events, by the schemas that it carries and that its lane remembers.
+
+use ledgerline_api::erased::{EventPayload, Outcome};
+use ledgerline_api::{Fields, Rejection};
+use ledgerline_formats::{Decoder, Schema, schema_id};
+use ledgerline_protocol::batch::Batch;
+
+/// A producer's batch is never split, and each of its many small records may grow by kilobytes. So one
+/// partition's records in one batch may come to only this much.
+const RUN_BYTES: usize = 128 << 20;
+
+pub(crate) struct EventDecoder<'b> {
+    batch: &'b Batch,
+    last: Option<(u32, &'b Schema)>,
+    decoder: Decoder,
+    uses_registry: bool,
+    run_bytes: usize,
+}
+
+impl<'b> EventDecoder<'b> {
+    pub fn new(batch: &'b Batch) -> EventDecoder<'b> {
+        EventDecoder {
+            batch,
+            last: None,
+            decoder: Decoder::default(),
+            uses_registry: false,
+            run_bytes: 0,
+        }
+    }
+
+    pub fn begin_run(&mut self, uses_registry: bool) {
+        (self.uses_registry, self.run_bytes) = (uses_registry, 0);
+    }
+
+    /// What the stream's codec is given for a record, or else the frame of its rejection.
+    #[inline]
+    pub fn decode<'a>(
+        &'a mut self,
+        payload: EventPayload<'a>,
+    ) -> Result<EventPayload<'a>, Vec<u8>> {
+        let EventPayload::Value(value) = payload else { return Ok(payload) };
+        let Some(id) = schema_id(value).filter(|_| self.uses_registry) else {
+            return match Fields::of(value) {
+                Some(_) => Err(malformed("the record begins with eight bytes that are reserved")),
+                None => Ok(payload),
+            };
+        };
+        let schema = match self.last {
+            Some((last, schema)) if last == id => schema,
+            _ => self.last.insert((id, self.find(id)?)).1,
+        };
+        let misfit = |why| malformed(&format!("the record does not fit schema {id}: {why}"));
+        if self.run_bytes >= RUN_BYTES {
+            return Err(malformed("the record's batch has over 128 MiB once it is decoded"));
+        }
+        let decoded = self.decoder.decode(schema, value).map_err(misfit)?;
+        self.run_bytes += decoded.len();
+        Ok(EventPayload::Value(decoded))
+    }
+
+    fn find(&self, id: u32) -> Result<&'b Schema, Vec<u8>> {
+        let Batch { schemas, remembered_schemas, .. } = self.batch;
+        match schemas.binary_search_by_key(&id, |carried| carried.0) {
+            Ok(index) => schemas[index].1.as_ref().map_err(|detail| malformed(detail)),
+            Err(_) => remembered_schemas.get(id).ok_or_else(|| {
+                malformed(&format!(
+                    "schema {id} was not looked up, as the record came before the stream used the \
+                     registry, or in a batch with too many schemas"
+                ))
+            }),
+        }
+    }
+}
+
+/// Receipts hash the detail, so its texts never change.
+#[cold]
+fn malformed(detail: &str) -> Vec<u8> {
+    let body = format!(r#""detail":{}"#, serde_json::Value::from(detail));
+    Outcome::rejected(Rejection::MALFORMED, body.as_bytes()).to_frame()
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_formats::{Format, avro};
+
+    use super::*;
+
+    #[test]
+    fn a_run_that_grows_too_much_is_cut_off_and_the_next_is_not() {
+        let types = vec![avro::Type::Enum(vec!["x".repeat(16 << 10)])];
+        let schema = Schema::new(Format::Avro(avro::Schema { types, root: 0 })).unwrap();
+        let batch = Batch { schemas: vec![(1, Ok(schema))], ..Batch::default() };
+        let (mut decoder, record) =
+            (EventDecoder::new(&batch), EventPayload::Value(&[0, 0, 0, 0, 1, 0]));
+        for _ in 0..2 {
+            decoder.begin_run(true);
+            let decoded = (0..10_000).filter(|_| decoder.decode(record).is_ok()).count();
+            assert!((8000..=8192).contains(&decoded), "{decoded}");
+        }
+    }
+}

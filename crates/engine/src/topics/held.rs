@@ -1,0 +1,76 @@
+//! The produced batches that wait for the schema registry.
+//!
+//! They take room that their lane's other partitions need, at their gateways too. So a batch waits
+//! only briefly, and is then logged without its records, which tells its producer to retry.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_protocol::Partition;
+use ledgerline_protocol::topics::ProducerId;
+
+use super::queues::{Queued, Queues};
+use crate::context::Context;
+use crate::schemas::gate::SchemaGate;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Held {
+    pub queues: Queues,
+    /// A producer's later batches wait behind its first.
+    flows: BTreeSet<(Partition, ProducerId)>,
+    /// When to look at them all again, if no answer comes before.
+    pub until: Option<Duration>,
+}
+
+impl Held {
+    /// Keeps a batch, or gives it back for the batch of the log that is being cut.
+    pub fn filter(
+        &mut self,
+        mut queued: Queued,
+        gate: &mut SchemaGate,
+        context: &mut Context,
+    ) -> Option<Queued> {
+        let (copy, arrived_at) = (&mut queued.copy, queued.arrived_at);
+        if !context.layout().uses_registry(copy.partition.stream) {
+            return Some(queued);
+        }
+        let flow = (copy.partition, copy.stamp.producer);
+        if !self.flows.contains(&flow) {
+            let mut give_up_at = None;
+            for &id in &copy.schema_ids {
+                if !gate.knows(id, arrived_at) {
+                    if gate.may_ask() {
+                        gate.ask(id, arrived_at, context);
+                    }
+                    let since = gate.awaited_since(id).map_or(arrived_at, |it| it.min(arrived_at));
+                    give_up_at = earlier(give_up_at, since + PATIENCE);
+                }
+            }
+            match give_up_at {
+                None if gate.admit(&copy.schema_ids) => return Some(queued),
+                Some(at) if at <= context.now => {
+                    copy.put_off();
+                    return Some(queued);
+                }
+                at => self.until = earlier(self.until, at.unwrap_or(context.now)),
+            }
+        }
+        self.flows.insert(flow);
+        self.queues.push(queued, context.now);
+        None
+    }
+
+    /// Puts them all back among those that wait for a batch.
+    pub fn release(&mut self, queues: &mut Queues, now: Duration) {
+        let mut held = std::mem::take(self).queues;
+        while let Some(queued) = held.pop() {
+            queues.push(queued, now);
+        }
+    }
+}
+
+fn earlier(known: Option<Duration>, time: Duration) -> Option<Duration> {
+    Some(known.map_or(time, |known| known.min(time)))
+}

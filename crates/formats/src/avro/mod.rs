@@ -1,0 +1,68 @@
+//! Avro's binary encoding.
+
+mod read;
+mod write;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// An index into [`Schema::types`].
+pub type TypeId = usize;
+
+/// An Avro schema with its names resolved.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// Every type in it.
+    pub types: Vec<Type>,
+    /// That of a whole record.
+    pub root: TypeId,
+}
+
+/// One of Avro's types. A logical type that is not listed counts as the type that it annotates.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "they are those of Avro's specification")]
+pub enum Type {
+    Null,
+    Boolean,
+    Int,
+    Long,
+    Float,
+    Double,
+    String,
+    /// With their number, if that is fixed.
+    Bytes(Option<usize>),
+    /// In sixteen fixed bytes.
+    Uuid,
+    Decimal {
+        places: u8,
+        fixed_bytes: Option<usize>,
+    },
+    Timestamp(Unit),
+    Enum(Vec<String>),
+    Array(TypeId),
+    Map(TypeId),
+    /// If several branches are records, each of those has its name, as a variant of an enum has.
+    Union(Vec<(TypeId, Option<String>)>),
+    Record(Vec<Field>),
+}
+
+/// What a timestamp counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "they are those of Avro's specification")]
+pub enum Unit {
+    Millis,
+    Micros,
+    Nanos,
+}
+
+/// One of a record's fields.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    /// Its name.
+    pub name: Name,
+    /// Its type.
+    pub kind: TypeId,
+    /// The [tokens](crate::tokens_of_json) of what is written if a value lacks the field.
+    pub default: Option<Vec<u8>>,
+}

@@ -1,0 +1,129 @@
+//! From tokens to Avro's bytes.
+
+use ledgerline_api::erased::MAX_FIELDS_DEPTH;
+use ledgerline_api::{Fields, Token, Uuid};
+
+use super::{Schema, Type, TypeId, Unit};
+use crate::value::{Fit, Members, Value, fit};
+use crate::wire::put_zigzag;
+use crate::{Misfit, decimal};
+
+impl Schema {
+    /// `depth` ends a default that holds itself.
+    pub(crate) fn write(
+        &self,
+        (id, depth): (TypeId, usize),
+        value: Value,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Misfit<'_>> {
+        match *fit(self.types.get(id).filter(|_| depth <= MAX_FIELDS_DEPTH))? {
+            Type::Null => fit(value.is_null().then_some(()))?,
+            Type::Boolean => out.push(value.boolean()?.into()),
+            Type::Int => put_zigzag(value.integer::<i32>()?.into(), out),
+            Type::Long => put_zigzag(value.integer()?, out),
+            Type::Float => out.extend((value.float()? as f32).to_le_bytes()),
+            Type::Double => out.extend(value.float()?.to_le_bytes()),
+            Type::String => put_bytes(value.text()?, None, out)?,
+            Type::Bytes(fixed) => put_bytes(&value.bytes()?, fixed, out)?,
+            Type::Uuid => out.extend(value.parsed::<Uuid>()?.as_bytes()),
+            Type::Decimal { places, fixed_bytes } => {
+                let units =
+                    value.units(fit((places <= decimal::MOST_PLACES).then_some(places))?)?;
+                put_bytes(&decimal::digits(units, fixed_bytes.unwrap_or(0)), fixed_bytes, out)?;
+            }
+            Type::Timestamp(unit) => {
+                let number = value.integer().or_else(|_| match unit {
+                    Unit::Millis => Ok(value.time()?.unix_millis()),
+                    Unit::Micros => Ok(value.time()?.unix_micros()),
+                    Unit::Nanos => fit(value.time()?.unix_micros().checked_mul(1000)),
+                });
+                put_zigzag(number?, out);
+            }
+            Type::Enum(ref symbols) => put_zigzag(value.place_among(symbols.iter())? as i64, out),
+            Type::Array(kind) => {
+                let items = value.items()?.map(|item| (None, item));
+                self.write_block((kind, depth + 1), items, out)?;
+            }
+            Type::Map(kind) => {
+                let entries = value.entries()?.map(|(key, item)| (Some(key), item));
+                self.write_block((kind, depth + 1), entries, out)?;
+            }
+            Type::Union(ref branches) => self.write_union(branches, depth, value, out)?,
+            Type::Record(ref fields) => {
+                let members = value.members()?;
+                for field in fields {
+                    let default = || field.default.as_deref().map(Fields::of_tokens);
+                    let value = members.get(&field.name).or_else(|| default().map(Value::Whole));
+                    let value = value.unwrap_or(Value::Bare(Token::Null));
+                    let written = self.write((field.kind, depth + 1), value, out);
+                    written.map_err(|misfit| misfit.within(&field.name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn write_block<'a>(
+        &self,
+        kind: (TypeId, usize),
+        items: impl Iterator<Item = (Option<&'a [u8]>, Value<'a>)> + Clone,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Misfit<'_>> {
+        if let count @ 1.. = items.clone().count() {
+            put_zigzag(count as i64, out);
+        }
+        for (key, item) in items {
+            key.map(|key| put_bytes(key, None, out)).transpose()?;
+            self.write(kind, item, out)?;
+        }
+        out.push(0);
+        Ok(())
+    }
+
+    /// Takes the first branch that fits. One with a name fits only the variant of that name.
+    #[inline]
+    fn write_union(
+        &self,
+        branches: &[(TypeId, Option<String>)],
+        depth: usize,
+        value: Value,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Misfit<'_>> {
+        let (start, is_null, mut misfit) = (out.len(), value.is_null(), Misfit::WRONG_TYPE);
+        for (index, (id, name)) in (0..).zip(branches) {
+            if matches!(self.types.get(*id), Some(Type::Null)) != is_null {
+                continue;
+            }
+            let Some(value) = name.as_ref().map_or(Some(value), |it| variant(value, it)) else {
+                continue;
+            };
+            out.truncate(start);
+            put_zigzag(index, out);
+            match if is_null { Ok(()) } else { self.write((*id, depth), value, out) } {
+                Ok(()) => return Ok(()),
+                Err(inner) if inner.field.is_some() => misfit = inner,
+                Err(_) => {}
+            }
+        }
+        Err(misfit)
+    }
+}
+
+/// The data of an enum's variant, if it has this name.
+fn variant<'a>(value: Value<'a>, name: &str) -> Option<Value<'a>> {
+    static NO_DATA: Members = Members(Vec::new());
+    if value.text() == Ok(name.as_bytes()) {
+        return Some(Value::Members(&NO_DATA));
+    }
+    value.entries().ok()?.next().filter(|(own, _)| *own == name.as_bytes()).map(|entry| entry.1)
+}
+
+#[inline]
+fn put_bytes(bytes: &[u8], fixed: Option<usize>, out: &mut Vec<u8>) -> Fit {
+    match fixed {
+        Some(length) => fit((bytes.len() == length).then_some(()))?,
+        None => put_zigzag(bytes.len() as i64, out),
+    }
+    out.extend_from_slice(bytes);
+    Ok(())
+}

@@ -1,0 +1,188 @@
+//! Avro, Protobuf and JSON records in Confluent's wire format, read and written without I/O.
+//!
+//! ```text
+//! 0 | the schema's id, in four big-endian bytes | for Protobuf, which message | the value
+//! ```
+//!
+//! A record is read in one walk of its compiled [`Schema`], into [`Fields`](ledgerline_api::Fields).
+//! No schemas are resolved against each other: the event's type picks its fields by name, as in JSON.
+//! Writing goes the other way, from the JSON that a result or an output would otherwise be.
+
+pub mod avro;
+mod decimal;
+mod json;
+mod name;
+pub mod protobuf;
+mod schema;
+mod value;
+mod wire;
+
+use ledgerline_api::erased::{FIELDS_MAGIC, Outcome, Status};
+use ledgerline_api::{Fields, Token};
+
+pub use self::json::tokens_of_json;
+pub use self::name::Name;
+pub use self::schema::{Format, Schema};
+use self::value::{Members, Value};
+use self::wire::Budget;
+
+const HEADER_BYTES: usize = 5;
+const MOST_GROWTH_BYTES: usize = 128 << 10;
+
+/// The id of a record's schema, if it is in the wire format.
+#[inline]
+pub fn schema_id(record: &[u8]) -> Option<u32> {
+    let [0, id @ ..] = *record.first_chunk::<HEADER_BYTES>()? else { return None };
+    Some(u32::from_be_bytes(id))
+}
+
+/// Why a record cannot be read. Receipts hash these texts, so they never change.
+pub type Unreadable = &'static str;
+
+/// Why a value cannot be written in a schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Misfit<'s> {
+    /// The innermost field, if it is in one.
+    field: Option<&'s str>,
+    problem: &'static str,
+}
+
+impl<'s> Misfit<'s> {
+    const WRONG_TYPE: Misfit<'static> =
+        Misfit { field: None, problem: "is missing, or is no value of the schema's type" };
+    const TOO_LARGE: Misfit<'static> =
+        Misfit { field: None, problem: "would grow by over 128 KiB" };
+    const NOT_JSON: Misfit<'static> = Misfit { field: None, problem: "is not JSON" };
+
+    fn within(self, field: &'s str) -> Misfit<'s> {
+        Misfit { field: self.field.or(Some(field)), ..self }
+    }
+}
+
+impl std::fmt::Display for Misfit<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.field {
+            Some(field) => write!(formatter, "`{field}` {}", self.problem),
+            None => write!(formatter, "the value {}", self.problem),
+        }
+    }
+}
+
+/// Reads records. It allocates only until its buffers have grown.
+#[derive(Default)]
+pub struct Decoder {
+    fields: Vec<u8>,
+    entries: Vec<protobuf::Entry>,
+}
+
+impl Decoder {
+    /// What a codec is given for a record of this schema: its fields, or its JSON.
+    pub fn decode<'a>(
+        &'a mut self,
+        schema: &Schema,
+        record: &'a [u8],
+    ) -> Result<&'a [u8], Unreadable> {
+        let body = record.get(HEADER_BYTES..).ok_or(wire::CUT_SHORT)?;
+        let (out, mut budget) = (&mut self.fields, Budget::for_record(record.len()));
+        out.clear();
+        out.extend_from_slice(FIELDS_MAGIC);
+        match schema.format() {
+            Format::Json if Fields::of(body).is_some() => return Err("it is not JSON"),
+            Format::Json => return Ok(body),
+            Format::Avro(schema) => schema.read(body, budget, out)?,
+            Format::Protobuf(schema) => schema.read(body, budget, &mut self.entries, out)?,
+        }
+        budget.spend(0, 0, out)?;
+        Ok(out)
+    }
+}
+
+/// The schema that a topic's records are written in.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Target {
+    /// Its id in the registry.
+    pub id: u32,
+    /// The schema.
+    pub schema: Schema,
+    /// For Protobuf, the [path](protobuf::Schema::path_of) of the message.
+    pub message: Vec<u32>,
+}
+
+/// A result's members.
+pub struct ResultParts<'a> {
+    /// Its event's offset.
+    pub offset: i64,
+    /// The epoch that it ran in.
+    pub epoch: u64,
+    /// Its place in that epoch.
+    pub position: u64,
+    /// Its event's id.
+    pub id: Option<&'a [u8]>,
+    /// What the event came to.
+    pub outcome: Outcome<'a>,
+}
+
+/// Writes records.
+#[derive(Default)]
+pub struct Encoder {
+    json: Vec<u8>,
+    tokens: Vec<u8>,
+    record: Vec<u8>,
+}
+
+impl Encoder {
+    /// The record for a JSON value.
+    pub fn encode<'s>(&mut self, target: &'s Target, json: &[u8]) -> Result<&[u8], Misfit<'s>> {
+        self.tokens.clear();
+        tokens_of_json(json, &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
+        let value = Value::Whole(Fields::of_tokens(&self.tokens));
+        target.write(value, json, &mut self.record).map(|()| &self.record[..])
+    }
+
+    /// The same for a result, of whose `json` only the application's members need parsing.
+    pub fn encode_result<'s>(
+        &mut self,
+        target: &'s Target,
+        parts: &ResultParts,
+        json: &[u8],
+    ) -> Result<&[u8], Misfit<'s>> {
+        let ResultParts { offset, epoch, position, id, outcome } = *parts;
+        let mut members = Members(Vec::with_capacity(16));
+        let mut add = |name: &'static str, it| members.0.push((name.as_bytes(), Value::Bare(it)));
+        add("offset", Token::Integer(offset.into()));
+        add("epoch", Token::Integer(epoch.into()));
+        add("position", Token::Integer(position.into()));
+        id.into_iter().for_each(|id| add("id", Token::Text(id)));
+        match outcome.status {
+            Status::Applied => add("status", Token::Text(b"applied")),
+            Status::Rejected { reason } => {
+                add("status", Token::Text(b"rejected"));
+                add("reason", Token::Text(reason.as_bytes()));
+            }
+        }
+        if outcome.is_repeat {
+            add("repeat", Token::Bool(true));
+        }
+        self.json.clear();
+        self.tokens.clear();
+        [b"{", outcome.body, b"}"].iter().for_each(|part| self.json.extend_from_slice(part));
+        tokens_of_json(&self.json, &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
+        members.add(Value::Whole(Fields::of_tokens(&self.tokens)))?;
+        target.write(Value::Members(&members), json, &mut self.record).map(|()| &self.record[..])
+    }
+}
+
+impl Target {
+    fn write(&self, value: Value, json: &[u8], record: &mut Vec<u8>) -> Result<(), Misfit<'_>> {
+        record.clear();
+        record.push(0);
+        record.extend_from_slice(&self.id.to_be_bytes());
+        match self.schema.format() {
+            Format::Json => record.extend_from_slice(json),
+            Format::Avro(schema) => schema.write((schema.root, 0), value, record)?,
+            Format::Protobuf(schema) => schema.write(&self.message, value, record)?,
+        }
+        // A record that its topic refuses would hold the partition for good.
+        if record.len() > json.len() + MOST_GROWTH_BYTES { Err(Misfit::TOO_LARGE) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,266 @@
+//! From Protobuf's bytes to tokens.
+//!
+//! Fields may come in any order and more than once, and those that are zero do not come at all. So a
+//! message is first scanned into entries, and then written out in the order of its type.
+
+use std::ops::Range;
+
+use ledgerline_api::{Fields, Timestamp, Token};
+
+use super::{DELIMITED, FIXED_32, FIXED_64, Field, Kind, Meaning, Message, Schema, Shape, VARINT};
+use crate::wire::{Budget, Input, OUT_OF_RANGE, unzigzag};
+use crate::{Unreadable, decimal};
+
+const NO_MESSAGE: Unreadable = "it names a message that its schema lacks";
+
+/// One value as it was sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry {
+    /// An index into its message's fields.
+    field: u32,
+    is_packed: bool,
+    /// The number. For a delimited value, where it begins in the record, above 32 bits of length.
+    bits: u64,
+}
+
+impl Schema {
+    pub(crate) fn read(
+        &self,
+        body: &[u8],
+        budget: Budget,
+        entries: &mut Vec<Entry>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unreadable> {
+        let (mut input, mut message) = (Input(body), None);
+        for _ in 0..input.size()? {
+            message = Some(self.step(message, input.size()?).ok_or(NO_MESSAGE)?);
+        }
+        let message = message.or_else(|| self.step(None, 0)).ok_or(NO_MESSAGE)?;
+        entries.clear();
+        entries.push(Entry { field: 0, is_packed: false, bits: input.0.len() as u64 });
+        Reader { schema: self, record: input.0, entries, budget, out }.message(message, 0..1, 0)
+    }
+}
+
+struct Reader<'a> {
+    schema: &'a Schema,
+    record: &'a [u8],
+    /// Those of each message that is being read, outermost first.
+    entries: &'a mut Vec<Entry>,
+    budget: Budget,
+    out: &'a mut Vec<u8>,
+}
+
+impl<'a> Reader<'a> {
+    /// Appends the message that these entries come to when they are merged.
+    fn message(
+        &mut self,
+        message: &Message,
+        parts: Range<usize>,
+        depth: usize,
+    ) -> Result<(), Unreadable> {
+        self.budget.spend(message.fields.len(), depth, self.out)?;
+        let first = self.entries.len();
+        for part in parts {
+            self.scan(&message.fields, self.entries[part].bits, first)?;
+        }
+        if !self.entries[first..].is_sorted_by_key(|entry| entry.field) {
+            self.entries[first..].sort_by_key(|entry| entry.field);
+        }
+        let last = |field| {
+            self.entries[first..].iter().rfind(|it| it.field == field).map_or(0, |it| it.bits)
+        };
+        match message.meaning {
+            Meaning::Timestamp => {
+                let micros = last(0).cast_signed().saturating_mul(1_000_000);
+                let micros = micros.saturating_add((last(1) as i32 / 1000).into());
+                Token::Time(micros.div_euclid(1000), Timestamp::from_unix_micros(micros))
+                    .write(self.out);
+            }
+            Meaning::Decimal => decimal::read(self.bytes(last(0)), last(2), self.out)?,
+            Meaning::Object => {
+                let mut next = first;
+                Token::Object.write(self.out);
+                for (index, field) in (0..).zip(&message.fields) {
+                    let sent = self.take_sent(&mut next, index);
+                    self.field(field, sent, depth + 1)?;
+                }
+                Token::End.write(self.out);
+            }
+            Meaning::MapEntry | Meaning::Wrapper => {
+                let (mut next, start) = (first, self.out.len());
+                for (index, field) in (0..).zip(&message.fields) {
+                    let sent = self.take_sent(&mut next, index);
+                    self.value(field.kind, sent, depth + 1)?;
+                    if index == 0 && message.meaning == Meaning::MapEntry {
+                        self.turn_into_text(start);
+                    }
+                }
+            }
+        }
+        self.entries.truncate(first);
+        Ok(())
+    }
+
+    /// Adds an entry for each known field in the delimited value with these `bits`.
+    #[inline(always)]
+    fn scan(&mut self, fields: &[Field], bits: u64, first: usize) -> Result<(), Unreadable> {
+        let mut input = Input(self.bytes(bits));
+        let end = (bits >> 32) + input.0.len() as u64;
+        while !input.0.is_empty() {
+            let tag = input.varint()?;
+            let (number, wire_type) = (tag >> 3, tag as u8 & 7);
+            let mut bits = raw(&mut input, wire_type)?;
+            if wire_type == DELIMITED {
+                let start = end - input.0.len() as u64;
+                input.take(bits.try_into().map_err(|_| OUT_OF_RANGE)?)?;
+                bits |= start << 32;
+            }
+            let usual = number.checked_sub(1).ok_or("a field has the number 0")? as usize;
+            let found = match fields.get(usual) {
+                Some(field) if u64::from(field.number) == number => Ok(usual),
+                _ => fields.binary_search_by_key(&number, |field| field.number.into()),
+            };
+            let Ok(index) = found else { continue };
+            let Field { kind, shape, .. } = fields[index];
+            let is_packed = wire_type != kind.wire_type();
+            if is_packed && (wire_type, shape) != (DELIMITED, Shape::List) {
+                if kind == Kind::Undefined {
+                    continue;
+                }
+                return Err("a field has another type than its schema says");
+            }
+            if let Shape::OneOf(_) = shape {
+                self.clear_rivals(fields, index, first)?;
+            }
+            self.entries.push(Entry { field: index as u32, is_packed, bits });
+        }
+        Ok(())
+    }
+
+    fn clear_rivals(&mut self, all: &[Field], kept: usize, first: usize) -> Result<(), Unreadable> {
+        self.budget.spend(self.entries.len() - first, 0, self.out)?;
+        let is_rival = |index: usize| index != kept && all[index].shape == all[kept].shape;
+        self.entries.extract_if(first.., |it| is_rival(it.field as usize)).for_each(drop);
+        Ok(())
+    }
+
+    /// The entries from `next` on that are of this field.
+    #[inline(always)]
+    fn take_sent(&self, next: &mut usize, field: u32) -> Range<usize> {
+        let start = *next;
+        while self.entries.get(*next).is_some_and(|entry| entry.field == field) {
+            *next += 1;
+        }
+        start..*next
+    }
+
+    #[inline(always)]
+    fn field(&mut self, field: &Field, sent: Range<usize>, depth: usize) -> Result<(), Unreadable> {
+        if sent.is_empty() && matches!(field.shape, Shape::Optional | Shape::OneOf(_)) {
+            return Ok(());
+        }
+        field.name.write(self.out);
+        match field.shape {
+            Shape::List => self.repeated(Token::List, field.kind, sent, depth),
+            Shape::Map => self.repeated(Token::Object, field.kind, sent, depth),
+            _ => self.value(field.kind, sent, depth),
+        }
+    }
+
+    fn repeated(
+        &mut self,
+        opening: Token,
+        kind: Kind,
+        sent: Range<usize>,
+        depth: usize,
+    ) -> Result<(), Unreadable> {
+        opening.write(self.out);
+        for index in sent {
+            let Entry { is_packed, bits, .. } = self.entries[index];
+            if is_packed {
+                let mut input = Input(self.bytes(bits));
+                while !input.0.is_empty() {
+                    self.budget.spend(1, depth, self.out)?;
+                    self.scalar(kind, raw(&mut input, kind.wire_type())?);
+                }
+            } else {
+                self.budget.spend(1, depth, self.out)?;
+                self.value(kind, index..index + 1, depth + 1)?;
+            }
+        }
+        Token::End.write(self.out);
+        Ok(())
+    }
+
+    /// Appends the last of these entries, or their merged message, or else the type's zero.
+    #[inline(always)]
+    fn value(&mut self, kind: Kind, sent: Range<usize>, depth: usize) -> Result<(), Unreadable> {
+        if let Kind::Message(id) = kind {
+            return self.message(self.schema.messages.get(id).ok_or(NO_MESSAGE)?, sent, depth);
+        }
+        self.scalar(kind, sent.last().map_or(0, |index| self.entries[index].bits));
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn scalar(&mut self, kind: Kind, bits: u64) {
+        let integer = match kind {
+            Kind::Int32 | Kind::Sfixed32 => (bits as i32).into(),
+            Kind::Int64 | Kind::Sfixed64 => bits.cast_signed().into(),
+            Kind::Uint32 | Kind::Fixed32 => (bits as u32).into(),
+            Kind::Uint64 | Kind::Fixed64 => bits.into(),
+            Kind::Sint32 => unzigzag((bits as u32).into()).into(),
+            Kind::Sint64 => unzigzag(bits).into(),
+            Kind::String => return Token::Text(self.bytes(bits)).write(self.out),
+            _ => return self.rarer_scalar(kind, bits),
+        };
+        Token::Integer(integer).write(self.out);
+    }
+
+    fn rarer_scalar(&mut self, kind: Kind, bits: u64) {
+        let token = match kind {
+            Kind::Double => Token::Float(f64::from_bits(bits)),
+            Kind::Float => Token::Float(f32::from_bits(bits as u32).into()),
+            Kind::Bool => Token::Bool(bits != 0),
+            Kind::Enum(id) => {
+                let values = self.schema.enums.get(id).map_or(&[][..], Vec::as_slice);
+                match values.binary_search_by_key(&(bits as i32), |value| value.0) {
+                    Ok(index) => Token::Text(values[index].1.as_bytes()),
+                    Err(_) => Token::Integer((bits as i32).into()),
+                }
+            }
+            _ => Token::Bytes(self.bytes(bits)),
+        };
+        token.write(self.out);
+    }
+
+    /// Makes a name of the map's key that was appended at `start`.
+    fn turn_into_text(&mut self, start: usize) {
+        let mut digits = itoa::Buffer::new();
+        let text = match Fields::of_tokens(&self.out[start..]).token() {
+            Some(Token::Integer(number)) => digits.format(number),
+            Some(Token::Bool(value)) => ["false", "true"][usize::from(value)],
+            _ => return,
+        };
+        self.out.truncate(start);
+        Token::Text(text.as_bytes()).write(self.out);
+    }
+
+    /// `bits` are those of a delimited value that was scanned, or zero.
+    #[inline(always)]
+    fn bytes(&self, bits: u64) -> &'a [u8] {
+        &self.record[(bits >> 32) as usize..][..bits as u32 as usize]
+    }
+}
+
+/// A number, or the length of a delimited value.
+#[inline(always)]
+fn raw(input: &mut Input, wire_type: u8) -> Result<u64, Unreadable> {
+    match wire_type {
+        VARINT | DELIMITED => input.varint(),
+        FIXED_64 => input.fixed().map(u64::from_le_bytes),
+        FIXED_32 => input.fixed().map(|bytes| u32::from_le_bytes(bytes).into()),
+        _ => Err("a field is a group, or of no known type"),
+    }
+}

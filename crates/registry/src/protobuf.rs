@@ -1,0 +1,205 @@
+//! From the text of `.proto` files to their compiled form.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use ledgerline_formats::protobuf::{Field, Kind, Meaning, Message, Schema, Shape};
+use prost_types::field_descriptor_proto::{Label, Type};
+use prost_types::{
+    DescriptorProto, EnumDescriptorProto, FieldDescriptorProto, FileDescriptorProto,
+};
+
+use crate::check_name;
+
+/// Types that a schema may import, though registries list no reference for them.
+const WELL_KNOWN: [&str; 3] = [
+    "syntax = 'proto3'; package google.protobuf;
+     message Timestamp { int64 seconds = 1; int32 nanos = 2; }
+     message Duration { int64 seconds = 1; int32 nanos = 2; }
+     message Empty {}
+     message Any { string type_url = 1; bytes value = 2; }
+     message FieldMask { repeated string paths = 1; }
+     message DoubleValue { double value = 1; } message FloatValue { float value = 1; }
+     message Int64Value { int64 value = 1; } message UInt64Value { uint64 value = 1; }
+     message Int32Value { int32 value = 1; } message UInt32Value { uint32 value = 1; }
+     message BoolValue { bool value = 1; } message StringValue { string value = 1; }
+     message BytesValue { bytes value = 1; }",
+    "syntax = 'proto3'; package google.type;
+     message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }
+     message Date { int32 year = 1; int32 month = 2; int32 day = 3; }
+     message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }
+     message LatLng { double latitude = 1; double longitude = 2; }
+     message Decimal { string value = 1; }",
+    "syntax = 'proto3'; package confluent.type;
+     message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
+];
+
+pub(crate) fn compile(texts: &[&str]) -> Result<Schema, String> {
+    let files: Vec<_> =
+        WELL_KNOWN.iter().chain(texts).copied().map(parse).collect::<Result<_, _>>()?;
+    let (mut compiler, mut outermost) = (Compiler::default(), Vec::new());
+    for file in &files {
+        let scope = file.package.as_ref().map(|it| format!(".{it}")).unwrap_or_default();
+        let is_proto3 = file.syntax() == "proto3";
+        compiler.define(&scope, (&file.message_type, &file.enum_type), is_proto3)?;
+        outermost = full_names(&scope, &file.message_type);
+    }
+    let outermost = compiler.ids_of(outermost);
+    let mut messages = Vec::new();
+    while let Some((name, message, is_proto3)) = compiler.met.get(messages.len()).cloned() {
+        messages.push(compiler.message(&name, message, is_proto3));
+    }
+    Ok(Schema { messages, enums: compiler.enums, outermost })
+}
+
+/// Some clients register a descriptor in base64, and some registries give that back as it is.
+fn parse(text: &str) -> Result<FileDescriptorProto, String> {
+    match STANDARD.decode(text) {
+        Ok(descriptor) => prost::Message::decode(&descriptor[..]).map_err(|it| it.to_string()),
+        Err(_) => protox_parse::parse("schema", text).map_err(|it| it.to_string()),
+    }
+}
+
+fn full_names(scope: &str, messages: &[DescriptorProto]) -> Vec<String> {
+    messages.iter().map(|it| format!("{scope}.{}", it.name())).collect()
+}
+
+#[derive(Clone, Copy)]
+enum Definition<'a> {
+    /// With whether its file is in proto3.
+    Message(&'a DescriptorProto, bool),
+    Enum(&'a EnumDescriptorProto),
+    Met(Kind),
+}
+
+#[derive(Default)]
+struct Compiler<'a> {
+    /// By their full names, each of which begins with a dot.
+    definitions: BTreeMap<String, Definition<'a>>,
+    /// The messages that are used, by their ids.
+    met: Vec<(String, &'a DescriptorProto, bool)>,
+    enums: Vec<Vec<(i32, String)>>,
+}
+
+impl<'a> Compiler<'a> {
+    fn define(
+        &mut self,
+        scope: &str,
+        (messages, enums): (&'a [DescriptorProto], &'a [EnumDescriptorProto]),
+        is_proto3: bool,
+    ) -> Result<(), String> {
+        check_name(scope)?;
+        for it in enums {
+            self.definitions.insert(format!("{scope}.{}", it.name()), Definition::Enum(it));
+        }
+        for (name, it) in full_names(scope, messages).into_iter().zip(messages) {
+            self.define(&name, (&it.nested_type, &it.enum_type), is_proto3)?;
+            self.definitions.insert(name, Definition::Message(it, is_proto3));
+        }
+        Ok(())
+    }
+
+    /// The type with this full name. It gets its id when it is first asked for.
+    fn kind_named(&mut self, name: String) -> Option<Kind> {
+        let definition = self.definitions.get_mut(&name)?;
+        let kind = match *definition {
+            Definition::Met(kind) => kind,
+            Definition::Message(message, is_proto3) => {
+                self.met.push((name, message, is_proto3));
+                Kind::Message(self.met.len() - 1)
+            }
+            Definition::Enum(it) => {
+                let mut values =
+                    Vec::from_iter(it.value.iter().map(|it| (it.number(), it.name().into())));
+                values.sort_by_key(|value: &(i32, String)| value.0);
+                values.dedup_by_key(|value| value.0);
+                self.enums.push(values);
+                Kind::Enum(self.enums.len() - 1)
+            }
+        };
+        *definition = Definition::Met(kind);
+        Some(kind)
+    }
+
+    fn ids_of(&mut self, messages: Vec<String>) -> Vec<usize> {
+        let id =
+            |name| if let Kind::Message(id) = self.kind_named(name)? { Some(id) } else { None };
+        messages.into_iter().map_while(id).collect()
+    }
+
+    fn message(&mut self, name: &str, message: &DescriptorProto, is_proto3: bool) -> Message {
+        let fields = message.field.iter().map(|it| self.field(name, it, is_proto3));
+        let mut fields = Vec::from_iter(fields);
+        fields.sort_by_key(|field| field.number);
+        let is_wrapper = name.starts_with(".google.protobuf.") && name.ends_with("Value");
+        let kinds = Vec::from_iter(fields.iter().map(|it| (it.kind, it.shape == Shape::Implicit)));
+        let meaning = match (name, &kinds[..]) {
+            (".google.protobuf.Timestamp", _) => Meaning::Timestamp,
+            (".confluent.type.Decimal", [(Kind::Bytes, _), ..]) => Meaning::Decimal,
+            (_, [(_, true)]) if is_wrapper || name == ".google.type.Decimal" => Meaning::Wrapper,
+            _ if is_map_entry(message) => Meaning::MapEntry,
+            _ => Meaning::Object,
+        };
+        let nested = self.ids_of(full_names(name, &message.nested_type));
+        Message { name: message.name().into(), meaning, fields, nested }
+    }
+
+    fn field(&mut self, scope: &str, field: &FieldDescriptorProto, is_proto3: bool) -> Field {
+        let kind = self.kind_of(scope, field).unwrap_or(Kind::Undefined);
+        let shape = match (field.label(), field.oneof_index, kind) {
+            (Label::Repeated, _, Kind::Message(id)) if is_map_entry(self.met[id].1) => Shape::Map,
+            (Label::Repeated, ..) => Shape::List,
+            _ if field.proto3_optional() => Shape::Optional,
+            (_, Some(index), _) => Shape::OneOf(index.cast_unsigned()),
+            (_, _, Kind::Message(_) | Kind::Undefined) => Shape::Optional,
+            _ if is_proto3 => Shape::Implicit,
+            _ => Shape::Optional,
+        };
+        Field {
+            name: field.name().to_owned().into(),
+            number: field.number().cast_unsigned(),
+            kind,
+            shape,
+        }
+    }
+
+    /// A name is looked for in the field's message, and then in each scope around that.
+    fn kind_of(&mut self, scope: &str, field: &FieldDescriptorProto) -> Option<Kind> {
+        match &field.type_name {
+            Some(name) if name.starts_with('.') => return self.kind_named(name.clone()),
+            Some(name) => {
+                let mut scopes =
+                    std::iter::successors(Some(scope), |it| Some(it.rsplit_once('.')?.0));
+                return scopes.find_map(|scope| self.kind_named(format!("{scope}.{name}")));
+            }
+            None => {}
+        }
+        Some(match field.r#type() {
+            Type::Double => Kind::Double,
+            Type::Float => Kind::Float,
+            Type::Int32 => Kind::Int32,
+            Type::Int64 => Kind::Int64,
+            Type::Uint32 => Kind::Uint32,
+            Type::Uint64 => Kind::Uint64,
+            Type::Sint32 => Kind::Sint32,
+            Type::Sint64 => Kind::Sint64,
+            Type::Fixed32 => Kind::Fixed32,
+            Type::Fixed64 => Kind::Fixed64,
+            Type::Sfixed32 => Kind::Sfixed32,
+            Type::Sfixed64 => Kind::Sfixed64,
+            Type::Bool => Kind::Bool,
+            Type::String => Kind::String,
+            Type::Bytes => Kind::Bytes,
+            Type::Group | Type::Message | Type::Enum => return None,
+        })
+    }
+}
+
+/// The parser leaves options as they were written, even those that it adds itself.
+fn is_map_entry(message: &DescriptorProto) -> bool {
+    message.options.as_ref().is_some_and(|options| {
+        let mut names = options.uninterpreted_option.iter().flat_map(|it| &it.name);
+        options.map_entry() || names.any(|name| name.name_part == "map_entry")
+    })
+}

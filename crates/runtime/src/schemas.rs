@@ -1,0 +1,116 @@
+//! Looking up schemas for a replica, until the registry answers or the replica ends.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledgerline_config::SchemaRegistryConfig;
+use ledgerline_engine::Input;
+use ledgerline_protocol::LaneId;
+use ledgerline_protocol::schemas::Resolution;
+use ledgerline_registry::Registry;
+use ledgerline_support::{Alert, Inputs};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+/// A node has this many look-ups under way, and each keeps its turn for a while after its answer or
+/// its failure. So strangers' ids cost a registry at most 800 look-ups a second from a node.
+const AT_ONCE: usize = 8;
+const AFTER_ANSWER: Duration = Duration::from_millis(10);
+const AFTER_FAILURE: Duration = Duration::from_millis(500);
+
+pub(crate) struct SchemaFinder(Arc<Shared>);
+
+/// Where a node's status finds the running replica's look-ups.
+#[derive(Default)]
+pub(crate) struct SchemaTroubles(Mutex<Weak<Shared>>);
+
+struct Shared {
+    config: Option<SchemaRegistryConfig>,
+    /// It is made anew after a failure, which takes up renewed certificates.
+    client: Mutex<Option<Arc<Registry>>>,
+    turns: Semaphore,
+    /// The last failure of each look-up that is still open.
+    failures: Mutex<BTreeMap<(u32, LaneId), String>>,
+    inputs: Inputs,
+    ended: CancellationToken,
+}
+
+impl SchemaFinder {
+    pub fn new(
+        config: Option<SchemaRegistryConfig>,
+        inputs: Inputs,
+        troubles: &SchemaTroubles,
+    ) -> SchemaFinder {
+        let ((client, failures, ended), turns) = (Default::default(), Semaphore::new(AT_ONCE));
+        let shared = Arc::new(Shared { config, client, turns, failures, inputs, ended });
+        *troubles.0.lock() = Arc::downgrade(&shared);
+        SchemaFinder(shared)
+    }
+
+    pub fn look_up(&self, lane: LaneId, id: u32, after: Duration) {
+        let shared = self.0.clone();
+        tokio::spawn(self.0.ended.clone().run_until_cancelled_owned(async move {
+            sleep(after).await;
+            while !shared.take_turn(lane, id).await {}
+        }));
+    }
+}
+
+impl Drop for SchemaFinder {
+    fn drop(&mut self) {
+        self.0.ended.cancel();
+    }
+}
+
+impl Shared {
+    /// Returns whether the replica has its answer.
+    async fn take_turn(&self, lane: LaneId, id: u32) -> bool {
+        let _turn = self.turns.acquire().await;
+        match self.ask(id).await {
+            Ok(resolution) => {
+                self.failures.lock().remove(&(id, lane));
+                self.inputs.send(Input::Schema { lane, id, resolution });
+                sleep(AFTER_ANSWER).await;
+                true
+            }
+            Err(error) => {
+                if self.failures.lock().is_empty() {
+                    tracing::warn!("events wait for schema {id}: {error:#}");
+                }
+                self.failures.lock().insert((id, lane), format!("{error:#}"));
+                *self.client.lock() = None;
+                sleep(AFTER_FAILURE).await;
+                false
+            }
+        }
+    }
+
+    async fn ask(&self, id: u32) -> Result<Resolution> {
+        let config = self.config.as_ref().context("this node's file has no [schema_registry]")?;
+        let client = match &mut *self.client.lock() {
+            Some(client) => client.clone(),
+            none => none.insert(Arc::new(Registry::new(config)?)).clone(),
+        };
+        client.look_up(id).await
+    }
+}
+
+impl SchemaTroubles {
+    pub fn alert(&self, node: &str) -> Option<Alert> {
+        let shared = self.0.lock().upgrade()?;
+        let failures = shared.failures.lock();
+        let ((id, _), error) = failures.first_key_value()?;
+        Some(Alert {
+            kind: "schema_awaited".into(),
+            subject: node.into(),
+            message: format!(
+                "{node} cannot look up schema {id}, so partitions wait at their first event that \
+                 needs it. They go on by themselves once it can: {error}"
+            ),
+        })
+    }
+}

@@ -21,7 +21,7 @@ use ledgerline_kafka::{Produced, Refusal, Scratch};
 use ledgerline_protocol::schemas::schema_id;
 use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
-pub(crate) use self::flows::Flows;
+pub(crate) use self::flows::{Flows, Numbering};
 use crate::connection::Asker;
 use crate::wire::{Call, code};
 use crate::{Close, Cluster, ProducedBatch, Reply, Response};
@@ -155,7 +155,10 @@ impl HandedOver {
             Verdict::Taken(offset) | Verdict::Repeat(Some(offset)) => return Ok(Ok(offset)),
             _ if flows.is_put_off(self.partition, &self.stamp, verdict) => (retry, NO_SCHEMA),
             // The connection's numbering is broken, and the client knows nothing of it.
-            _ if flows.is_own(&self.stamp) => return Err(Close::UnknownOutcome),
+            _ if flows.is_own(&self.stamp) => {
+                flows.break_own();
+                return Err(Close::UnknownOutcome);
+            }
             Verdict::Repeat(None) => {
                 (ResponseError::DuplicateSequenceNumber, "it was taken before")
             }

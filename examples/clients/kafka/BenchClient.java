@@ -12,6 +12,9 @@ import org.apache.kafka.common.serialization.*;
 public class BenchClient {
     record Source(String topic, int partition, Producer<String, String> producer) {}
 
+    /** How many consumers share a group. */
+    static final int MEMBERS = 2;
+
     static final PrintStream OUT =
             new PrintStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16));
 
@@ -26,6 +29,7 @@ public class BenchClient {
         var sources = new HashMap<String, Source>();
         var routes = new HashMap<TopicPartition, String>();
         var starts = new HashMap<TopicPartition, Long>();
+        var groups = new HashMap<String, String>();
         for (String line; !(line = in.readLine()).isEmpty(); ) {
             String[] words = line.split(" ");
             var results = new TopicPartition(words[2], Integer.parseInt(words[3]));
@@ -34,13 +38,25 @@ public class BenchClient {
             sources.put(words[0], new Source(words[1], results.partition(), producer));
             routes.put(results, words[0]);
             starts.put(results, Long.parseLong(words[4]));
+            if (words.length > 6) groups.put(results.topic(), words[6]);
         }
 
-        var consumer = new KafkaConsumer<>(
-                settings(arguments, "consumer", brokers), new StringDeserializer(), new StringDeserializer());
-        consumer.assign(starts.keySet());
-        starts.forEach(consumer::seek);
-        new Thread(() -> consume(consumer, routes)).start();
+        Properties consuming = settings(arguments, "consumer", brokers);
+        if (groups.isEmpty()) {
+            var consumer = new KafkaConsumer<>(consuming, new StringDeserializer(), new StringDeserializer());
+            consumer.assign(starts.keySet());
+            starts.forEach(consumer::seek);
+            new Thread(() -> consume(consumer, routes)).start();
+        }
+        groups.forEach((topic, group) -> {
+            consuming.put("group.id", group);
+            for (int member = 0; member < MEMBERS; member++) join(consuming, topic, routes);
+        });
+        new Timer().schedule(new TimerTask() {
+            public void run() {
+                OUT.flush();
+            }
+        }, 0, 1);
 
         for (String line; (line = in.readLine()) != null; ) {
             int space = line.indexOf(' ');
@@ -56,11 +72,25 @@ public class BenchClient {
         System.exit(0);
     }
 
+    static void join(Properties settings, String topic, Map<TopicPartition, String> routes) {
+        var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+        consumer.subscribe(List.of(topic), new ConsumerRebalanceListener() {
+            // A member leaves the partitions of the run's other parts to their own programs.
+            public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+                System.err.println("a member was assigned " + assigned.size() + " partitions of " + topic);
+                consumer.pause(assigned.stream().filter(it -> !routes.containsKey(it)).toList());
+            }
+
+            public void onPartitionsRevoked(Collection<TopicPartition> revoked) {}
+        });
+        new Thread(() -> consume(consumer, routes)).start();
+    }
+
     static void consume(KafkaConsumer<String, String> consumer, Map<TopicPartition, String> routes) {
         while (true) {
             ConsumerRecords<String, String> polled;
             try {
-                polled = consumer.poll(Duration.ofMillis(1));
+                polled = consumer.poll(Duration.ofMillis(20));
             } catch (OffsetOutOfRangeException lostInPowerCut) {
                 // The position stays, and Ledgerline writes the results before it again.
                 java.util.concurrent.locks.LockSupport.parkNanos(50_000_000);
@@ -78,7 +108,8 @@ public class BenchClient {
 
     static Properties settings(String[] arguments, String role, String brokers) throws IOException {
         var settings = new Properties();
-        try (var file = Files.newBufferedReader(Path.of(arguments[0], "java-" + role + ".properties"))) {
+        String folder = List.of(arguments).contains("--native") ? "native" : "";
+        try (var file = Files.newBufferedReader(Path.of(arguments[0], folder, "java-" + role + ".properties"))) {
             if (!List.of(arguments).contains("--untuned")) settings.load(file);
         }
         settings.put("bootstrap.servers", brokers);

@@ -108,6 +108,9 @@ struct Destination {
     /// Leaves a stock client with its own defaults; a program gets the last argument `--untuned`
     #[arg(long, requires = "stock")]
     untuned: bool,
+    /// Has a stock client read each results topic in a consumer group of two members
+    #[arg(long, requires = "stock")]
+    groups: bool,
     /// Sends to the topics of `floor`, in place of the ledger's
     #[arg(long, conflicts_with = "url")]
     floor: bool,
@@ -181,9 +184,11 @@ impl Destination {
         };
         ensure!(self.record.is_none(), "leave --record out: `verify` reads Kafka's topics");
         let topic_prefix = prefix + if self.floor { FLOOR_PREFIX } else { "" };
+        let is_native = config.is_some_and(|config| config.kafka.is_none());
         let client = match (&self.client_program, self.librdkafka) {
             (Some(words), _) => {
-                let words = words.split_whitespace().chain(self.untuned.then_some("--untuned"));
+                let words = words.split_whitespace().chain(is_native.then_some("--native"));
+                let words = words.chain(self.untuned.then_some("--untuned"));
                 KafkaClient::Program(words.map(String::from).collect())
             }
             (None, true) => KafkaClient::Librdkafka {
@@ -198,6 +203,8 @@ impl Destination {
             topic_prefix,
             client,
             producers: self.producers,
+            is_native,
+            uses_groups: self.groups,
         }))
     }
 

@@ -37,6 +37,8 @@ impl Floor {
             topic_prefix: brokers.topic_prefix,
             client: KafkaClient::Own { compress: true },
             producers: NonZeroUsize::MIN,
+            is_native: false,
+            uses_groups: false,
         };
         let fetch_interval = Duration::from_millis(brokers.fetch_interval_ms.unwrap_or(5));
         let ready = || println!("The floor is ready for `bench --floor`.");

@@ -56,6 +56,8 @@ async fn kafka_and_bench(brokers: u16) -> (TestCluster, Bench) {
         topic_prefix: String::new(),
         client: KafkaClient::Own { compress: true },
         producers: std::num::NonZeroUsize::MIN,
+        is_native: false,
+        uses_groups: false,
     };
     (kafka, Bench { max_wait: PATIENCE, patience: PATIENCE, ..Bench::new(Target::Kafka(target)) })
 }

@@ -3,7 +3,7 @@
 //! Results come in input order, so each partition's sent events wait in a queue, and a result
 //! belongs to the one at its head. A result with another id answers some other producer's event.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -39,6 +39,10 @@ pub struct KafkaTarget {
     pub client: KafkaClient,
     /// How many producers share each broker's partitions, and so how many connections it gets.
     pub producers: NonZeroUsize,
+    /// Whether the ledger serves the topics itself, for which stock clients have other settings.
+    pub is_native: bool,
+    /// Whether a stock client reads each results topic in a consumer group of its own.
+    pub uses_groups: bool,
 }
 
 /// A producer with its consumer.
@@ -89,6 +93,8 @@ pub(super) struct KafkaLink {
     pub client: Client,
     pub producer_id: i64,
     pub legs: Vec<Leg>,
+    /// The consumer group of each results topic, if the client uses any.
+    pub groups: BTreeMap<String, String>,
     /// The client program, once it has been launched.
     program: Option<Child>,
 }
@@ -141,6 +147,7 @@ impl KafkaTarget {
             client: client.clone(),
             producer_id,
             legs,
+            groups: BTreeMap::new(),
             program: None,
         })
     }
@@ -149,6 +156,9 @@ impl KafkaTarget {
 impl KafkaLink {
     /// Does what must not count toward a run's time.
     pub async fn prepare(&mut self, patience: Duration) -> Result<()> {
+        if self.target.uses_groups {
+            self.groups = stock::found_groups(self).await?;
+        }
         if let KafkaClient::Program(words) = &self.target.client {
             self.program = Some(stock::launch(self, words, patience).await?);
         }

@@ -157,7 +157,7 @@ impl Report {
         let mut line = format!(
             "load={name} rate={rate} seconds={seconds} held={} results_per_s={} p50_ms={:.1} \
              p99_ms={:.1} p999_ms={:.1} worst_second_ms={:.1} slow_seconds={} \
-             longest_wait_ms={:.0}",
+             longest_wait_ms={:.0} max_ms={:.0}",
             if summary.held { "yes" } else { "no" },
             summary.results_per_second,
             summary.p50_ms,
@@ -166,6 +166,7 @@ impl Report {
             summary.worst_second_p99_ms,
             summary.slow_seconds.len(),
             summary.longest_wait_ms,
+            summary.max_ms,
         );
         if summary.input_p99_ms > 0.0 {
             line += &format!(" input_p50_ms={:.1}", summary.input_p50_ms);

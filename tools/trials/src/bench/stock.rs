@@ -1,19 +1,20 @@
 //! The load through stock Kafka clients: librdkafka in this process, and any other as a program.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_kafka::{OffsetOf, TopicPartition};
 use parking_lot::Mutex;
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseRecord, DeliveryResult, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 use rustix::io::ioctl_fionread;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -21,15 +22,23 @@ use tokio_util::sync::CancellationToken;
 use super::kafka::{Books, KafkaLink, Leg};
 use super::pacer::ROUTES;
 use super::producer::Feed;
+use crate::load::fresh_seed;
 use crate::model::Answer;
 use crate::verify::kafka::stock_config;
 
-const PRODUCER_SETTINGS: &str =
-    include_str!("../../../../examples/clients/kafka/librdkafka-producer.properties");
-const CONSUMER_SETTINGS: &str =
-    include_str!("../../../../examples/clients/kafka/librdkafka-consumer.properties");
+/// Of producers, and of consumers.
+const SETTINGS: [&str; 2] = [
+    include_str!("../../../../examples/clients/kafka/librdkafka-producer.properties"),
+    include_str!("../../../../examples/clients/kafka/librdkafka-consumer.properties"),
+];
+const NATIVE_SETTINGS: [&str; 2] = [
+    include_str!("../../../../examples/clients/kafka/native/librdkafka-producer.properties"),
+    include_str!("../../../../examples/clients/kafka/native/librdkafka-consumer.properties"),
+];
 const PROGRAM_IS_DEAF: &str = "the client program takes no more input";
+/// In all, or in each group.
 const CONSUMERS: usize = 2;
+const PIPE_BYTES: usize = 64 << 10;
 const POLL_WAIT: Duration = Duration::from_millis(50);
 
 struct Deliveries {
@@ -50,6 +59,37 @@ impl ProducerContext for Deliveries {
     }
 }
 
+/// A group's member, with the routes of this part's partitions. It leaves the others alone.
+struct Member(HashMap<i32, usize>);
+
+impl ClientContext for Member {}
+
+impl ConsumerContext for Member {
+    fn post_rebalance(&self, consumer: &BaseConsumer<Self>, rebalance: &Rebalance<'_>) {
+        let Rebalance::Assign(assigned) = rebalance else { return };
+        eprintln!("a member was assigned {} partitions", assigned.count());
+        let mut others = TopicPartitionList::new();
+        for it in assigned.elements().iter().filter(|it| !self.0.contains_key(&it.partition())) {
+            others.add_partition(it.topic(), it.partition());
+        }
+        // If this fails, their results are only read in vain.
+        _ = consumer.pause(&others);
+    }
+}
+
+/// Makes a new group for each results topic, which begins at the topic's end.
+pub(super) async fn found_groups(link: &KafkaLink) -> Result<BTreeMap<String, String>> {
+    let mut groups = BTreeMap::new();
+    for topic in BTreeSet::from_iter(link.legs.iter().map(|leg| leg.results.topic.to_string())) {
+        let group = format!("{topic}.bench-{:x}", fresh_seed() ^ link.producer_id.cast_unsigned());
+        let ends = (0..).zip(link.client.offsets(&topic, OffsetOf::End).await?);
+        let ends = Vec::from_iter(ends.map(|(at, end)| (TopicPartition::new(&*topic, at), end)));
+        link.client.commit(&group, &ends).await.context("cannot make a consumer group")?;
+        groups.insert(topic, group);
+    }
+    Ok(groups)
+}
+
 fn configure<'a>(link: &KafkaLink, lines: impl Iterator<Item = &'a str>) -> Result<ClientConfig> {
     let mut config = stock_config(&link.target.security);
     config.set("bootstrap.servers", &link.target.brokers);
@@ -67,8 +107,8 @@ pub(super) fn start_librdkafka(
     books: &Arc<Books>,
     tasks: &mut JoinSet<Result<()>>,
 ) -> Result<()> {
-    let [producing, consuming] =
-        if tuned { [PRODUCER_SETTINGS, CONSUMER_SETTINGS] } else { [""; 2] };
+    let advised = if link.target.is_native { NATIVE_SETTINGS } else { SETTINGS };
+    let [producing, consuming] = if tuned { advised } else { [""; 2] };
     let lines = producing.lines().chain(settings.iter().map(String::as_str));
     let mut config = configure(link, lines)?;
     // The run's own limit on waiting bounds the queue.
@@ -81,7 +121,17 @@ pub(super) fn start_librdkafka(
 
     let stopped = CancellationToken::new();
     let config = configure(link, consuming.lines().chain(["group.id=bench"]))?;
-    for legs in link.legs.chunks(link.legs.len().div_ceil(CONSUMERS)) {
+    for (topic, group) in link.groups.iter().flat_map(|it| [it; CONSUMERS]) {
+        let legs = link.legs.iter().filter(|leg| *leg.results.topic == **topic);
+        let member = Member(legs.map(|leg| (leg.results.index, leg.route)).collect());
+        let consumer: BaseConsumer<_> =
+            config.clone().set("group.id", group).create_with_context(member)?;
+        consumer.subscribe(&[topic])?;
+        let (books, stopped) = (books.clone(), stopped.clone());
+        tasks.spawn_blocking(move || consume_in_group(&consumer, &books, &stopped));
+    }
+    let shares = link.legs.chunks(link.legs.len().div_ceil(CONSUMERS));
+    for legs in shares.filter(|_| link.groups.is_empty()) {
         let (consumer, legs) = (config.create()?, legs.to_vec());
         let (books, stopped) = (books.clone(), stopped.clone());
         tasks.spawn_blocking(move || consume(&consumer, &legs, &books, &stopped));
@@ -109,6 +159,21 @@ pub(super) fn start_librdkafka(
             }
         }
     });
+    Ok(())
+}
+
+fn consume_in_group(
+    consumer: &BaseConsumer<Member>,
+    books: &Books,
+    stopped: &CancellationToken,
+) -> Result<()> {
+    while !stopped.is_cancelled() {
+        if let Some(Ok(result)) = consumer.poll(POLL_WAIT)
+            && let Some(&route) = consumer.context().0.get(&result.partition())
+        {
+            books.answered(route, [Answer::parse(result.payload().unwrap_or_default())])?;
+        }
+    }
     Ok(())
 }
 
@@ -165,8 +230,9 @@ pub(super) async fn launch(link: &KafkaLink, words: &[String], wait: Duration) -
     let mut child = command.spawn().with_context(|| format!("cannot run `{program}`"))?;
     let mut opening = format!("{}\n", link.target.brokers);
     for Leg { route, source, results, results_end, producer, .. } in &link.legs {
+        let group = link.groups.get(&*results.topic).map_or(String::new(), |it| format!(" {it}"));
         opening += &format!(
-            "{route} {} {} {} {results_end} {producer}\n",
+            "{route} {} {} {} {results_end} {producer}{group}\n",
             source.topic, results.topic, source.index
         );
     }
@@ -184,24 +250,33 @@ pub(super) async fn launch(link: &KafkaLink, words: &[String], wait: Duration) -
 }
 
 pub(super) fn start_program(mut child: Child, books: &Arc<Books>, tasks: &mut JoinSet<Result<()>>) {
-    let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+    let (input, mut output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
     tasks.spawn(feed_program(input, books.clone()));
     let books = books.clone();
     tasks.spawn(async move {
-        let (mut output, mut line) = (BufReader::with_capacity(1 << 16, output), Vec::new());
-        while output.read_until(b'\n', &mut line).await? > 0 {
-            let mut words = line.trim_ascii_end().splitn(2, |byte| *byte == b' ');
-            let route = words.next().and_then(|word| str::from_utf8(word).ok()?.parse().ok());
-            let route = route.unwrap_or(ROUTES);
-            ensure!(route < ROUTES, "the client program said: {}", line.escape_ascii());
-            match words.next() {
-                None => books.acknowledged(route, 1),
-                Some(result) => books.answered(route, [Answer::parse(result)])?,
-            }
-            line.clear();
+        let mut text = Vec::with_capacity(PIPE_BYTES);
+        while output.read_buf(&mut text).await? > 0 {
+            let whole = text.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
+            book_lines(&String::from_utf8_lossy(&text[..whole]), &books)?;
+            text.drain(..whole);
         }
         bail!("the client program ended in mid-run ({})", child.wait().await?)
     });
+}
+
+/// A program tells of a batch at a time, so its lines come in long runs of one route and one kind.
+fn book_lines(text: &str, books: &Books) -> Result<()> {
+    let lines = Vec::from_iter(text.lines().map(|it| it.split_once(' ').unwrap_or((it, ""))));
+    for run in lines.chunk_by(|a, b| a.0 == b.0 && a.1.is_empty() == b.1.is_empty()) {
+        let (word, result) = run[0];
+        let route = word.parse().unwrap_or(ROUTES);
+        ensure!(route < ROUTES, "the client program said: {word} {result}");
+        match result {
+            "" => books.acknowledged(route, run.len()),
+            _ => books.answered(route, run.iter().map(|it| Answer::parse(it.1.as_bytes())))?,
+        }
+    }
+    Ok(())
 }
 
 async fn feed_program(mut input: ChildStdin, books: Arc<Books>) -> Result<()> {

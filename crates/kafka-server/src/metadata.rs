@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
+use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
@@ -24,6 +25,10 @@ use crate::{Cluster, Node, Topic};
 
 const NOBODY: BrokerId = BrokerId(-1);
 const GROUP_KEY: i8 = 0;
+/// librdkafka refuses an answer that takes over four times its size in memory, as one with many brokers
+/// of short names does. So this much is added for each broker, under a tag that every client skips.
+const PADDING_BYTES: usize = 12;
+const PADDING_TAG: i32 = 10_000;
 
 pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> MetadataResponse {
     let cluster = asker.broker.ledger.cluster();
@@ -60,10 +65,13 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
             asks.into_iter().filter_map(answer).collect()
         }
     };
+    let brokers = Vec::from_iter(brokers);
+    let padding = (ids > 1).then(|| Bytes::from(vec![0; PADDING_BYTES * brokers.len()]));
     MetadataResponse::default()
+        .with_unknown_tagged_fields(padding.map(|it| (PADDING_TAG, it)).into_iter().collect())
         .with_cluster_id(Some(text(cluster.name())))
         .with_controller_id(controller(&cluster))
-        .with_brokers(brokers.collect())
+        .with_brokers(brokers)
         .with_topics(topics)
 }
 

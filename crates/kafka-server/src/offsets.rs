@@ -32,6 +32,11 @@ const EARLIEST: i64 = -2;
 /// After this a client is told to ask again. It is under every stock client's own timeout.
 const PATIENCE: Duration = Duration::from_secs(8);
 const ASK_AGAIN: ResponseError = ResponseError::LeaderNotAvailable;
+/// A consumer asks where its leader epoch ends whenever a partition moves, which is when the ledger is
+/// slowest. franz-go may give up after 100 ms, and then waits a second. So after this long, it is only
+/// told that the current epoch has no end yet. A fetch still refuses an offset that was never reached.
+const CURRENT_EPOCH_PATIENCE: Duration = Duration::from_millis(50);
+const NO_END_YET: u64 = i64::MAX.cast_unsigned();
 /// Enough for a topic's partitions to share one round of the ledger.
 const LOOKUPS_AT_ONCE: usize = 256;
 /// What a search by time may hold: a block, and one batch of it decompressed.
@@ -126,15 +131,19 @@ pub(crate) async fn offset_for_leader_epoch(
     request: OffsetForLeaderEpochRequest,
 ) -> OffsetForLeaderEpochResponse {
     let (cluster, clock) = (asker.broker.ledger.cluster(), &asker.broker.clock);
-    let (deadline, mut response) =
-        (clock.now() + PATIENCE, OffsetForLeaderEpochResponse::default());
+    let (began, mut response) = (clock.now(), OffsetForLeaderEpochResponse::default());
     for topic in request.topics {
         let mut answers = OffsetForLeaderTopicResult::default();
         for asks in topic.partitions.chunks(LOOKUPS_AT_ONCE) {
-            let end =
-                |ask| clock.before(deadline, end_of_epoch(&asker, &cluster, &topic.topic, ask));
+            let end = |ask| {
+                let end = end_of_epoch(&asker, &cluster, &topic.topic, ask);
+                let (patience, if_late) = match ask.leader_epoch == cluster.leader_epoch() {
+                    true => (CURRENT_EPOCH_PATIENCE, Ok(Some(NO_END_YET))),
+                    false => (PATIENCE, Err(ASK_AGAIN)),
+                };
+                clock.before(began + patience, end).map(move |end| end.unwrap_or(if_late))
+            };
             for (ask, end) in asks.iter().zip(join_all(asks.iter().map(end)).await) {
-                let end = end.unwrap_or(Err(ASK_AGAIN));
                 let answer = EpochEndOffset::default().with_partition(ask.partition);
                 answers.partitions.push(match end {
                     Ok(Some(end)) => answer

@@ -201,3 +201,20 @@ fn after_a_loss_a_consumer_is_fenced_and_told_where_its_history_ended() {
         [0, 1, 2, 3, 4].map(|it| client.ask(4, &epoch_end(it)).topics[0].partitions[0].end_offset);
     assert_eq!(ends, [4, 4, 7, 9, -1]);
 }
+
+#[test]
+fn a_slow_ledger_keeps_a_moving_consumer_waiting_only_if_its_history_has_ended() {
+    let rig = Rig::new();
+    fill(&rig, 0, 9);
+    rig.ledger.edit_cluster(|cluster| cluster.history = 1);
+    let [mut earlier, mut current] = [0, 1].map(|leader_epoch| {
+        let mut client = rig.connect(0);
+        client.send(4, &epoch_end(leader_epoch));
+        client.assert_waiting();
+        client
+    });
+    rig.pass(50);
+    earlier.assert_waiting();
+    let answer = &current.receive::<OffsetForLeaderEpochResponse>().topics[0].partitions[0];
+    assert_eq!((answer.error_code, answer.leader_epoch, answer.end_offset), (0, 1, i64::MAX));
+}

@@ -39,6 +39,17 @@ fn metadata_spreads_partitions_over_a_nodes_ids_and_names_no_node_that_may_be_de
 }
 
 #[test]
+fn librdkafka_has_room_for_many_brokers_with_short_names() {
+    let rig = Rig::with(|settings| settings.librdkafka_ids = 10);
+    rig.ledger.edit_cluster(|it| it.nodes.iter_mut().for_each(|node| node.host = "n".into()));
+    let mut client = rig.connect(1);
+    client.ask(3, &ApiVersionsRequest::default().with_client_software_name(text("librdkafka")));
+    client.send(13, &metadata(&[]));
+    // It allocates four times the answer's size, and each of these brokers takes 80 bytes of that.
+    assert!(4 * client.next().unwrap().bytes.len() >= 30 * 80);
+}
+
+#[test]
 fn what_a_ledger_does_not_do_gets_its_error_at_once() {
     let rig = Rig::new();
     let mut client = rig.connect(0);

@@ -14,7 +14,13 @@ use crate::{KeyRecords, MeshCommand, Output, Part, SetAside, Shown, topics};
 /// is unsaved if that is more.
 const LEAST_INDEX_ROOM_BYTES: u64 = 16 << 20;
 
+/// A new replica has yet to connect, check its lanes and warm up, all of which is slow on busy cores.
+/// A state sync would only begin that again. So while a sibling lives, it gets this many times the
+/// usual patience.
+const PATIENCE_AT_THE_START: u32 = 8;
+
 pub(crate) struct Saving {
+    started_at: Duration,
     /// The checkpoint in the state store.
     pub stored: Epoch,
     /// The last checkpoint that this replica has passed.
@@ -36,8 +42,9 @@ pub(crate) struct Saving {
 }
 
 impl Saving {
-    pub fn new(checkpoint: Epoch) -> Saving {
+    pub fn new(checkpoint: Epoch, now: Duration) -> Saving {
         Saving {
+            started_at: now,
             stored: checkpoint,
             passed: checkpoint,
             results: Vec::new(),
@@ -180,11 +187,17 @@ impl Saving {
 
     /// When to give up replaying. Peers and the log drop what a complete checkpoint covers, and
     /// nobody says so: a replica that needs such things simply gets stuck.
-    pub fn state_sync_at(&self, context: &Context) -> Duration {
+    pub fn state_sync_at(&self, Shard { context, exchange, .. }: &Shard) -> Duration {
         if context.configuration_is_over || context.is_beyond_configuration(context.complete.next())
         {
             return context.now;
         }
-        self.stuck_since.map_or(Duration::MAX, |since| since + context.settings().state_sync_after)
+        let Some(since) = self.stuck_since else { return Duration::MAX };
+        let patience = context.settings().state_sync_after;
+        // An epoch whose rows, payloads or jobs still arrive is slow, and not stuck.
+        let moved_at = context.open.values().next().map_or(since, |it| it.moved_at.max(since));
+        let start_ends = self.started_at + patience * PATIENCE_AT_THE_START;
+        let has_sibling_until = exchange.peers.has_sibling_until(self.started_at, context);
+        (moved_at + patience).max(start_ends.min(has_sibling_until))
     }
 }

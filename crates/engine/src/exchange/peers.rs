@@ -151,6 +151,13 @@ impl Peers {
         (0..self.replicas as u8).filter(is_silent).collect()
     }
 
+    /// Until when some sibling may be taken for alive. One that has not spoken counts from `start`.
+    pub fn has_sibling_until(&self, start: Duration, context: &Context) -> Duration {
+        let heard_at = |node| self.peers[self.index(node)].heard_at.unwrap_or(start);
+        let last = context.siblings().map(heard_at).max();
+        last.map_or(Duration::ZERO, |at| at + self.interval * TURNS_TRUSTED)
+    }
+
     /// The most that any live peer must keep until another checkpoint is complete, and the least
     /// that any has room for.
     pub fn unsaved_bytes_and_limit(&self) -> (u64, u64) {

@@ -111,7 +111,7 @@ impl Replica {
             groups: Groups::new(done),
             outputs: None,
             cadence: Cadence::default(),
-            saving: Saving::new(done),
+            saving: Saving::new(done, now),
             checkpoint_wanted: done,
             ends_configuration: false,
             backlog: false,
@@ -203,8 +203,7 @@ impl Replica {
             return Duration::MAX;
         }
         let lanes = self.lanes.iter().map(|lane| lane.deadline(&self.shard.context));
-        let others =
-            [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
+        let others = [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard)];
         lanes
             .chain(others)
             .chain(self.shard.timers.as_ref().map(Timers::deadline))
@@ -343,7 +342,7 @@ impl Replica {
             self.stands_still_at = Duration::MAX;
             self.shard.exchange.spread_progress(self.progress(), &mut self.shard.context);
         }
-        if self.saving.state_sync_at(&self.shard.context) <= now {
+        if self.saving.state_sync_at(&self.shard) <= now {
             self.ended = true;
             self.shard.context.output(Output::StateSync);
         } else if self.beat_at() <= now {

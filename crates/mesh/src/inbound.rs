@@ -177,7 +177,7 @@ fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refus
 async fn receive(socket: Socket, (peer, pedigree): (NodeId, Pedigree), shared: Arc<Shared>) {
     shared.links[&peer].peer_is_up();
     let (reader, writer) = ledgerline_security::split(socket);
-    let pulse = Pulse::default();
+    let pulse = Pulse::raising(shared.bulletins.sign_of_life(peer));
     let Err(error) = tokio::select! {
         biased;
         ended = read(reader, (peer, pedigree), &pulse, &shared) => ended,

@@ -1,6 +1,7 @@
 //! Noticing a connection whose other end has gone without a word, as after a split or power loss.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -15,10 +16,17 @@ pub(super) const PATIENCE: u32 = 3;
 #[derive(Default)]
 pub(super) struct Pulse {
     silent_intervals: AtomicU32,
+    sign_of_life: Arc<AtomicBool>,
 }
 
 impl Pulse {
+    /// One that also raises this flag whenever it hears anything.
+    pub fn raising(sign_of_life: Arc<AtomicBool>) -> Pulse {
+        Pulse { silent_intervals: 0.into(), sign_of_life }
+    }
+
     pub fn heard(&self) {
+        self.sign_of_life.store(true, Ordering::Relaxed);
         self.silent_intervals.store(0, Ordering::Relaxed);
     }
 

@@ -1,6 +1,8 @@
 //! How the shells of all nodes tell each other things that are no business of the engine.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -74,13 +76,15 @@ pub struct Bulletins {
     beat: watch::Sender<Bytes>,
     beats: watch::Sender<BTreeMap<NodeId, Beat>>,
     hang_ups: watch::Sender<BTreeSet<NodeId>>,
+    signs_of_life: watch::Sender<BTreeMap<NodeId, Arc<AtomicBool>>>,
 }
 
 impl Bulletins {
     /// None has been sent or heard at first.
     pub fn new(own: NodeId) -> Bulletins {
-        let (outgoing, latest, notice, notices, beat, beats, hang_ups) = Default::default();
-        Bulletins { own, outgoing, latest, notice, notices, beat, beats, hang_ups }
+        let (outgoing, latest, notice, notices, beat, beats, hang_ups, signs_of_life) =
+            Default::default();
+        Bulletins { own, outgoing, latest, notice, notices, beat, beats, hang_ups, signs_of_life }
     }
 
     /// Sends a bulletin to every node, this one included.
@@ -115,6 +119,18 @@ impl Bulletins {
     /// The newest beat of each node that has been heard since the last call.
     pub fn take_beats(&self) -> BTreeMap<NodeId, Beat> {
         self.beats.send_replace(BTreeMap::new())
+    }
+
+    /// A flag to raise whenever anything comes from this node. Its beats may wait behind much else.
+    pub fn sign_of_life(&self, from: NodeId) -> Arc<AtomicBool> {
+        self.signs_of_life.send_modify(|all| _ = all.entry(from).or_default());
+        self.signs_of_life.borrow()[&from].clone()
+    }
+
+    /// The nodes whose flags have been raised since the last call.
+    pub fn take_signs_of_life(&self) -> BTreeSet<NodeId> {
+        let all = self.signs_of_life.borrow();
+        all.iter().filter(|(_, flag)| flag.swap(false, Relaxed)).map(|(&node, _)| node).collect()
     }
 
     /// Says that the connection on which a node's beats came has ended.

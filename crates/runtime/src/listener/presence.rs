@@ -4,7 +4,8 @@
 //! process that wakes from a pause does not blame its peers for the time that it slept. Nodes need
 //! not agree, since a leader is only advice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, NodeId};
@@ -16,10 +17,15 @@ const NODES_PER_TICK: usize = 32;
 /// A peer must be taken for dead before its clients' timeouts end, and they ask where to go.
 const SILENT_TICKS: u32 = 5;
 /// A replica that is this far behind a sibling sends its clients there, until it is nearly level.
-const LAGGING_TICKS: usize = 15;
+const LAGGING_TICKS: usize = 10;
 const LEVEL_TICKS: usize = 3;
 /// Another shard cannot get this many epochs ahead, unless a sibling of this node does too.
 const BEYOND_ANY_WINDOW: u64 = 64;
+/// Each move delays clients. So a node that has sent them away is named again only once it has been
+/// well for this long, while a sibling has them. That doubles with each relapse, up to a limit.
+const PROBATION_TICKS: RangeInclusive<u32> = 25..=400;
+/// Relapses are forgotten after this long.
+const FORGIVEN_TICKS: u32 = 750;
 /// Clients sit out a restore that is shorter than this, as that of a reconfiguration is.
 const RESTORING_TICKS: u32 = 50;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
@@ -42,6 +48,8 @@ pub(super) struct Sight {
     pub done: Epoch,
     /// The beats since the last tick.
     pub beats: BTreeMap<NodeId, Beat>,
+    /// The peers from which anything else has come since then.
+    pub heard: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -55,6 +63,11 @@ pub(super) struct Presence {
     restoring_ticks: u32,
     /// For how long it has heard no majority, and has had no other sign of a working ledger.
     doubtful_ticks: u32,
+    /// For how long it has had no reason to send clients away.
+    well_ticks: u32,
+    /// How many of those it needs to be named.
+    probation_ticks: u32,
+    has_fit_sibling: bool,
     is_fit: bool,
     is_open: bool,
 }
@@ -67,8 +80,16 @@ impl Presence {
             if has_caught_up { 0 } else { self.restoring_ticks.saturating_add(1) };
         let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
         let must_close = is_cut_off || self.lags || self.restoring_ticks > RESTORING_TICKS;
-        self.is_fit = has_caught_up && !must_close;
-        self.is_open = self.is_fit || (self.is_open && !must_close);
+        if is_cut_off || self.lags {
+            let doubled = self.probation_ticks << u32::from(self.is_fit);
+            self.probation_ticks = doubled.clamp(*PROBATION_TICKS.start(), *PROBATION_TICKS.end());
+        } else if self.well_ticks > FORGIVEN_TICKS {
+            self.probation_ticks = 0;
+        }
+        let is_well = has_caught_up && !must_close;
+        self.well_ticks = if must_close { 0 } else { self.well_ticks.saturating_add(1) };
+        self.is_open = is_well || (self.is_open && !must_close);
+        self.is_fit = is_well && !self.is_on_probation();
     }
 
     /// A peer's connection has ended. Its clients have learned that too, and will ask where to go
@@ -96,16 +117,25 @@ impl Presence {
         self.is_open
     }
 
+    /// Whether this node should leave its clients with a sibling for now, even if it is open.
+    pub fn is_on_probation(&self) -> bool {
+        !self.is_fit && self.has_fit_sibling && self.well_ticks < self.probation_ticks
+    }
+
+    /// A peer that has just woken, or whose beats were held up, still says that it is fit.
     pub fn is_up(&self, peer: NodeId) -> bool {
-        self.peers.get(&peer).is_some_and(|(beat, _)| beat.is_fit)
+        let is_recent = |beat: &Beat| beat.done >= self.done.minus(BEYOND_ANY_WINDOW);
+        self.peers.get(&peer).is_some_and(|(beat, _)| beat.is_fit && is_recent(beat))
     }
 
     /// Returns whether the node is cut off.
     fn take_in(
         &mut self,
-        Sight { own, nodes, replicas, done, beats, has_clients, .. }: Sight,
+        Sight { own, nodes, replicas, done, beats, heard, has_clients, .. }: Sight,
     ) -> bool {
-        self.peers.values_mut().for_each(|(_, silent_ticks)| *silent_ticks += 1);
+        for (peer, (_, silent_ticks)) in &mut self.peers {
+            *silent_ticks = if heard.contains(peer) { 0 } else { *silent_ticks + 1 };
+        }
         self.peers.extend(beats.into_iter().map(|(peer, beat)| (peer, (beat, 0))));
         self.peers.retain(|_, (_, silent_ticks)| *silent_ticks < SILENT_TICKS);
 
@@ -117,7 +147,9 @@ impl Presence {
         self.siblings_done.truncate(LAGGING_TICKS);
         self.siblings_done.push_front(furthest);
         let then = self.siblings_done.get(if self.lags { LEVEL_TICKS } else { LAGGING_TICKS });
-        self.lags = done < furthest && then.is_some_and(|&then| done < then);
+        self.lags = done < furthest && then.is_some_and(|&then| done < then)
+            || done < furthest.minus(BEYOND_ANY_WINDOW);
+        self.has_fit_sibling = self.peers.keys().any(|&it| it.shard == own.shard && self.is_up(it));
 
         let heard = self.peers.len() + 1;
         let mut shards = Vec::from_iter(self.peers.keys().chain([&own]).map(|node| node.shard));
@@ -143,21 +175,23 @@ mod tests {
     const OWN: NodeId = NodeId { shard: ShardId(0), replica: 0 };
     const SIBLING: NodeId = NodeId { shard: ShardId(0), replica: 1 };
 
-    /// So many ticks, at which this node and its sibling, if that is heard, have done these epochs.
-    fn pass(presence: &mut Presence, ticks: u32, nodes: usize, done: u64, sibling: Option<u64>) {
-        for _ in 0..ticks {
-            let beats = sibling.map(|done| (SIBLING, Beat { is_fit: true, done: Epoch(done) }));
-            let (beats, done) = (BTreeMap::from_iter(beats), Epoch(done));
-            presence.handle_tick(Some(Sight {
-                own: OWN,
-                nodes,
-                replicas: 2,
-                has_caught_up: true,
-                has_clients: true,
-                done,
-                beats,
-            }));
+    /// This node and its sibling, if that is heard, have done these epochs.
+    fn sight(nodes: usize, done: u64, sibling: Option<u64>) -> Sight {
+        let beats = sibling.map(|done| (SIBLING, Beat { is_fit: true, done: Epoch(done) }));
+        Sight {
+            own: OWN,
+            nodes,
+            replicas: 2,
+            has_caught_up: true,
+            has_clients: true,
+            done: Epoch(done),
+            beats: BTreeMap::from_iter(beats),
+            heard: BTreeSet::new(),
         }
+    }
+
+    fn pass(presence: &mut Presence, ticks: u32, nodes: usize, done: u64, sibling: Option<u64>) {
+        (0..ticks).for_each(|_| presence.handle_tick(Some(sight(nodes, done, sibling))));
     }
 
     #[test]
@@ -190,6 +224,43 @@ mod tests {
         assert!(!presence.is_open());
         pass(&mut presence, SILENT_TICKS, 2, 1, None);
         assert!(presence.is_open());
+    }
+
+    #[test]
+    fn a_node_that_returns_far_behind_gets_no_client_even_for_a_tick() {
+        let mut returning = Presence::default();
+        pass(&mut returning, 100, 6, 1, None);
+        pass(&mut returning, 1, 6, 1, Some(5000));
+        assert!(!returning.is_open() && !returning.beat().is_fit);
+
+        let mut peer = Presence::default();
+        pass(&mut peer, 1, 6, 5000, Some(1));
+        assert!(!peer.is_up(SIBLING));
+    }
+
+    #[test]
+    fn a_node_that_keeps_falling_behind_waits_longer_each_time_unless_its_sibling_fails() {
+        let mut presence = Presence::default();
+        for (done, ticks) in [(1000, 25), (2000, 50), (3000, 100)] {
+            pass(&mut presence, 1, 2, done - 500, Some(done));
+            pass(&mut presence, ticks - 1, 2, done, Some(done));
+            assert!(presence.is_open() && !presence.beat().is_fit);
+            pass(&mut presence, 1, 2, done, Some(done));
+            assert!(presence.beat().is_fit);
+        }
+        pass(&mut presence, 1, 2, 3000, Some(4000));
+        pass(&mut presence, SILENT_TICKS, 2, 4000, None);
+        assert!(presence.beat().is_fit);
+    }
+
+    #[test]
+    fn a_peer_whose_beats_wait_behind_its_payloads_is_still_named() {
+        let mut presence = Presence::default();
+        pass(&mut presence, 1, 2, 1, Some(1));
+        for _ in 0..2 * SILENT_TICKS {
+            presence.handle_tick(Some(Sight { heard: [SIBLING].into(), ..sight(2, 1, None) }));
+        }
+        assert!(presence.is_up(SIBLING));
     }
 
     #[test]

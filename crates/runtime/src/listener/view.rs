@@ -83,7 +83,8 @@ impl View {
         shown: &mut Option<Facts>,
     ) {
         let configuration = &standing.identity.configuration;
-        let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && is_open);
+        let names_itself = is_open && !presence.is_on_probation();
+        let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
         let facts = Facts {
             configuration: configuration.number,
             history: self.ledger.records.history(),
@@ -188,5 +189,6 @@ fn sight(
         has_clients,
         done: *done,
         beats: bulletins.take_beats(),
+        heard: bulletins.take_signs_of_life(),
     }
 }

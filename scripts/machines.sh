@@ -138,6 +138,9 @@ case $1 in
   bases) ask_for_bases "${@:2}" ;;
   down)
     kill_all '*'
+    for file in "$dir"/log-*/ledger-id; do
+      [[ ! -f $file ]] || rm -f "/dev/shm/ledgerline-$(<"$file")-$(basename "${file%/*}").notes"
+    done
     rm -rf "$dir"/{node-*,log-*[0-9],broker,controller,s3,chaos,recording,shards,*.count}
     ;;
   *) usage && exit 2 ;;

@@ -26,7 +26,6 @@ mod jars;
 #[cfg(feature = "harness")]
 mod ledger;
 mod mend;
-#[cfg(feature = "harness")]
 mod notes;
 mod ports;
 mod process;
@@ -50,8 +49,7 @@ pub use jars::{JARS_VARIABLE, Jars};
 #[cfg(feature = "harness")]
 pub use ledger::{TestLedger, TestNode, sorted_rows};
 pub use mend::mend_kafka;
-#[cfg(feature = "harness")]
-pub use notes::lose_notes;
+pub use notes::{lose_notes, remove_notes_under};
 pub use ports::{Ports, port_is_free};
 pub use process::{Process, Reaper};
 pub use secured::KAFKA_USER;

@@ -32,6 +32,7 @@ impl AsRef<Path> for TempDir {
 
 impl Drop for TempDir {
     fn drop(&mut self) {
+        crate::remove_notes_under(self.path());
         if thread::panicking() && prune(self.path()) {
             self.0.disable_cleanup(true);
             eprintln!("The logs of this failed test are in {}", self.path().display());

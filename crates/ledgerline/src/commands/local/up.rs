@@ -239,6 +239,8 @@ pub fn down(dir: &Path) -> Result<()> {
     let cluster = Cluster::open(&dir)?.ok_or_else(|| no_cluster_in(&dir))?;
     cluster.before_its_move()?.inspect(|former| former.stop(STOP_PATIENCE));
     cluster.stop(STOP_PATIENCE);
+    // The folder may be deleted next. If it is not, the cluster starts as after a reboot.
+    ledgerline_local::remove_notes_under(&dir);
     // Clear the pids in `cluster.json`, which the system may soon give to other processes. A
     // failure, as on a full disk, does not fail the command.
     if let Err(error) = cluster.write_listing() {

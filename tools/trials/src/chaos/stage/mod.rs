@@ -306,6 +306,7 @@ impl Drop for Stage {
         self.nodes.clear();
         self.leaving.clear();
         self.log_servers.clear();
+        ledgerline_local::remove_notes_under(&self.trial.dir);
         shut_down(&self.servers.all(), Duration::ZERO);
     }
 }

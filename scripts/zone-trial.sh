@@ -62,7 +62,7 @@ make_network() {
   ip link set lo up
   for address in "${outsiders[@]}"; do ip address add "$address/32" dev lo; done
   echo 1 >/proc/sys/net/ipv4/ip_forward
-  nft 'table ip meter { chain crossings { type filter hook forward priority 0; counter; }; }'
+  nft 'table ip traffic { chain crossings { type filter hook forward priority 0; counter; }; }'
   for zone in a b c; do
     address=${hosts[$zone]}
     ip netns add "$zone"
@@ -124,7 +124,7 @@ at() {
   echo "$1 $(date +%T.%3N) $2" >>"$work/logs/faults"
 }
 
-crossed_bytes() { nft list table ip meter | sed -nE 's/.*bytes ([0-9]+).*/\1/p'; }
+crossed_bytes() { nft list table ip traffic | sed -nE 's/.*bytes ([0-9]+).*/\1/p'; }
 
 print_waits() {
   python3 - "$work/logs/${outsiders[0]}/run-1.json" "$work/logs/faults" <<'PYTHON'
@@ -152,10 +152,13 @@ cp "$binary" "$work/ledgerline"
 make_network
 on_each "a b c ${outsiders[*]}" up
 seconds=$((before + ${#steps[@]} * (down + between)))
+# Several loaders agree on a start among themselves.
+start=$((EPOCHSECONDS + 4))
+((loaders > 1)) || set -- -- --start-at "$start" "${@:2}"
 on_each "${outsiders[*]}" bench --rate "$rate" --warmup "$warmup" --seconds "$seconds" \
   --max-wait $((down + 60)) --patience $((down + 60)) "${@:2}" &
 load=$!
-until start=$(curl -fs "http://${outsiders[0]}:9090/ledgerline/trial/run-1-start"); do
+until ((loaders == 1)) || start=$(curl -fs "http://${outsiders[0]}:9090/ledgerline/trial/run-1-start"); do
   kill -0 "$load"
   sleep 0.2
 done

@@ -11,7 +11,7 @@ use ledgerline_kafka::{OffsetOf, TopicPartition};
 use parking_lot::Mutex;
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, Rebalance};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::producer::{BaseRecord, DeliveryResult, ProducerContext, ThreadedProducer};
+use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -138,6 +138,7 @@ pub(super) fn start_librdkafka(
     }
 
     let legs = link.legs.clone();
+    let mut woken_at = (tuned && link.target.is_native).then(Instant::now);
     let (books, stop_consumers) = (books.clone(), stopped.drop_guard());
     tasks.spawn(async move {
         let _stop_consumers = stop_consumers;
@@ -153,6 +154,11 @@ pub(super) fn start_librdkafka(
                         *failure.lock() = Some(error.to_string());
                     }
                 });
+            }
+            if woken_at.is_some_and(|at| at.elapsed() >= POLL_WAIT) {
+                // A partition's new leader is not woken when the old one acknowledges its last batch.
+                producers.iter().for_each(|producer| _ = producer.flush(Duration::ZERO));
+                woken_at = Some(Instant::now());
             }
             if let Some(error) = failure.lock().take() {
                 bail!("librdkafka could not send an event: {error}");

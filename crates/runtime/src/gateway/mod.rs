@@ -122,6 +122,7 @@ pub struct Gateway {
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
     pub(crate) schemas: crate::schemas::SchemaTroubles,
+    pub(crate) backups: Arc<crate::backup::Backups>,
     stored: StoredAnswers,
     clocks: Clocks,
     pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
@@ -167,6 +168,7 @@ impl Gateway {
             topics: Arc::default(),
             window: Arc::default(),
             disk: Arc::default(),
+            backups: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             calendar: Arc::default(),
@@ -217,8 +219,9 @@ impl Gateway {
         }
     }
 
-    /// Has the node look for a proposed reconfiguration or its verdict now.
+    /// Has the node look for a proposed reconfiguration or its verdict now, and for a new backup.
     pub fn prompt(&self) {
+        self.backups.prompt();
         self.prompt.notify_one();
     }
 
@@ -402,6 +405,7 @@ impl Gateway {
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());
         self.disk.describe(&mut status);
+        self.backups.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {

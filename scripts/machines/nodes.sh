@@ -12,7 +12,7 @@ own_nodes() {
   for index in "${!nodes[@]}"; do [[ ${nodes[index]} != "$host" ]] || echo "$index"; done
 }
 
-url_of() { echo "http://$host:$((ports + 600 + $1))"; }
+url_of() { echo "http://${nodes[$1]}:$((ports + 600 + $1))"; }
 
 start_nodes() {
   local index
@@ -21,9 +21,11 @@ start_nodes() {
   done
 }
 
+# A loader waits for them all, as its next action needs them.
 await_nodes() {
-  local index
-  for index in $(own_nodes); do await curl -fs "$(url_of "$index")/readyz"; done
+  local index awaited
+  if [[ " ${loaders[*]} " == *" $host "* ]]; then awaited=${!nodes[*]}; else awaited=$(own_nodes); fi
+  for index in $awaited; do await curl -fs "$(url_of "$index")/readyz"; done
 }
 
 stamp() { echo "$(date +%s.%1N) $*"; }

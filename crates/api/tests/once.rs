@@ -131,6 +131,36 @@ fn every_rejection_of_an_event_with_an_id_is_final_whatever_body_comes_under_tha
 }
 
 #[test]
+fn events_that_cannot_be_declared_are_told_apart_by_their_bodies() {
+    for mut event in [json!({"fails": "in declare"}), json!({"keys": MAX_KEYS - 1})] {
+        let mut ledger = ledger();
+        event["id"] = "a".into();
+        let mut repeat = repeat_of(send(&mut ledger, event.clone()));
+        assert_eq!(send(&mut ledger, event.clone()), repeat);
+        (event["amount"], repeat["body_differs"]) = (7.into(), true.into());
+        assert_eq!(send(&mut ledger, event), repeat);
+    }
+}
+
+#[test]
+fn an_older_batch_keeps_the_digest_of_the_rejection_which_a_new_copy_still_matches() {
+    let application = streams(1).once_per_id("adds", MINUTE).build().unwrap();
+    let run = |digests_rejections, amount, row: Option<&[u8]>| {
+        let event = json!({"id": "a", "keys": MAX_KEYS, "amount": amount}).to_string();
+        let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
+        declaration.digests_rejections = digests_rejections;
+        application.declare(StreamId(0), EventPayload::Value(event.as_bytes()), &mut declaration);
+        application.apply(StreamId(0), declaration.packed(), 1, &|_| row, &mut effects);
+        let differs = effects.outcome().read().unwrap().members().contains("body_differs");
+        (effects.writes().find_map(|(_, row)| row.map(<[u8]>::to_vec)), differs)
+    };
+    let (old, new) = (run(true, 1, None).0, run(false, 1, None).0);
+    assert!(old == run(true, 2, None).0 && old != new);
+    assert!(!run(true, 2, old.as_deref()).1 && !run(false, 1, old.as_deref()).1);
+    assert!(run(false, 2, new.as_deref()).1);
+}
+
+#[test]
 fn a_copy_of_a_poison_event_gets_its_rejection_and_is_not_run_even_to_try_a_version() {
     let application = streams(1).once_per_id("adds", MINUTE).build().unwrap();
     let (stream, event) = (StreamId(0), br#"{"id":"a","fails":"undeclared"}"#);

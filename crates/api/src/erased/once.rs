@@ -112,28 +112,74 @@ impl Outcomes {
     }
 }
 
+/// Of an event, as its codec packed it.
+#[inline]
+pub(super) fn digest(event: &[u8]) -> u64 {
+    xxh3_64(event)
+}
+
+/// What is packed in the place of an event that cannot be declared.
+///
+/// ```text
+/// if it has a digest: 0xff, u64 digest | the frame of its rejection
+/// ```
+#[derive(Clone, Copy)]
+pub(super) struct Undeclarable<'a> {
+    pub digest: Option<u64>,
+    pub rejection: &'a [u8],
+}
+
+impl<'a> Undeclarable<'a> {
+    /// No frame begins with this.
+    const HAS_DIGEST: u8 = 0xff;
+
+    pub fn write(self, out: &mut Vec<u8>) {
+        if let Some(digest) = self.digest {
+            out.push(Self::HAS_DIGEST);
+            out.extend(digest.to_le_bytes());
+        }
+        out.extend_from_slice(self.rejection);
+    }
+
+    pub fn read(packed: &'a [u8]) -> Self {
+        match packed.strip_prefix(&[Self::HAS_DIGEST]).and_then(<[u8]>::split_first_chunk) {
+            Some((bytes, rejection)) => {
+                Self { digest: Some(u64::from_le_bytes(*bytes)), rejection }
+            }
+            None => Self { digest: None, rejection: packed },
+        }
+    }
+
+    /// The digest that its id keeps, and the one that a batch of a version before 6 has left there.
+    pub fn digests(self) -> [u64; 2] {
+        let of_rejection = digest(self.rejection);
+        [self.digest.unwrap_or(of_rejection), of_rejection]
+    }
+}
+
 /// Appends the row that remembers an event's outcome.
 #[inline]
-pub(super) fn append_row(event: &[u8], frame: OutcomeFrame, out: &mut Vec<u8>) {
+pub(super) fn append_row(digest: u64, frame: OutcomeFrame, out: &mut Vec<u8>) {
     let Outcome { status, body, .. } = frame.read().expect("it was just written");
     let (applied, reason) = match status {
         Status::Applied => (true, ""),
         Status::Rejected { reason } => (false, reason),
     };
     let fields = String::from_utf8_lossy(body);
-    let row = Row { format: FORMAT, digest: xxh3_64(event), applied, reason, fields: &*fields };
+    let row = Row { format: FORMAT, digest, applied, reason, fields: &*fields };
     stored::append(&row, out).expect("a row can be written to memory");
 }
 
-/// Replaces `frame` with the outcome of an event whose id has this row.
-pub(super) fn write_repeat(event: &[u8], row: &[u8], frame: &mut Vec<u8>) {
+/// Replaces `frame` with the outcome of an event whose id has this row. Its body is the first one's if
+/// the row has either of its digests.
+pub(super) fn write_repeat(digests: [u64; 2], row: &[u8], frame: &mut Vec<u8>) {
     let Some(first) = Row::read(row) else {
         let rejection = Rejection::encoding_failed("the outcome of this id can't be read");
         return crate::outcome::write_rejected(&rejection, frame);
     };
     let mut repeat = Outcome { is_repeat: true, ..first.outcome() };
     let marked;
-    if first.digest != xxh3_64(event) {
+    if !digests.contains(&first.digest) {
         let comma: &[u8] = if repeat.body.is_empty() { b"" } else { b"," };
         marked = [BODY_DIFFERS, comma, repeat.body].concat();
         repeat.body = &marked;

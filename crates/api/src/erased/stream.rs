@@ -8,6 +8,7 @@ use std::fmt::Write;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use super::once::Undeclarable;
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
     EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
@@ -33,6 +34,9 @@ const FIRED: Access = Access { reads: false, writes: true };
 pub struct Declaration {
     /// The place of the event that is declared next. The caller sets it.
     pub serial: Serial,
+    /// Whether it is in a batch of a version before 6. If it cannot be declared, its id then keeps
+    /// the digest of its rejection and not its own, as that batch's receipt expects.
+    pub digests_rejections: bool,
     keys: KeySet,
     packed: Vec<u8>,
     id: String,
@@ -65,25 +69,31 @@ impl Declaration {
 
     /// The outcome that the event gets if its id is new, when it has one but cannot be declared.
     pub(crate) fn deferred_rejection(&self) -> Option<OutcomeFrame<'_>> {
-        self.is_deferred.then(|| PackedKeys(&self.packed).into_event().map(OutcomeFrame))?
+        let event = self.is_deferred.then(|| PackedKeys(&self.packed).into_event())??;
+        Some(OutcomeFrame(Undeclarable::read(event).rejection))
     }
 
     /// Becomes that of a timer's event which the engine rejects without calling the application. It
     /// must still be applied, to delete the timer.
     pub fn reject_firing(&mut self, firing: Firing, rejection: Outcome) {
         (self.has_id, self.rejection) = (false, rejection.to_frame());
-        self.defer_rejection(None, Some(firing));
+        self.defer_rejection((None, Some(firing)), None);
     }
 
     /// Packs the rejection in the event's place, if there is an id to remember or a timer to delete.
-    fn defer_rejection(&mut self, outcomes: Option<Outcomes>, firing: Option<Firing>) {
+    fn defer_rejection(
+        &mut self,
+        (outcomes, firing): (Option<Outcomes>, Option<Firing>),
+        digest: Option<u64>,
+    ) {
         self.packed.clear();
         // An id that makes no key is not remembered.
         _ = self.begin_keys((outcomes, firing), REJECTED);
         if self.keys.len() > 0 {
             self.keys.sort();
             self.pack_keys(firing, true, None);
-            self.packed.append(&mut self.rejection);
+            Undeclarable { digest, rejection: &self.rejection }.write(&mut self.packed);
+            self.rejection.clear();
             self.is_deferred = true;
         }
     }
@@ -225,7 +235,8 @@ impl StreamSchema {
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
         let firing = event.firing();
-        let declared = match firing.map_or(event, |it| EventPayload::Value(it.event)) {
+        let event = firing.map_or(event, |it| EventPayload::Value(it.event));
+        let declared = match event {
             EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => panics::contain(|| {
                 self.logic.declare((tables, self.outcomes), (record, value, firing), out)
             })
@@ -240,8 +251,17 @@ impl StreamSchema {
         };
         if let Err(rejection) = declared {
             outcome::write_rejected(&rejection, &mut out.rejection);
-            out.defer_rejection(self.outcomes, firing);
+            let value = event.value().filter(|_| out.has_id && !out.digests_rejections);
+            let digest = self.outcomes.and(value).map(|value| self.digest_of(record, value));
+            out.defer_rejection((self.outcomes, firing), digest);
         }
+    }
+
+    /// Of an event that parses but cannot be declared. If it was packing that failed, its bytes serve.
+    #[cold]
+    fn digest_of(&self, record: &SourceRecord, value: &[u8]) -> u64 {
+        let packed = panics::contain(|| self.logic.pack(record, value)).flatten();
+        once::digest(packed.as_deref().unwrap_or(value))
     }
 
     pub(crate) fn apply<'r>(
@@ -296,7 +316,7 @@ impl StreamSchema {
             return outcome::write_rejected(&Rejection::TIMER_WITHDRAWN.into(), &mut out.outcome);
         }
         self.settle_once(event, row, out, |out| match trigger.is_rejected {
-            true => event.clone_into(&mut out.outcome),
+            true => Undeclarable::read(event).rejection.clone_into(&mut out.outcome),
             false => decide(out),
         });
         let is_kept = planted!("an-abort-keeps-its-timer") && out.writes.iter().next().is_none();
@@ -317,15 +337,17 @@ impl StreamSchema {
         let Some(index) = self.outcomes.and_then(|outcomes| out.keys.first_of(outcomes.0)) else {
             return decide(out);
         };
+        let failed = (out.keys.access(index) == REJECTED).then(|| Undeclarable::read(event));
+        let digests = failed.map_or_else(|| [once::digest(event); 2], Undeclarable::digests);
         if let Some(first) = row(index).filter(|_| !planted!("a-repeat-runs-again")) {
-            return once::write_repeat(event, first, &mut out.outcome);
+            return once::write_repeat(digests, first, &mut out.outcome);
         }
-        match out.keys.access(index) {
-            REJECTED => event.clone_into(&mut out.outcome),
-            _ => decide(out),
+        match failed {
+            Some(failed) => failed.rejection.clone_into(&mut out.outcome),
+            None => decide(out),
         }
         let frame = OutcomeFrame(&out.outcome);
-        out.writes.put((index, out.keys.len()), |row| once::append_row(event, frame, row));
+        out.writes.put((index, out.keys.len()), |row| once::append_row(digests[0], frame, row));
     }
 
     #[inline]
@@ -368,6 +390,8 @@ trait Logic: Send + Sync {
         event: (&SourceRecord, &[u8], Option<Firing>),
         out: &mut Declaration,
     ) -> Result<(), Rejection>;
+
+    fn pack(&self, record: &SourceRecord, value: &[u8]) -> Result<Vec<u8>, Rejection>;
 
     fn apply<'r>(
         &self,
@@ -412,6 +436,13 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             return Err(Rejection::too_large("the packed event", bytes as u64, MAX_EVENT_BYTES));
         }
         Ok(())
+    }
+
+    fn pack(&self, record: &SourceRecord, value: &[u8]) -> Result<Vec<u8>, Rejection> {
+        let (mut event, mut packed) = (self.codec.parse(value)?, Vec::new());
+        record.show_to(&mut event)?;
+        self.codec.pack(&event, value, &mut packed);
+        Ok(packed)
     }
 
     fn apply<'r>(

@@ -160,6 +160,7 @@ fn declare(
     if usize::from(stream.0) >= setup.application.streams().len() {
         return Err(Malformed("an event is of an unknown stream"));
     }
+    declaration.digests_rejections = record.flag()?;
     declaration.serial =
         Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
     let payload = if record.flag()? { EventPayload::Firing } else { EventPayload::Value };

@@ -139,6 +139,7 @@ pub(crate) fn declare(
     out.keys.put_list(&Vec::from_iter(batch.scans()), |out, (_, scan)| scan.write(out));
     out.keys.push(false.into());
     let keys_start = out.keys.len();
+    out.declaration.digests_rejections = batch.digests_rejections;
     let (mut scratch, mut records) = (Scratch::default(), Vec::new());
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
@@ -278,6 +279,7 @@ impl Buffers {
             } else {
                 self.keys.truncate(start);
                 self.keys.put_count(0);
+                self.parcel.push(declaration.digests_rejections.into());
                 self.parcel.put_number(declaration.serial.epoch);
                 self.parcel.put_number(declaration.serial.position.into());
                 let firing =

@@ -23,10 +23,11 @@ use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// It has the same bytes as the version before, and names [`Planning::Second`].
 const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
+const LAST_VERSION_THAT_DIGESTS_REJECTIONS: u8 = 5;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -75,6 +76,8 @@ pub struct Batch {
     pub planning: Planning,
     /// The size of its record.
     pub bytes: usize,
+    /// Whether its format names [this older rule](ledgerline_api::erased::Declaration::digests_rejections).
+    pub digests_rejections: bool,
     /// Its events, partition by partition.
     pub runs: Vec<Run>,
     /// The reads that it orders.
@@ -143,6 +146,7 @@ impl Batch {
             batch.planning = Planning::First;
         }
         batch.read_sections(version, reader, bytes)?;
+        batch.digests_rejections = version <= LAST_VERSION_THAT_DIGESTS_REJECTIONS;
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }

@@ -117,6 +117,8 @@ macro_rules! row {
     };
 }
 
+mod awkward;
+
 #[test]
 fn every_kind_of_column_stays_decoded() {
     #[derive(Debug, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! Reading the change feed over HTTP, which every kind of ledger offers on every node.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
@@ -14,11 +16,14 @@ use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 const WAIT_MS: u64 = 1000;
 /// A node that takes this long is left for the next.
 const NODE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// After so many failures the nodes are looked up again, as a reconfiguration may have replaced them.
+const FAILURES_PER_LOOK: usize = 10;
 
 /// A place in one partition.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -81,7 +86,9 @@ struct Source {
 }
 
 pub(super) struct Feed {
-    config: Config,
+    /// With the nodes that the `store` named last.
+    config: Mutex<Arc<Config>>,
+    store: CheckpointStore,
     ledger: u64,
     markers: String,
     /// It is made anew after a failure, in case a token or a certificate has been renewed.
@@ -91,10 +98,11 @@ pub(super) struct Feed {
 }
 
 impl Feed {
-    pub fn new(identity: &Identity, config: &Config) -> Feed {
+    pub fn new(identity: &Identity, config: &Config, store: CheckpointStore) -> Feed {
         let (markers, (client, turn)) =
             (format!("{}.epochs", identity.application), Default::default());
-        Feed { config: identity.configure(config), ledger: identity.ledger, markers, client, turn }
+        let config = Mutex::new(identity.configure(config).into());
+        Feed { config, store, ledger: identity.ledger, markers, client, turn }
     }
 
     /// Waits for markers of epochs `after` this one, and returns the last of those that have come, or
@@ -169,11 +177,11 @@ impl Feed {
         let offset = offset.map(|it| format!("&offset={it}")).unwrap_or_default();
         let query = format!("wait_ms={WAIT_MS}&limit={}{offset}", limit.min(10_000));
         loop {
-            let turn = self.turn.load(Relaxed);
-            let node = &self.config.nodes[turn % self.config.nodes.len()];
-            let base = self.config.security.url(&node.http);
+            let (turn, config) = (self.turn.load(Relaxed), self.config.lock().await.clone());
+            let node = &config.nodes[turn % config.nodes.len()];
+            let base = config.security.url(&node.http);
             let url = format!("{base}/v1/outputs/{topic}/partitions/{partition}/records?{query}");
-            let (client, is_new) = self.client().await?;
+            let (client, is_new) = self.client(&config).await?;
             let answer = async {
                 let response = client.get(url).send().await?;
                 Ok::<_, reqwest::Error>((response.status(), response.text().await?))
@@ -193,19 +201,23 @@ impl Feed {
             if self.turn.compare_exchange(turn, turn + 1, Relaxed, Relaxed).is_ok() {
                 tracing::warn!("cannot read {topic} from {}: {problem}", node.name);
                 *self.client.lock().await = None;
+                if (turn + 1).is_multiple_of(FAILURES_PER_LOOK)
+                    && let Ok(Ok(now)) = timeout(NODE_PATIENCE, self.store.current_identity()).await
+                {
+                    *self.config.lock().await = now.configure(&config).into();
+                }
             }
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 
     /// The client, and whether it has just been made.
-    async fn client(&self) -> Result<(reqwest::Client, bool)> {
+    async fn client(&self, config: &Config) -> Result<(reqwest::Client, bool)> {
         let mut kept = self.client.lock().await;
         if let Some(client) = &*kept {
             return Ok((client.clone(), false));
         }
-        let client =
-            self.config.security.client(Role::Read)?.default_headers(addressed_to(self.ledger));
+        let client = config.security.client(Role::Read)?.default_headers(addressed_to(self.ledger));
         Ok((kept.insert(client.timeout(NODE_PATIENCE).build()?).clone(), true))
     }
 }

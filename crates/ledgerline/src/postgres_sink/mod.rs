@@ -87,7 +87,7 @@ impl PostgresSink {
 
     async fn follow(&self, has_connected: &mut bool) -> Result<Infallible> {
         let (store, identity) = snapshot::open(&self.application, &self.config).await?;
-        let feed = Feed::new(&identity, &self.config);
+        let feed = Feed::new(&identity, &self.config, store.clone());
         let mut client = self.connect().await.context("cannot connect to PostgreSQL")?;
         *has_connected = true;
         let mut progress = match self.take_over(&client).await? {

@@ -74,10 +74,16 @@ impl<'a> Statements<'a> {
 fn select(columns: &[Column]) -> String {
     let value = |it: &Column| match it.kind {
         ColumnKind::Bytes => format!("decode({}, 'base64')", quoted(it.name)),
+        // PostgreSQL calls the year 0 "1 BC".
+        ColumnKind::Timestamp => format!(
+            "CASE WHEN {0} LIKE '0000%' THEN '0001' || substr({0}, 5) || ' BC' ELSE {0} END::timestamptz",
+            quoted(it.name)
+        ),
         _ => quoted(it.name),
     };
     let member = |it: &Column| {
-        let kind = if it.kind == ColumnKind::Bytes { "text" } else { sql_type(it) };
+        let is_converted = matches!(it.kind, ColumnKind::Bytes | ColumnKind::Timestamp);
+        let kind = if is_converted { "text" } else { sql_type(it) };
         format!("{} {kind}", quoted(it.name))
     };
     format!(

@@ -290,6 +290,8 @@ fn check_copy(site: &Site) {
         site.sql("SELECT DISTINCT wide + 1, fee * 2, extract(epoch FROM at), uuid, bytes, accounts FROM bank.memos").unwrap(),
         format!(r#"{}|-2.50|0.000001|00000000-0000-0000-0000-000000000007|\x00ff|[{{"balance": 1}}]"#, i128::MIN + 1)
     );
+    let ancient = "SELECT DISTINCT extract(epoch FROM ancient)::bigint FROM bank.memos";
+    assert_eq!(site.sql(ancient).unwrap(), "-62162121600");
 }
 
 fn check_refusals(site: &Site, sink: &str) {

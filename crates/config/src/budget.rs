@@ -20,6 +20,8 @@ const OPEN_EVENT_BYTES: usize = 1024;
 const OPEN_COPIES: usize = 3;
 /// The most that a remembered key takes, in a hash table that has just grown.
 const KEY_BYTES: usize = 144;
+/// The earliest timers can be there three times: those in use, a search's, and the ones being freed.
+const TIMER_COPIES: u64 = 3;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
 
 /// Bounds of a few hundred bytes in place of megabytes, so that a small simulated ledger reaches
@@ -79,6 +81,7 @@ impl Budget {
     /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
     /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
     /// until they are stored. Posted requests that wait get a sixteenth, and their keys an eighth.
+    /// The earliest timers get a sixteenth.
     pub(super) fn fit(self, wanted: Settings) -> Settings {
         let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
         let source_room = self.buffer_bytes(self.partitions * 2);
@@ -102,6 +105,7 @@ impl Budget {
             lane_buffer_bytes: self.memory_bytes / 16 / self.lanes,
             read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),
             post_buffer_bytes: wanted.post_buffer_bytes.min(self.memory_bytes / 16 / self.lanes),
+            timer_bytes: wanted.timer_bytes.min(self.memory_bytes as u64 / 16 / TIMER_COPIES),
             most_keys: (self.memory_bytes / 8 / self.lanes / KEY_BYTES) as u64,
             ..wanted
         }
@@ -127,6 +131,12 @@ impl Budget {
     /// What oversized epochs leave behind gets a thirty-second, and beyond that goes to disk.
     pub fn spill_bytes(self) -> usize {
         self.scaled_down.map_or(self.buffer_bytes(1), |it| it.spill_bytes)
+    }
+
+    /// The change feed's copies of rows that expire get a thirty-second. The buffers and the cache of
+    /// those that go to disk get as much again.
+    pub fn expiring_bytes(self) -> usize {
+        self.buffer_bytes(1)
     }
 
     /// Spare copies of the checkpoint store's files of keys, which take under a third of what their

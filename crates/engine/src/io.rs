@@ -170,6 +170,12 @@ pub enum Stop {
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]
     Corrupt(String),
+    /// This node's disk has failed under its [`ExpiringRows`](crate::ExpiringRows).
+    #[error(
+        "cannot keep the rows whose expiries the change feed must publish: {0}. Make room on this \
+         node's disk or replace it, then restart the node"
+    )]
+    ExpiringRowsLost(String),
 }
 
 /// Work for the sources, the order log or the publisher.

@@ -51,7 +51,7 @@ mod transaction;
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
-pub use outputs::ExpiringRows;
+pub use outputs::{ExpiringRows, SortedStore};
 pub use owner::rows::{
     Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
     MOST_RESIDENT_SLOT_BYTES, Merge, PinnedScan, ResidentTable, packed,

@@ -330,7 +330,7 @@ fn logger(damage: Arc<Damage>) -> InfoLogger {
 
 /// Indexes and filters are cut into blocks and compete with rows for one cache, so that RocksDB's
 /// memory does not grow with the tables. That cache takes no locks.
-fn file_options(cache: &rocksdb::Cache) -> Options {
+pub(super) fn file_options(cache: &rocksdb::Cache) -> Options {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(cache);
     blocks.set_bloom_filter(10.0, false);

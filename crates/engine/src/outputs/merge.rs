@@ -50,7 +50,7 @@ pub(super) fn merge(
                     (Some((rows, life)), Some(row)) => {
                         rows.put(write.key, (row, time.plus(life)), partition);
                     }
-                    (Some((rows, _)), None) => _ = rows.remove(write.key),
+                    (Some((rows, _)), None) => rows.remove(write.key),
                     (None, _) => {}
                 }
                 if write.is_change() {

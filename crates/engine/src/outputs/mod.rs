@@ -27,7 +27,7 @@ use ledgerline_protocol::{
     Results, ShardId, Spillable, Step,
 };
 
-pub use self::expiring::ExpiringRows;
+pub use self::expiring::{ExpiringRows, SortedStore};
 use self::markers::Markers;
 pub(crate) use self::merge::Merged;
 use crate::context::Urgency;
@@ -155,6 +155,9 @@ impl Outputs {
         merged: Merged,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
+        if let Some(failure) = merged.expiring.as_ref().and_then(ExpiringRows::failure) {
+            return Err(Stop::ExpiringRowsLost(failure.into()));
+        }
         self.expiring = merged.expiring;
         let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
         duties.stage = Stage::Merged(merged.pieces);

@@ -72,7 +72,8 @@ impl Node {
         let versions = (&self.application, application.version());
         placements::check(versions, (&self.own.name, &identity.configuration), checkpoint_store)
             .await?;
-        let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch);
+        let room = (&*self.own.dir, self.budget(role).expiring_bytes());
+        let expiring = expiring::restore(role, checkpoint_store, checkpoint.epoch, room);
         let Some(expiring) = expiring.await? else { return Ok(None) };
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());

@@ -5,5 +5,6 @@ mod filter;
 mod fixture;
 mod folder;
 mod resident;
+mod scratch;
 #[cfg(target_os = "linux")]
 mod syncs;

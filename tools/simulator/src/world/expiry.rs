@@ -1,8 +1,11 @@
 //! What troubles expiry: clocks that leap, and disks that drop expired rows whenever they please.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_engine::{ExpiringRows, SortedStore};
 use ledgerline_protocol::Epoch;
 
 use super::World;
@@ -12,6 +15,31 @@ use crate::verdict::{Verdict, check};
 
 const IDLE: Duration = millis(40_000);
 const LONGEST_LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A process has memory for none, a few or all of its feeds' rows.
+pub(super) fn rows_of(seed: u64, process: usize) -> ExpiringRows {
+    let memory_bytes = [0, 500, 3000, usize::MAX][(seed as usize ^ process) % 4];
+    ExpiringRows::within(memory_bytes, Scratch::default())
+}
+
+#[derive(Default)]
+struct Scratch(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl SortedStore for Scratch {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn first_from(&self, key: &[u8]) -> io::Result<Option<[Vec<u8>; 2]>> {
+        Ok(self.0.range(key.to_vec()..).next().map(|(key, value)| [key.clone(), value.clone()]))
+    }
+
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
+        self.0.remove(key);
+        self.0.extend(value.map(|value| (key.into(), value.into())));
+        Ok(())
+    }
+}
 
 impl World<'_> {
     pub(super) fn plan_leaps(&mut self) {

@@ -144,7 +144,8 @@ impl World<'_> {
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
-        let (mut expiring, of) = (ExpiringRows::default(), (&*application, &layout));
+        let (mut expiring, of) =
+            (super::expiry::rows_of(scenario.seed, id), (&*application, &layout));
         let tables = ExpiringRows::tables(of, node.shard);
         let rows = self.checkpoint_store.tables(checkpoint.epoch).iter();
         for (key, row) in rows.filter(|(key, _)| tables.contains(&table_of(key))) {

@@ -198,7 +198,7 @@ class Replies:
                 eventually("it has an outcome", lambda: len(driver.outcomes) == driver.sent)
             for stream in "abcdefgh":
                 driver.send(stream, {})
-            self.assertIn("NotApplied", [kind for kind, _ in driver.finish()])
+            self.assertIn("NotApplied", [kind for kind, _ in driver.finish()[3:]])
             node.listen()
             self.assertEqual(self.send_one(urls, timeout_s=2)[0], "OutcomeUnknown")
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # The short forms of this check, which scripts/check.sh runs. It installs its Python packages into a scratch folder.
 #
-#   checks/independent/run.sh [--power-cuts] LEDGERLINE [SEED]    # a fresh seed if none is given
+#   checks/independent/run.sh [--power-cuts | --outputs] LEDGERLINE [SEED]    # a fresh seed if none is given
 set -euo pipefail
 form=faults
-[[ $1 != --power-cuts ]] || { form=power-cuts && shift; }
+[[ $1 != --power-cuts && $1 != --outputs ]] || { form=${1#--} && shift; }
 ledgerline=$(realpath "$1")
 seed=${2:-$RANDOM}
 cd "$(dirname "$0")"
@@ -21,6 +21,9 @@ if [[ $form == power-cuts ]]; then
     --steps everything logs@trim everything@checkpoint ledger@crash everything@recovery everything@lost-disk
   "$python" power_cuts.py "$ledgerline" "$scratch/embedded" --seed "$seed" --embedded --posters 2 \
     --steps everything everything@checkpoint everything@crash everything@recovery
+elif [[ $form == outputs ]]; then
+  "$python" outputs.py cards "$(dirname "$ledgerline")/cards" "$scratch/cards" --seed "$seed" --lanes 2 --rate 200 \
+    --steps zone everything ledger@lanes
 else
   "$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 250 \
     --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one reboot-logs-wipe-one replace-node lose-result-tails

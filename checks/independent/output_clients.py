@@ -1,0 +1,217 @@
+"""The clients of outputs.py. They record what they send and see, and judge nothing. Their times are monotonic."""
+
+import base64
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+import traceback
+from collections import Counter
+from collections.abc import Generator, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from decimal import Decimal
+from functools import partial
+from pathlib import Path
+from time import monotonic as now
+from typing import Any
+
+from confluent_kafka import Producer
+
+from clients import LiveTail, Message, request
+from load import documented_settings
+from output_models import CARDS, Model, Rows, read_csv
+from powered import PATIENCE_S, Powered
+
+FEED_PARTITIONS = 3
+Turns = Generator[bool, None, None]
+
+
+@dataclass
+class State:
+    """The tables as of an epoch's end. Only an export has the rows of the tables of timers."""
+
+    origin: str
+    epoch: int
+    rows: Rows
+    timers: list[dict] | None = None
+
+
+@dataclass
+class Record:
+    acknowledged: list[Message] = field(default_factory=list)  # Each has the time of its sending.
+    posts: list[tuple[float, str, bytes, dict | None]] = field(default_factory=list)  # The time, stream, event and any answer.
+    seen: list[Message] = field(default_factory=list)  # What consumers got meanwhile, by Kafka's protocol or HTTP.
+    topics: list[Message] = field(default_factory=list)  # All topics as they are in the end.
+    states: list[State] = field(default_factory=list)
+    pages: list[tuple[int, bool, int, dict]] = field(default_factory=list)  # The card, whether it descends, the limit and the answer.
+    feed_is_on_after: int = 0  # An epoch.
+    timers_are_done_by_ms: int = 0
+    clock_offset_s: float = field(default_factory=lambda: time.time() - now())
+    incidents: list[str] = field(default_factory=list)
+
+
+def keyed_topics(application: Model) -> dict[str, int]:
+    feeds = {f"{table}.changes": FEED_PARTITIONS for table in application.tables}
+    return application.outputs | feeds | {f"{application.name}.epochs": 1}
+
+
+class Users:
+    def __init__(self, cluster: Powered, application: Model) -> None:
+        self.cluster, self.application, self.record = cluster, application, Record()
+        self.served: Counter[str] = Counter()
+        self.threads: dict[str, tuple[threading.Thread, threading.Event]] = {}
+        self.exporting, self.sink_must_die = threading.Lock(), threading.Event()
+
+    def start(self, name: str, work: Turns) -> None:
+        """`work` takes one turn at a time, and says whether that was served."""
+
+        def run() -> None:
+            try:
+                for is_served in work:
+                    self.served[name] += is_served
+                    if stop.is_set():
+                        break
+                work.close()
+            except Exception:
+                self.record.incidents.append(f"{name}: {traceback.format_exc()}")
+
+        thread, stop = self.threads[name] = (threading.Thread(target=run, daemon=True), threading.Event())
+        thread.start()
+
+    def end(self, prefix: str = "") -> None:
+        ending = [self.threads.pop(name) for name in list(self.threads) if name.startswith(prefix)]
+        for _, stop in ending:
+            stop.set()
+        for thread, _ in ending:
+            thread.join(2 * PATIENCE_S)
+
+    def brokers(self) -> str:
+        return self.cluster.brokers or ",".join(node["kafka"] for node in self.cluster.every("node"))
+
+    def ask(self, method: str, path: str, body: bytes | None = None) -> Any:
+        status, answer = request(random.choice(self.cluster.addresses), method, path, body, 5)
+        time.sleep(0.005 if status == 200 else 0.05)
+        if status not in (200, 429, 503, 504, "refused", "broken"):
+            raise RuntimeError(f"{path} got {status}: {answer!r}")
+        return json.loads(answer) if status == 200 else None
+
+    def produce(self) -> Turns:
+        def note(sent: float, error: Any, it: Any) -> None:
+            if not error and it.offset() is not None:
+                acknowledged.append(Message(sent, it.topic(), it.partition(), it.offset(), it.key(), it.value(), None))
+
+        settings = documented_settings("producer") if self.cluster.brokers else {"enable.idempotence": True}
+        producer = Producer({**settings, "bootstrap.servers": self.brokers(), "log_level": 0})
+        draw, acknowledged = self.application.load(self.cluster.options.seed, "producer"), self.record.acknowledged
+        try:
+            while True:
+                before = len(acknowledged)
+                for _ in range(self.cluster.options.rate // 50):
+                    stream, key, value = draw()
+                    producer.produce(stream, value, key, on_delivery=partial(note, now()))
+                time.sleep(0.02)
+                producer.poll(0)
+                yield len(acknowledged) > before
+        finally:
+            self.record.incidents += ["the producer could not flush"] * bool(producer.flush(PATIENCE_S))
+
+    def post(self, name: str) -> Turns:
+        draw = self.application.load(self.cluster.options.seed, name)
+        while True:
+            (stream, _, value), sent = draw(), now()
+            answer = self.ask("POST", f"/v1/streams/{stream}/events", value)
+            self.record.posts.append((sent, stream, value, answer))
+            yield bool(answer)
+
+    def consume(self, topics: list[str]) -> Turns:
+        messages: list[Message] = []
+        tail = LiveTail(self.brokers(), topics, messages, documented_settings("consumer") if self.cluster.brokers else {})
+        try:
+            while True:
+                messages.clear()
+                tail.poll()
+                self.record.seen += messages
+                yield bool(messages)
+        finally:
+            tail.close()
+
+    def follow(self) -> Turns:
+        offsets = {(topic, number): 0 for topic, count in keyed_topics(self.application).items() for number in range(count)}
+        while True:
+            for (topic, number), offset in offsets.items():
+                answer = self.ask("GET", f"/v1/outputs/{topic}/partitions/{number}/records?offset={offset}&format=base64")
+                records = answer["records"] if answer else []
+                offsets[topic, number] += len(records)
+                if answer and [it["offset"] for it in records] + [answer["next_offset"]] != list(range(offset, offsets[topic, number] + 1)):
+                    raise RuntimeError(f"{topic}-{number} does not go on from {offset}: {answer}")
+                self.record.seen += [Message(now(), topic, number, it["offset"], base64.b64decode(it["key"] or ""), base64.b64decode(it["value"]), None) for it in records]
+                yield bool(records)
+
+    def page(self) -> Turns:
+        while True:
+            posted = [json.loads(value).get("card", 0) for _, _, value, _ in self.record.posts[-3:]]
+            card, order, limit = random.choice([random.randrange(CARDS), *posted]), random.choice(("asc", "desc")), random.choice((1, 2, 100))
+            if answer := self.ask("GET", f"/v1/tables/holds/rows?prefix={card}&order={order}&limit={limit}"):
+                self.record.pages.append((card, order == "desc", limit, answer))
+            yield bool(answer)
+
+    def export(self) -> State | None:
+        """An outage may refuse it."""
+        with self.exporting:
+            folder = self.cluster.folder.parent / "snapshot"
+            shutil.rmtree(folder, ignore_errors=True)
+            try:
+                self.cluster.command("snapshot", "export", "--config", self.cluster.config, "--out", folder)
+            except RuntimeError:
+                return None
+            rows = [self.application.read(table, cells) for table in self.application.tables for cells in read_csv(folder / f"{table}.csv")]
+            timers = [row for path in folder.glob("*_timers.csv") for row in read_csv(path)]
+            self.record.states.append(state := State("an export", json.loads((folder / "snapshot.json").read_text())["epoch"], dict(rows), timers))
+            return state
+
+    def keep_exporting(self) -> Turns:
+        while True:
+            yield bool(self.export())
+            time.sleep(2)
+
+    def sink(self) -> Turns:
+        """Runs `sink postgres`, kills it when it is told to, and reads all its tables in one statement again and again."""
+        schema, tables = self.application.name, self.application.tables
+        parts = "".join(f", (SELECT coalesce(json_agg(it), '[]') FROM {schema}.{table} it)" for table in tables)
+        query = f'SELECT json_build_array(epoch{parts}) FROM {schema}."ledgerline.progress"'
+        with postgres(next(self.cluster.ports)) as url, open(self.cluster.folder / "logs/sink.log", "a") as log:
+            while True:
+                self.sink_must_die.clear()
+                words, last = [self.cluster.binary, "sink", "postgres", "--config", self.cluster.config, "--url", url], None
+                with subprocess.Popen(words, stdout=log, stderr=log) as sink:
+                    try:
+                        while not self.sink_must_die.wait(0.5):
+                            text = subprocess.run(["psql", "-At", url, "-c", query], capture_output=True).stdout
+                            epoch, *found = json.loads(text.strip() or "[null]", parse_float=Decimal)
+                            if epoch not in (None, last):
+                                rows = dict(self.application.read(table, cells) for table, part in zip(tables, found, strict=True) for cells in part)
+                                self.record.states.append(State("PostgreSQL", epoch, rows))
+                            yield None not in (epoch, last) and epoch != last
+                            last = epoch
+                    finally:
+                        sink.kill()
+
+
+@contextmanager
+def postgres(port: int) -> Iterator[str]:
+    """A server of this check's own, which refuses to run as root. Yields its URL."""
+    programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.chown(folder, "nobody")
+        run = partial(subprocess.run, user="nobody", cwd=folder, env=os.environ | {"PGDATA": f"{folder}/data"}, check=True, stdout=subprocess.DEVNULL)
+        run([programs / "initdb", "-U", "test", "-A", "trust", "-E", "UTF8", "-N"])
+        run([programs / "pg_ctl", "start", "-l", "log", "-o", f"-p {port} -k {folder} -h 127.0.0.1 -F"])
+        try:
+            yield f"postgresql://test@127.0.0.1:{port}/postgres"
+        finally:
+            run([programs / "pg_ctl", "stop", "-m", "immediate"])

@@ -55,3 +55,12 @@ On an embedded ledger, with an application outside the workspace:
 Then a cluster of 2 shards of 2 replicas took copies of each id through four Kafka partitions and three HTTP senders. Meanwhile one node was killed, one was paused, and all nodes and log servers were killed.
 It got another build replica by replica, grew to 3 shards, activated a version, and lost both disks of a shard. Its 492,350 results, for 107,916 ids, were those of a serial run in which each id runs once.
 135,816 repeats were in their first event's epoch, and 1,640 of those had come by the other transport. All 36,720 answers equalled the published results, and no lookup missed an id that had been answered.
+
+## An event that cannot be declared
+
+Its rejection is packed in its place, and its id's row took the digest of that. So another body with the same rejection lacked `body_differs`: two deliveries of `orders` with one note, an overlong item and different quantities showed it.
+
+The event's own digest now goes in front of the rejection. A panic has taken the parsed event with it, so it is parsed and packed again; the raw bytes would do for JSON, but not for a codec that packs two spellings alike.
+Receipts hash the row, so the fix alone would have stopped every replay of an older batch that holds such an event. Batches before version 6 therefore keep the old rule.
+Their rows cannot be told from others, so a repeat also matches the digest of its rejection. Otherwise a true copy would have been told that it differs.
+A killed ledger of 50c349b2 with such events replayed under the new build, and matched its receipts.

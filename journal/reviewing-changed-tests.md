@@ -645,3 +645,18 @@ A reader who had not written the changes found both tests probably wrong, and bo
 As that reader advised, uploads now count only for snapshots, reconfigurations and backpressure, and reads do not count. Nobody has read the second version.
 
 Still unread: the simulated producers of native topics lost their back-off of up to 7 s after two seeds had failed, and the checks of emits changed after three had.
+
+## The simulators' progress, and the two changes of 50c349b2
+
+A reader who had written none of these read them, with the code around them. **One was weaker than before, and has been tightened.**
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_timeout_is_unknown_only_if_…` (50c349b2) | Three requests warm the client up first. | **Weaker.** `finish()` returns the warm-ups' outcomes too, so one of those could supply the `NotApplied` that is demanded of the eight. They are now left out. That only restores the old assertion, but nobody else has read it. |
+| `verify` (50c349b2) | After an error of the stock consumer it looks for an odd batch again, and then changes to the ledger's decoder. | Accepted. Without such a batch the error stands, and with one the partition gets the reader that it would have had a moment later. Records are skipped only up to the last that was checked. It does not ask whether the odd batch caused the error, so the cause of that failure is still unproven. |
+| `test_a_hedge_leaves_a_silent_zone_…` (b519fbeb) | A third copy may go to the silent zone, and hedges wait 900 ms. | Accepted. Both promises are still asserted: no second copy stays in the zone, and no more requests begin there than it has nodes. |
+| the simulator's `reach` (72799285, b519fbeb) | An uploaded part counts as progress while a snapshot, a reconfiguration or backpressure waits. | Accepted. The count of parts must reach a new low each time, so no lasting stall passes. It is a little wider than its comment: any live replica's backpressure excuses every goal while parts drain. |
+| the cluster simulator's `work_left` (the same) | Events that have run count as progress while a request is open. | Accepted. Each shard's share of an epoch counts once, reads do not, and the sum is bounded by the events that were sent. Every request must still be answered. |
+| the simulated producers of native topics (within the merge 09894f66) | They lost a back-off of up to 7 s, and reconnect after 350 ms. | Accepted. No check changed, and the ledger gets more copies. A producer now has more tries at finding a live node, so this says nothing of how long a stock client waits. |
+| the simulator's check of checkpoints with outputs (6c831cd5) | It reads a saved posted result as it would a published one. | Stricter: the event beside the result is now compared too. Emitted records take the same path in both forms. |
+| the simulator's checks of emits (074564b5) | New. | Sound: each record must be the next of its partition, and none may be left over. But they take the partition from the ledger's own `partition_for`. `checks/independent/output_checks.py` now computes Java's by itself. |

@@ -24,8 +24,9 @@ from confluent_kafka import Producer
 
 from clients import LiveTail, Message, request
 from load import documented_settings
+from native_faults import Native
 from output_models import CARDS, Model, Rows, read_csv
-from powered import PATIENCE_S, Powered
+from powered import PATIENCE_S
 
 FEED_PARTITIONS = 3
 Turns = Generator[bool, None, None]
@@ -61,7 +62,7 @@ def keyed_topics(application: Model) -> dict[str, int]:
 
 
 class Users:
-    def __init__(self, cluster: Powered, application: Model) -> None:
+    def __init__(self, cluster: Native, application: Model) -> None:
         self.cluster, self.application, self.record = cluster, application, Record()
         self.served: Counter[str] = Counter()
         self.threads: dict[str, tuple[threading.Thread, threading.Event]] = {}
@@ -91,7 +92,8 @@ class Users:
             thread.join(2 * PATIENCE_S)
 
     def brokers(self) -> str:
-        return self.cluster.brokers or ",".join(node["kafka"] for node in self.cluster.every("node"))
+        """Clients must be moved away from nodes that leave, so they know the addresses of later nodes too."""
+        return self.cluster.brokers or ",".join(self.cluster.all_listeners())
 
     def ask(self, method: str, path: str, body: bytes | None = None) -> Any:
         status, answer = request(random.choice(self.cluster.addresses), method, path, body, 5)

@@ -36,6 +36,9 @@ impl ScratchStore {
         // One buffer fills while another is written out.
         options.set_write_buffer_size((self.memory_bytes / 4).min(64 << 20));
         options.set_max_open_files(MOST_OPEN_FILES);
+        // Compaction has a low priority in this process, and epochs wait for these writes.
+        options.set_level_zero_slowdown_writes_trigger(MOST_OPEN_FILES / 2);
+        options.set_level_zero_stop_writes_trigger(MOST_OPEN_FILES);
         options.set_bytes_per_sync(1 << 20);
         let options = options.get_options_from_string("avoid_flush_during_shutdown=true");
         options.and_then(|options| DB::open(&options, &self.folder)).map_err(io::Error::other)

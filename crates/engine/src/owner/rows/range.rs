@@ -38,7 +38,8 @@ pub(crate) struct SlotRange {
     /// For every possible table.
     homes: Box<[Home; 256]>,
     pub(super) generations: Generations,
-    /// The application, if any of its tables expires.
+    application: Arc<Application>,
+    /// The same, if any of its tables expires.
     expiring: Option<Arc<Application>>,
 }
 
@@ -53,6 +54,7 @@ impl SlotRange {
             slots,
             homes: Box::new(std::array::from_fn(|_| Home::Stored)),
             generations: Generations::new(setup, ranges),
+            application: application.clone(),
             expiring: application.expiring_tables().next().map(|_| application.clone()),
         }
     }
@@ -63,14 +65,22 @@ impl SlotRange {
     }
 
     /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
+    /// A scope gets none, and is lent as an absent row.
     /// Also returns the places of the rows that must be [fetched](super::Rows::prefetch).
-    pub fn reserve(&mut self, keys: Bytes) -> Result<(Addresses, Vec<usize>), Malformed> {
+    pub fn reserve(
+        &mut self,
+        keys: Bytes,
+        is_round: bool,
+    ) -> Result<(Addresses, Vec<usize>), Malformed> {
         let mut addresses = self.addresses(keys)?;
-        let has_cell = |key| matches!(self.homes[usize::from(table_of(key).0)], Home::Stored);
+        let has_cell = |key| {
+            matches!(self.homes[usize::from(table_of(key).0)], Home::Stored)
+                && !self.application.is_scope(key)
+        };
         let stored = addresses.iter().map(|address| address.key).enumerate();
         let (places, keys): (Vec<_>, Vec<_>) = stored.filter(|&(_, key)| has_cell(key)).unzip();
         let mut unfilled = Vec::new();
-        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys)) {
+        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys, is_round)) {
             addresses.set_cell(place, reserved.cell);
             unfilled.extend(reserved.is_unfilled.then_some(place));
         }
@@ -92,15 +102,39 @@ impl SlotRange {
         }
     }
 
+    /// Replaces `lookups` with those of the resident rows at some places, which begin to be loaded.
+    #[inline(always)]
+    fn aim<'a>(
+        &'a self,
+        addresses: &Addresses,
+        places: impl Iterator<Item = usize>,
+        lookups: &mut Vec<(&'a PackedRows, Aim)>,
+    ) {
+        lookups.clear();
+        for place in places {
+            if let Some(lookup) = self.locate(addresses.get(place)) {
+                lookup.0.prefetch_head();
+                lookups.push(lookup);
+            }
+        }
+        PackedRows::aim(lookups);
+    }
+
     /// Where a row is, if it is read and written in place.
-    #[inline]
+    #[inline(always)]
     fn locate(&self, Address { key, hash, .. }: Address) -> Option<(&PackedRows, Aim)> {
         Some((self.resident(table_of(key))?.slot_of(key), Aim::at(hash)))
     }
 
     /// Whether only the state store knows a row.
     pub fn is_cold(&self, address: Address) -> bool {
-        self.locate(address).is_none() && self.generations.get(address).is_none()
+        self.locate(address).is_none() && self.get_unless_resident(address).is_none()
+    }
+
+    #[inline]
+    fn get_unless_resident(&self, address: Address) -> Option<Option<&[u8]>> {
+        let is_scope = address.cell.is_none() && self.application.is_scope(address.key);
+        if is_scope { Some(None) } else { self.generations.get(address) }
     }
 
     /// Gives `each` the rows from a place on, as they are stored, until it returns false. Returns the
@@ -115,14 +149,13 @@ impl SlotRange {
         let mut lookups = Vec::with_capacity(WARMED_TOGETHER);
         for first in (from..addresses.len()).step_by(WARMED_TOGETHER) {
             let places = first..addresses.len().min(first + WARMED_TOGETHER);
-            lookups.extend(places.clone().filter_map(|place| self.locate(addresses.get(place))));
-            PackedRows::aim(&mut lookups);
-            let mut lookups = lookups.drain(..);
+            self.aim(addresses, places.clone(), &mut lookups);
+            let mut lookups = lookups.iter().copied();
             for place in places {
                 let address @ Address { key, .. } = addresses.get(place);
                 let row = match self.resident(table_of(key)).and_then(|_| lookups.next()) {
                     Some((slot, aim)) => Some(slot.get_aimed(aim, &key[KEY_PREFIX_BYTES..])),
-                    None => self.generations.get(address),
+                    None => self.get_unless_resident(address),
                 };
                 if !each(place, row) {
                     return Some(place);
@@ -151,8 +184,7 @@ impl SlotRange {
         let (mut stamped, mut aims) = (Vec::new(), Vec::with_capacity(WARMED_TOGETHER));
         for rows in rows.chunks(WARMED_TOGETHER) {
             let mut lookups = Vec::with_capacity(rows.len());
-            lookups.extend(rows.iter().filter_map(|&(place, _)| self.locate(addresses.get(place))));
-            PackedRows::aim(&mut lookups);
+            self.aim(addresses, rows.iter().map(|&(place, _)| place), &mut lookups);
             aims.extend(lookups.into_iter().rev().map(|(_, aim)| aim));
             for &(place, mut row) in rows {
                 let address @ Address { key, .. } = addresses.get(place);

@@ -660,3 +660,14 @@ A reader who had written none of these read them, with the code around them. **O
 | the simulated producers of native topics (within the merge 09894f66) | They lost a back-off of up to 7 s, and reconnect after 350 ms. | Accepted. No check changed, and the ledger gets more copies. A producer now has more tries at finding a live node, so this says nothing of how long a stock client waits. |
 | the simulator's check of checkpoints with outputs (6c831cd5) | It reads a saved posted result as it would a published one. | Stricter: the event beside the result is now compared too. Emitted records take the same path in both forms. |
 | the simulator's checks of emits (074564b5) | New. | Sound: each record must be the next of its partition, and none may be left over. But they take the partition from the ledger's own `partition_for`. `checks/independent/output_checks.py` now computes Java's by itself. |
+
+## Two goals of the simulator that a working ledger could not approach
+
+Both failures had limits so small that an epoch held one or two events. The patience is still 30 s, and each goal must still be reached.
+
+| seed, before the engine's next change | what its trace shows | change |
+| --- | --- | --- |
+| 917, `--native --timers --outputs --pages --expiry --reconfigure` | Events were taken in nearly every second of the "stall". But the goal also counted the verdicts that were owed, and each retry of a producer adds some. So the removal of the back-off had a cost after all. It may also explain the lost seed 61. | The events must progress by themselves, and then the old sum. |
+| 2400, `--timers --outputs --pages --wrong-clock`; 3063, `--native --timers --outputs --expiry --change-lanes --wrong-clock` | "Catching up" assumes that nothing comes in, but a backlog of timers was firing throughout. | For that goal alone, a firing is a step. It excuses no wait of a client's event. |
+
+The second is more patient than before, for as long as timers fire. Nobody but their author has read these two yet.

@@ -25,6 +25,8 @@ use crate::verdict::{Coverage, Summary, Verdict, broken, check};
 const GLANCE: Duration = millis(50);
 /// The ledger has stalled if this passes without one step towards a goal.
 const PATIENCE: Duration = millis(30_000);
+/// No run has as many, with its firings.
+const MOST_EVENTS: u64 = 1 << 23;
 const REST: Duration = millis(1_500);
 /// If tables expire, an idle ledger takes a checkpoint this often.
 const IDLE_CHECKPOINTS: Duration = millis(30_000);
@@ -136,9 +138,17 @@ impl World<'_> {
     }
 
     fn finish(&mut self) -> Verdict {
-        self.reach("catching up", World::catching_up_left)?;
+        // Firings keep the newest epoch moving, so each is a step. Scripts schedule only so many.
+        self.reach("catching up", |world| match world.catching_up_left() {
+            0 => 0,
+            left => left + ((MOST_EVENTS - world.history.next_id() as u64) << 40),
+        })?;
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));
-        self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
+        // Every retry of a producer is owed a verdict, so those only fall once it has no more to send.
+        self.reach("the last traffic", |world| world.work_left() + world.unanswered_lines())?;
+        if self.verdicts_left() > 0 {
+            self.reach("the last verdicts", |world| world.work_left() + world.replies_left())?;
+        }
         self.let_timers_fire()?;
         self.want_snapshot();
         self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;

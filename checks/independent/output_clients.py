@@ -192,7 +192,8 @@ class Users:
                 words, last = [self.cluster.binary, "sink", "postgres", "--config", self.cluster.config, "--url", url], None
                 with subprocess.Popen(words, stdout=log, stderr=log) as sink:
                     try:
-                        while not self.sink_must_die.wait(0.5):
+                        # A cut of everything takes it too.
+                        while not self.sink_must_die.wait(0.5) and sink.poll() is None:
                             text = subprocess.run(["psql", "-At", url, "-c", query], capture_output=True).stdout
                             epoch, *found = json.loads(text.strip() or "[null]", parse_float=Decimal)
                             if epoch not in (None, last):

@@ -6,6 +6,7 @@
 #[macro_use]
 extern crate ledgerline_planted;
 
+pub mod backup;
 mod calendar;
 pub mod checkpoint;
 mod driver;
@@ -17,7 +18,9 @@ pub mod metrics;
 mod node;
 pub mod poison;
 mod reconfiguration;
+pub mod replay;
 pub mod samples;
+mod schemas;
 mod spill;
 mod state_stores;
 pub mod status;

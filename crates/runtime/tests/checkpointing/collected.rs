@@ -51,8 +51,9 @@ async fn restore_through_a_merge(loses_its_pin: bool) {
         }
         drop(obstacle);
     };
-    tokio::join!(ledger.restore(&state_store), interfere);
-    check_holds(&state_store, last);
+    let (reached, ()) = tokio::join!(ledger.restore(&state_store), interfere);
+    assert_eq!(reached.cmp(&EPOCHS), last.cmp(&EPOCHS));
+    check_holds(&state_store, reached);
     let store = ledger.checkpoint_store.url();
     warnings.wait_on_any_thread_for(&format!("again, for want of {store}")).await;
     let restart = warnings.niceness_of(&format!("epoch {EPOCHS}, in {store} is missing"));

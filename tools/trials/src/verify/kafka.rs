@@ -21,6 +21,7 @@ use crate::Stream;
 
 /// A short patience is for results that are known to be missing. A busy broker may need longer.
 const LEAST_BROKER_PATIENCE: Duration = Duration::from_secs(30);
+const MOST_BOOTSTRAP_BROKERS: usize = 8;
 
 /// Logs no errors: polling returns them too, and the library counts a partition's end as one.
 struct Quiet;
@@ -69,6 +70,8 @@ impl Topics {
             ("bootstrap.servers", brokers),
             // The library wants a group even for partitions assigned by hand. Nothing joins it.
             ("group.id", "ledgerline-verify"),
+            // A ledger's nodes would each show librdkafka several brokers, which only producers need.
+            ("client.software.name", "ledgerline-verify"),
             ("enable.auto.commit", "false"),
             ("enable.auto.offset.store", "false"),
             ("isolation.level", "read_committed"),
@@ -97,6 +100,14 @@ impl Topics {
         };
         (topics.input_ends, topics.posted_ends) =
             topics.find_all_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
+        // Each partition's consumer spends a thread and two descriptors on every broker that it is given.
+        if brokers.split(',').count() > MOST_BOOTSTRAP_BROKERS {
+            let consumer: BaseConsumer = topics.config.create()?;
+            let metadata = consumer.fetch_metadata(None, topics.broker_patience)?;
+            let live = metadata.brokers().iter().take(MOST_BOOTSTRAP_BROKERS);
+            let live = Vec::from_iter(live.map(|it| format!("{}:{}", it.host(), it.port())));
+            topics.config.set("bootstrap.servers", live.join(","));
+        }
         Ok(topics)
     }
 

@@ -670,4 +670,8 @@ Both failures had limits so small that an epoch held one or two events. The pati
 | 917, `--native --timers --outputs --pages --expiry --reconfigure` | Events were taken in nearly every second of the "stall". But the goal also counted the verdicts that were owed, and each retry of a producer adds some. So the removal of the back-off had a cost after all. It may also explain the lost seed 61. | The events must progress by themselves, and then the old sum. |
 | 2400, `--timers --outputs --pages --wrong-clock`; 3063, `--native --timers --outputs --expiry --change-lanes --wrong-clock` | "Catching up" assumes that nothing comes in, but a backlog of timers was firing throughout. | For that goal alone, a firing is a step. It excuses no wait of a client's event. |
 
-The second is more patient than before, for as long as timers fire. Nobody but their author has read these two yet.
+With only these changes, and so the same draws, all three seeds run to their end and pass every check.
+
+A reader who had not written them accepted the first as just as strict, and the second with two reservations. It counts all events, so it is sound only because no client sends any during that goal.
+And it is **more patient with a replica that does not catch up while timers fire:** in seed 2400 one restored every 2 s, which is a fault of its own. That reader would drop the change if the seed passes once that loop is cured.
+That was not tried, as the cure redraws the seed. The change stays because seed 3063 needs it, and has no such loop.

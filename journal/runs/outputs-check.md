@@ -26,6 +26,10 @@ Every promise held in each of these. Runs 1 to 3 are of 50c349b2, and the others
 | 4 | Tallyway, native, with the sink | `zone@feed zone@crashed everything@recovery log-majority everything@lost-disk` | 17,392 | |
 | 5 | Tallyway, three brokers, with schemas | `node@feed zone kafka everything@resize` | 22,250 | |
 | 1 | cards, native, with the sink | `nothing@move` | 1,185 | 305 |
+| 6 | cards, three brokers and S3, with the sink and row forwarding | `kafka zone@paused nodes-and-store everything@resize everything@recovery node@long-paused` | 76,160 | 16,121 |
+| 14873, 19506 | the short form of CI, in 39 and 44 s | `zone everything ledger@lanes` | 9,060 | not noted |
+
+In seed 6 the paused node took 96 s to be ready, as it began a state sync three times in a row. That is the known loop on starved cores.
 
 Two runs failed. `nothing@move` did on 50c349b2, as above. In the first run of seed 4, a cut of everything killed the sink, and the check never started it again.
 

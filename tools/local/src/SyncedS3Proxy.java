@@ -6,6 +6,7 @@
 //
 // It has no credentials, so it also keeps out the web pages that a browser on this machine shows.
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -109,7 +110,7 @@ public final class SyncedS3Proxy extends ForwardingBlobStore {
         var upload = root.resolve(INCOMING).resolve(name);
         try {
             var aside = request.toBuilder().bucket(INCOMING).key(name).ifNoneMatch(null).build();
-            var response = super.putBlob(aside, body);
+            var response = super.putBlob(aside, new SyncedInPieces(body, upload));
             sync(upload);
             return change(target, () -> {
                 publish(upload, target, creates);
@@ -117,6 +118,44 @@ public final class SyncedS3Proxy extends ForwardingBlobStore {
             });
         } finally {
             upload.toFile().delete();
+        }
+    }
+
+    /**
+     * An upload's body, which syncs what S3Proxy has written of it so far. The order log's fsyncs wait
+     * for whatever the same disk was given before them, so it gets one small piece at a time.
+     */
+    private static final class SyncedInPieces extends FilterInputStream {
+        private static final int PIECE_BYTES = 1 << 20;
+        /** On a slow disk pieces grow, so that uploads keep up this rate. */
+        private static final long LEAST_BYTES_PER_SECOND = 128 << 20;
+
+        private final Path upload;
+        private long leftBytes = PIECE_BYTES;
+
+        SyncedInPieces(InputStream body, Path upload) {
+            super(body);
+            this.upload = upload;
+        }
+
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            if (leftBytes <= 0) syncPiece();
+            int count = super.read(buffer, offset, length);
+            leftBytes -= count;
+            return count;
+        }
+
+        private void syncPiece() throws IOException {
+            // Until it is whole, S3Proxy adds a suffix to the file's name.
+            try (var drafts = Files.newDirectoryStream(upload.getParent(), upload.getFileName() + "*")) {
+                synchronized (SyncedInPieces.class) {
+                    long began = System.nanoTime();
+                    drafts.forEach(SyncedS3Proxy::sync);
+                    double seconds = (System.nanoTime() - began) / 1e9;
+                    leftBytes = Math.max(PIECE_BYTES, (long) (seconds * LEAST_BYTES_PER_SECOND));
+                }
+            }
         }
     }
 

@@ -106,7 +106,12 @@ impl CheckpointStore {
     pub async fn retain_topics(&self, retention: TopicRetention) -> Result<()> {
         let (shelf, kept) = (self.topics_shelf(0), self.checkpoints().await?);
         let Some((&oldest, &newest)) = kept.first().zip(kept.last()) else { return Ok(()) };
-        let files = self.manifest(oldest).await?.topics;
+        let manifest = self.manifest(oldest).await;
+        // A collector may have retired it since the listing. The next checkpoint brings another turn.
+        if manifest.is_err() && !self.checkpoints().await?.contains(&oldest) {
+            return Ok(());
+        }
+        let files = manifest?.topics;
         let unneeded =
             files.iter().filter(|file| !file.partitions.is_empty()).map(|file| file.cut).min();
         let deleted = self.topic_notes.lock().deleted;

@@ -20,6 +20,7 @@ pub mod poison;
 mod reconfiguration;
 pub mod replay;
 pub mod samples;
+mod schemas;
 mod spill;
 mod state_stores;
 pub mod status;

@@ -53,11 +53,11 @@ done
 declare -A hosts=([a]=10.0.1.2 [b]=10.0.2.2 [c]=10.0.3.2)
 mapfile -t outsiders < <(seq -f '10.0.9.%g' "$loaders")
 jars=$("$binary" local fetch)
+mount -t tmpfs tmpfs /dev/shm
 work=$(mktemp -d "${TMPDIR:-/tmp}/ledgerline-zones.XXXXXX")
 
 make_network() {
   local zone address
-  mount -t tmpfs tmpfs /dev/shm
   mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns
   ip link set lo up
   for address in "${outsiders[@]}"; do ip address add "$address/32" dev lo; done

@@ -24,6 +24,7 @@ pub(crate) struct Standing {
     pub application: Arc<Application>,
     pub bulletins: Bulletins,
     pub has_caught_up: bool,
+    /// By this node itself, whatever it has heard of its peers' checkpoints.
     pub done: Epoch,
 }
 
@@ -38,7 +39,7 @@ impl Gateway {
             application: running.application.clone(),
             bulletins: running.bulletins.clone(),
             has_caught_up: *self.has_caught_up.borrow(),
-            done: self.logged(),
+            done: self.topics.shown_through(),
         })
     }
 

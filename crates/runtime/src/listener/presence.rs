@@ -15,7 +15,7 @@ const TICK: Duration = Duration::from_millis(40);
 /// Beyond so many nodes the ticks grow longer, so that a node's share of beats stays the same.
 const NODES_PER_TICK: usize = 32;
 /// A peer must be taken for dead before its clients' timeouts end, and they ask where to go.
-const SILENT_TICKS: u32 = 5;
+const SILENT_TICKS: u32 = 4;
 /// A replica that is this far behind a sibling sends its clients there, until it is nearly level.
 const LAGGING_TICKS: usize = 10;
 const LEVEL_TICKS: usize = 3;

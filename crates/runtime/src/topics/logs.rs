@@ -105,7 +105,7 @@ impl Logs {
     }
 
     /// The last epoch of which they have every record.
-    pub(super) fn shown_through(&self) -> Epoch {
+    pub fn shown_through(&self) -> Epoch {
         Epoch(self.shown_through.load(SeqCst))
     }
 

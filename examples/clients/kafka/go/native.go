@@ -20,7 +20,7 @@ func nativeSettings() []kgo.Opt {
 		kgo.MetadataMaxAge(50 * time.Millisecond),
 		// A request for metadata may itself go to a silent node.
 		kgo.RequestTimeoutOverhead(150 * time.Millisecond),
-		kgo.DialTimeout(100 * time.Millisecond),
+		kgo.DialTimeout(50 * time.Millisecond),
 		kgo.RetryBackoffFn(func(int) time.Duration { return 10 * time.Millisecond }),
 		// Retries now come so fast that the usual few would not outlast a failover. A consumer
 		// whose heartbeats run out of them gives up its partitions.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_kafka::Produced;
-use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp};
+use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
 use crate::Broker;
 
@@ -40,6 +40,8 @@ pub(crate) struct Numbering(ProducerId, BTreeMap<PartitionId, u32>);
 
 #[derive(Default)]
 struct Flow {
+    /// The epoch of the connection's own numbering. It rises when a batch is put off, since that leaves a hole.
+    own_epoch: u16,
     unanswered: u8,
     gap: Option<Gap>,
 }
@@ -79,6 +81,25 @@ impl Flows {
         self.is_own_broken = true;
     }
 
+    /// Whether a batch that the connection has numbered was put off, or refused for following one
+    /// that was. The client may then send it again, and the numbering begins anew.
+    pub(super) fn is_put_off(
+        &mut self,
+        partition: PartitionId,
+        stamp: &Stamp,
+        verdict: Verdict,
+    ) -> bool {
+        let is_own = self.is_own(stamp);
+        let flow = self.partitions.get_mut(&partition).filter(|_| is_own);
+        let Some(flow) = flow else { return false };
+        let can_rise = stamp.producer_epoch == flow.own_epoch && flow.own_epoch < i16::MAX as u16;
+        if verdict == Verdict::PutOff && can_rise {
+            (flow.own_epoch, self.is_own_broken) = (flow.own_epoch + 1, true);
+            self.own.iter_mut().for_each(|Numbering(_, next)| _ = next.remove(&partition));
+        }
+        stamp.producer_epoch < flow.own_epoch
+    }
+
     /// Stamps a batch that is about to be handed to the ledger.
     pub(super) fn stamp(&mut self, partition: PartitionId, batch: &Produced) -> Stamp {
         let (broker, flow) = (&self.broker, self.partitions.entry(partition).or_default());
@@ -99,7 +120,7 @@ impl Flows {
                     spare.unwrap_or_else(|| Numbering(new(), BTreeMap::new()))
                 });
                 let next = sequences.entry(partition).or_default();
-                let stamp = stamp(*own, 0, *next);
+                let stamp = stamp(*own, flow.own_epoch, *next);
                 *next = stamp.next_sequence();
                 stamp
             }

@@ -29,6 +29,8 @@ const GROUP_KEY: i8 = 0;
 /// of short names does. So this much is added for each broker, under a tag that every client skips.
 const PADDING_BYTES: usize = 12;
 const PADDING_TAG: i32 = 10_000;
+/// Beyond these, every client gets it, since librdkafka may go by any name.
+const MOST_UNPADDED_BROKERS: usize = 4;
 
 pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> MetadataResponse {
     let cluster = asker.broker.ledger.cluster();
@@ -66,7 +68,8 @@ pub(crate) async fn metadata(asker: Asker, request: MetadataRequest) -> Metadata
         }
     };
     let brokers = Vec::from_iter(brokers);
-    let padding = (ids > 1).then(|| Bytes::from(vec![0; PADDING_BYTES * brokers.len()]));
+    let is_padded = ids > 1 || brokers.len() > MOST_UNPADDED_BROKERS;
+    let padding = is_padded.then(|| Bytes::from(vec![0; PADDING_BYTES * brokers.len()]));
     MetadataResponse::default()
         .with_unknown_tagged_fields(padding.map(|it| (PADDING_TAG, it)).into_iter().collect())
         .with_cluster_id(Some(text(cluster.name())))

@@ -50,6 +50,21 @@ fn librdkafka_has_room_for_many_brokers_with_short_names() {
 }
 
 #[test]
+fn librdkafka_under_another_name_has_room_for_many_nodes() {
+    let rig = Rig::new();
+    rig.ledger.edit_cluster(|cluster| {
+        let mut node = cluster.nodes[0].clone();
+        for number in 3..48 {
+            (node.number, node.host) = (number, "n".into());
+            cluster.nodes.push(node.clone());
+        }
+    });
+    let mut client = rig.connect(1);
+    client.send(13, &metadata(&[]));
+    assert!(4 * client.next().unwrap().bytes.len() >= 48 * 80);
+}
+
+#[test]
 fn what_a_ledger_does_not_do_gets_its_error_at_once() {
     let rig = Rig::new();
     let mut client = rig.connect(0);

@@ -29,6 +29,8 @@ impl Rejection {
     pub const TOO_MANY_KEYS: &'static str = "too_many_keys";
     /// The application's types or codec failed to write a value, or to read one back.
     pub const ENCODING_FAILED: &'static str = "encoding_failed";
+    /// The event would have left two rows with one value of a [unique](crate::Index::unique) index.
+    pub const NOT_UNIQUE: &'static str = "not_unique";
     /// A timer was moved or cancelled just before its event would have run. The event has not run.
     pub const TIMER_WITHDRAWN: &'static str = "timer_withdrawn";
 

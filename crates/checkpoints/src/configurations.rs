@@ -12,12 +12,12 @@
 //! in view.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_api::erased::{SLOTS, TableId};
+use ledgerline_api::erased::TableId;
 use ledgerline_config::identity::Identity;
 use ledgerline_protocol::{Epoch, Partition, Position, Replacement};
 use serde::{Deserialize, Serialize};
 
-use super::layer::LayerName;
+use super::indexes::{Indexing, first_base};
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
@@ -39,6 +39,9 @@ pub struct Proposal {
     pub starts: Vec<(Partition, Position)>,
     /// The topics that `identity` has in place of lost ones.
     pub replacements: Vec<Replacement>,
+    /// The indexes that it adds to tables which may have rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indexes: Vec<TableId>,
 }
 
 impl Proposal {
@@ -184,43 +187,48 @@ impl CheckpointStore {
 
     /// Turns the manifest of a configuration's last checkpoint into the next configuration's first.
     pub(super) async fn open_next_configuration(&self, last: Manifest) -> Result<Manifest> {
-        let Manifest {
-            mut checkpoint,
-            configuration,
-            layout,
-            tables: earlier_tables,
-            lineage,
-            topics,
-            ..
-        } = last;
-        let (number, proposal) = self.find_proposal(configuration).await?;
+        let (number, proposal) = self.find_proposal(last.configuration).await?;
         let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
-        let Some(Proposal { identity, tables, expiring, starts, replacements }) =
-            proposal.filter(|_| is_approved)
-        else {
+        let Some(mut proposal) = proposal.filter(|_| is_approved) else {
             return Err(CheckpointStoreError::Missing {
                 what: self.objects.locate(&verdict_path(number)),
             });
         };
-        for table in (0..=u8::MAX).take(tables.len()).skip(earlier_tables.len()) {
-            self.write_empty_base(table, checkpoint.epoch).await?;
+        if let Indexing::Refused(reason) = self.build_indexes(&last, &proposal).await? {
+            tracing::error!("the version is not activated, and the old one runs on: {reason}");
+            proposal = self.propose_again(&last, number + 1).await?;
         }
-        checkpoint.deal_lanes(&layout, &identity.layout, number);
+        let number = proposal.configuration();
+        let Proposal { identity, tables, expiring, starts, replacements, indexes } = proposal;
+        let (mut checkpoint, mut indexed) = (last.checkpoint, last.indexed);
+        for table in (0..=u8::MAX).take(tables.len()).skip(last.tables.len()).map(TableId) {
+            match indexes.contains(&table) {
+                true => indexed.push((table, checkpoint.epoch)),
+                false => self.write_empty_base(table, checkpoint.epoch).await?,
+            }
+        }
+        checkpoint.deal_lanes(&last.layout, &identity.layout, number);
         checkpoint.add_sources(&identity.layout, starts);
         replacements.iter().for_each(|it| checkpoint.replace_topic(&identity.layout, it));
-        Ok(Manifest {
-            checkpoint,
-            configuration: number,
-            layout: identity.layout,
-            tables,
-            expiring,
-            lineage,
-            topics,
-        })
+        let layout = identity.layout;
+        Ok(Manifest { checkpoint, configuration: number, layout, tables, expiring, indexed, ..last })
     }
 
-    async fn write_empty_base(&self, table: u8, to: Epoch) -> Result<()> {
-        let name = LayerName { from: None, to, slots: 0..SLOTS, table: Some(table), attempt: 0 };
-        self.objects.put(&name.index_path(), document::encode(&Vec::<RowFile>::new())).await
+    /// Approves the configuration that ends with `last` once more, under another number. That is free,
+    /// since the one before it is neither cancelled nor will ever begin.
+    async fn propose_again(&self, last: &Manifest, number: u32) -> Result<Proposal> {
+        let mut identity = self.identity_in(last.configuration).await?;
+        (identity.configuration.number, identity.configuration.rows_compared) = (number, None);
+        let (tables, expiring) = (last.tables.clone(), last.expiring.clone());
+        let (starts, replacements, indexes) = Default::default();
+        let proposal = Proposal { identity, tables, expiring, starts, replacements, indexes };
+        self.objects.create(&proposal_path(number), document::encode_identity(&proposal)).await?;
+        self.decide(number, Verdict::Approved).await?;
+        Ok(proposal)
+    }
+
+    async fn write_empty_base(&self, table: TableId, to: Epoch) -> Result<()> {
+        let path = first_base(table, to).index_path();
+        self.objects.put(&path, document::encode(&Vec::<RowFile>::new())).await
     }
 }

@@ -62,6 +62,9 @@ pub enum CheckpointStoreError {
         /// What differs.
         what: &'static str,
     },
+    /// The checkpoint is complete only once another node has built an index.
+    #[error("the checkpoint waits for a replica of shard 0 to build an index")]
+    IndexAwaited,
     /// The checkpoint store cannot be used as asked until an operator acts.
     #[error("{0}")]
     Refused(String),

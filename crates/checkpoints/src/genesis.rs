@@ -16,7 +16,7 @@ use super::manifest::manifest_path;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
-    CheckpointStore, CheckpointStoreError, GENESIS, IDENTITY, Manifest, PARTS, Result, StagedTable,
+    CheckpointStore, CheckpointStoreError, GENESIS, IDENTITY, Manifest, PARTS, Piece, Result, StagedTable,
     document,
 };
 
@@ -95,6 +95,15 @@ impl StartingTables {
         Ok(())
     }
 
+    /// A table's rows, if it has any.
+    pub fn pieces(&self, table: TableId) -> Vec<Piece> {
+        let bases = self.bases.iter().filter(|(name, files)| name.holds(table) && !files.is_empty());
+        let piece = |(name, files): &(LayerName, Vec<_>)| {
+            Piece::new(table, None, name.slots.clone(), true, [&files[..]].into_iter())
+        };
+        bases.map(piece).collect()
+    }
+
     fn base_of(&self, table: TableId, slot: u16) -> usize {
         let shard = self.layout.owner_of_slot(slot);
         usize::from(table.0) * usize::from(self.layout.shards) + usize::from(shard.0)
@@ -135,6 +144,7 @@ impl CheckpointStore {
         let manifest = Manifest {
             lineage: Default::default(),
             topics: Vec::new(),
+            indexed: Vec::new(),
             checkpoint,
             configuration: 0,
             layout: layout.clone(),

@@ -159,6 +159,7 @@ impl LayerWriter {
         Self { name, writer, files, uploads: Uploads::new(objects) }
     }
 
+    /// Adds a row, or its deletion.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         self.writer.push(key, value);

@@ -19,7 +19,7 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
-//! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
+//! configurations/ each proposed reconfiguration, its verdict and its indexing, and each change of the log servers
 //! creator.json   a random mark, with which the ledger claims its results topics
 //! created/       the sources that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
@@ -69,6 +69,7 @@ mod folder;
 mod forms;
 mod garbage;
 mod genesis;
+mod indexes;
 mod joining;
 mod keys;
 mod layer;
@@ -126,6 +127,8 @@ pub use self::depositions::{Deposition, KnownDepositions};
 pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
+pub use self::indexes::{IndexBase, Indexer, Indexing};
+pub use self::layer::LayerWriter;
 use self::layer::LayerName;
 pub use self::lineage::{Lineage, Stamp};
 use self::losses::ORDER_LOG_IN_DOUBT;
@@ -194,6 +197,7 @@ pub struct CheckpointStore {
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     topic_notes: Arc<Mutex<topics::TopicNotes>>,
+    indexer: Option<Arc<Indexer>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -217,6 +221,7 @@ impl CheckpointStore {
             damage,
             spares,
             topic_notes: Arc::default(),
+            indexer: None,
             threads: 1,
         })
     }

@@ -25,6 +25,10 @@ pub struct Manifest {
     /// Where the catalogs and the producers of its native topics are.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub topics: Vec<TopicsFile>,
+    /// Each index that was added to a table with rows, and the checkpoint of its first base. No delta
+    /// leads there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indexed: Vec<(TableId, Epoch)>,
 }
 
 impl Manifest {

@@ -270,9 +270,12 @@ impl CheckpointStore {
         if claims && !self.claim_joining(part.epoch).await? {
             return Ok(false);
         }
+        // Each builder of an index reads its whole table, so the other shards leave that to the first.
+        let joiner = Self { indexer: self.indexer.clone().filter(|_| own.0 == 0), ..self.clone() };
         // Only the parts of a complete checkpoint are ever deleted.
-        match self.join_parts(previous, part.epoch, Some(part.ends_configuration)).await {
+        match joiner.join_parts(previous, part.epoch, Some(part.ends_configuration)).await {
             Ok(None) => Ok(true),
+            Err(CheckpointStoreError::IndexAwaited) => Ok(false),
             Ok(Some(manifest)) => {
                 let path = manifest_path(part.epoch);
                 self.objects.create(&path, document::encode(&manifest)).await?;

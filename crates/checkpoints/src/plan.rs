@@ -67,7 +67,7 @@ impl Piece {
         (!slots.is_empty()).then(|| Piece::new(self.table, self.time, slots, self.replaces, layers))
     }
 
-    fn new<'a>(
+    pub(super) fn new<'a>(
         table: TableId,
         time: Option<LedgerTime>,
         slots: Range<u16>,
@@ -135,6 +135,8 @@ impl CheckpointStore {
         to: &Manifest,
     ) -> Result<(Vec<Chain>, Pin)> {
         let epoch = to.epoch();
+        let lacks = |table, from| to.indexed.iter().any(|&(it, built)| it == table && from < built);
+        let from = |table| from(table).filter(|&from| !lacks(table, from));
         let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
         assert!(tables.clone().all(|it| from(it) <= Some(epoch)), "a plan cannot go back in time");
         // A reader that catches up may use deltas that longer layers hold too, while they are kept.

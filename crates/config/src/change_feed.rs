@@ -33,7 +33,7 @@ impl ChangeFeedConfig {
         let Some(name) = self.tables.iter().find(|it| application.table_named(it).is_none()) else {
             return Ok(());
         };
-        let known = Vec::from_iter(application.tables().iter().map(|it| it.name())).join(", ");
+        let known = Vec::from_iter(application.primary_tables().map(|it| it.name())).join(", ");
         bail!(
             "the change feed names the table `{name}`, but version {} of `{}` has only {known}; \
              correct `tables` under [change_feed], or `--change-feed`",

@@ -101,9 +101,11 @@ fn write(
             return Ok(Written::Refused(reason.context(unwritable(out))));
         }
     };
-    let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
+    let is_exported = |piece: &&Piece| application.primary_tables().any(|it| it.id() == piece.table);
+    let exported = plan.pieces.iter().filter(is_exported);
+    let progress = progress_bar(exported.map(|piece| piece.bytes).sum());
     let (mut rows, mut checksums) = (BTreeMap::new(), BTreeMap::new());
-    for table in application.tables() {
+    for table in application.primary_tables() {
         progress.set_message(format!("exporting {}", table.name()));
         let path = format.path(&draft.dir(), table.name());
         for restarts in 0.. {

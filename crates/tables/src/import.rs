@@ -25,11 +25,9 @@ use super::read::{
     folder::{self, recipe_path},
 };
 use super::snapshot::{SNAPSHOT_FILE, checksum_of, unfinished};
-use super::spill::{Spill, SpilledRange};
+use super::spill::{RANGE_BYTES, Spill, SpilledRange};
 use super::{Draft, ReadRow, Snapshot, csv, cut_slots, progress_bar, workers};
 
-/// A range is about this large, unless one slot alone is larger.
-const RANGE_BYTES: u64 = 24 << 20;
 const DAMAGED_EXPORT: &str = "The export is incomplete or was changed, so copy or export it \
     again. If you changed it on purpose, correct the table's number under `rows` in \
     snapshot.json, and delete its entry under `checksums`";
@@ -77,6 +75,7 @@ pub fn import(
             load().with_context(|| format!("cannot load {}", path.display()))?;
         }
     }
+    super::index::add_indexes(application, layout, checkpoint_store, &mut tables)?;
     Ok(tables)
 }
 
@@ -199,14 +198,14 @@ impl<'a> TableFile<'a> {
         let decoded_bytes = (self.parts.iter())
             .try_fold(0u64, |sum, part| part.decoded_bytes().map(|it| sum.saturating_add(it)))?;
         let ranges = cut_slots(layout, decoded_bytes.div_ceil(RANGE_BYTES));
-        let spill = Spill::new(staged.missing(&ranges)?)?;
+        let spill = Spill::new(staged.missing(&ranges)?, &std::env::temp_dir())?;
         if spill.ranges.is_empty() {
             progress.inc(2 * self.bytes);
             return Ok(tables.add(staged, &ranges)?);
         }
         let mut buffers = self.scan(progress, |(buffer, rows): &mut (_, u64), row| {
             *rows += 1;
-            spill.add(buffer, row)
+            spill.add(buffer, row.key, row.value)
         })?;
         // A resumed load may not read the file, so nothing is uploaded before this.
         self.check_whole(buffers.iter().map(|(_, rows)| rows).sum())?;

@@ -37,7 +37,7 @@ pub(super) fn earlier_export(
         own.extend(checksums.keys().map(|table| format.file_name(table)));
         own.extend([SNAPSHOT_FILE, NOTICE_FILE].map(String::from));
     }
-    let of_tables = application.tables().iter().flat_map(|table| {
+    let of_tables = application.primary_tables().flat_map(|table| {
         let recipe = format!("{}.recipe", table.name());
         Format::ALL.map(|format| format.file_name(table.name())).into_iter().chain([recipe])
     });

@@ -28,6 +28,13 @@ impl TryFrom<u64> for AccountId {
     }
 }
 
+impl From<AccountId> for u64 {
+    #[inline]
+    fn from(id: AccountId) -> u64 {
+        id.0
+    }
+}
+
 impl Serialize for AccountId {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -11,7 +11,7 @@ use super::Application;
 use crate::erased::timers::TimerTable;
 use crate::erased::{Outcomes, OutputSchema, StreamSchema, TableId, TableSchema};
 use crate::event::Json;
-use crate::{Codec, Event, Output, Record, Table, Timers, panics};
+use crate::{Codec, Event, Index, Output, Record, Table, Timers, panics};
 
 /// The longest name of an application, table, column or stream.
 const MAX_NAME_BYTES: usize = 100;
@@ -84,6 +84,25 @@ impl ApplicationBuilder {
     pub fn table<K: Record, R: Record>(mut self, table: Table<K, R>) -> Self {
         let added = self.add_table(|id| TableSchema::new(id, table));
         self.noting(added.map_err(|problem| format!("table {}: {problem}", table.name)))
+    }
+
+    /// Adds an index of a table that has been added. Like a table it keeps its place, so a later
+    /// version adds its own after all others.
+    pub fn index<K: Record, R: Record, V: Record>(mut self, index: Index<K, R, V>) -> Self {
+        let added = self.add_index(index);
+        self.noting(added.map_err(|problem| format!("index {}: {problem}", index.name)))
+    }
+
+    fn add_index<K: Record, R: Record, V: Record>(
+        &mut self,
+        index: Index<K, R, V>,
+    ) -> Result<(), String> {
+        let tables = &self.application.tables;
+        let schema = TableSchema::of_index(TableId(tables.len() as u8), index, tables)?;
+        let table = schema.index().expect("it is an index").table();
+        let id = self.add_table(|_| Ok(schema))?;
+        self.application.tables[usize::from(table.0)].indexes.push(id);
+        Ok(())
     }
 
     fn add_table(
@@ -258,8 +277,9 @@ fn check_follows(later: &Application, earlier: &Application) -> Result<(), Strin
             true if table.timers.is_some() => {
                 "keep the call of timers that adds it, and add tables only after that"
             }
+            true if table.index().is_some() => "keep that index, and add tables only after it",
             true => "keep the call of once_per_id that adds it, and add tables only after that",
-            false => "add tables, and calls of once_per_id, only at the end",
+            false => "add tables, indexes and calls of once_per_id only at the end",
         };
         kept.ok_or(format!("table {name} must keep its place; {advice}"))?.check_follows(table)?;
     }

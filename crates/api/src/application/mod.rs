@@ -46,7 +46,7 @@ impl Application {
         self.earlier.as_deref()
     }
 
-    /// A hash of the name, the version, the streams, the outputs, and the tables with their columns,
+    /// A hash of the name, the version, the streams, the outputs, the indexes, and the tables with their columns,
     /// lifetimes, placements and orders.
     pub fn fingerprint(&self) -> u64 {
         let tables = Vec::from_iter(self.tables.iter().map(|it| {
@@ -61,6 +61,9 @@ impl Application {
         }
         for output in &self.outputs {
             definition.extend(postcard::to_stdvec(output).expect("it is a name and a number"));
+        }
+        for index in self.tables.iter().filter_map(TableSchema::index) {
+            definition.extend(postcard::to_stdvec(&index.definition).expect("it is numbers"));
         }
         xxh3_64(&definition)
     }
@@ -92,7 +95,17 @@ impl Application {
         Some(self.tables.get(usize::from(*key.first()?))?.timers.as_ref()?.stream)
     }
 
-    /// The tables, indexed by [`TableId`].
+    /// The tables that are no index. Only those are loaded, exported and shown.
+    pub fn primary_tables(&self) -> impl Iterator<Item = &TableSchema> + Clone {
+        self.tables.iter().filter(|table| table.index().is_none())
+    }
+
+    /// The table whose rows `index` finds, if that is an index.
+    pub fn table_of_index(&self, index: &TableSchema) -> Option<&TableSchema> {
+        self.tables.get(usize::from(index.index()?.table().0))
+    }
+
+    /// The tables and the indexes, by [`TableId`].
     pub fn tables(&self) -> &[TableSchema] {
         &self.tables
     }
@@ -109,7 +122,7 @@ impl Application {
 
     /// The table with this name.
     pub fn table_named(&self, name: &str) -> Option<&TableSchema> {
-        self.tables.iter().find(|table| table.name() == name)
+        self.primary_tables().find(|table| table.name() == name)
     }
 
     /// The table of a stored key, if the application [places](Table::placed_by) its rows.
@@ -200,6 +213,6 @@ impl Application {
     pub fn is_outcome(&self, key: &[u8]) -> bool {
         key.first()
             .and_then(|&id| self.tables.get(usize::from(id)))
-            .is_some_and(|it| it.is_system && it.timers.is_none())
+            .is_some_and(|it| it.is_system && it.timers.is_none() && it.index().is_none())
     }
 }

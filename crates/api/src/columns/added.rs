@@ -8,7 +8,7 @@ use serde::forward_to_deserialize_any;
 
 use super::RowError;
 use super::sample::Sample;
-use crate::stored;
+use crate::{Record, stored};
 
 /// Reads a stored row of this or any earlier version of its table.
 #[inline]
@@ -38,6 +38,74 @@ pub(crate) fn columns_after<R: DeserializeOwned>(bytes: &[u8], count: usize) -> 
 pub(crate) fn lacks_defaults<R: DeserializeOwned>(count: usize) -> bool {
     let mut fields = SampleFields { left: count, ended: false };
     R::deserialize(Row(&mut fields)).is_err() && fields.ended
+}
+
+/// The stored forms of some columns, end to end.
+#[derive(Default)]
+pub(crate) struct Fields {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Fields {
+    pub fn get(&self, column: usize) -> &[u8] {
+        &self.bytes[column.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[column]]
+    }
+
+    /// Adds the `count` columns of a compact key.
+    pub fn add_key<K: Record>(&mut self, key: &[u8], count: usize) -> Option<()> {
+        if count > 1 {
+            return self.add::<K>(key, count);
+        }
+        self.bytes.extend_from_slice(key);
+        self.ends.push(self.bytes.len());
+        Some(())
+    }
+
+    /// Adds the first `count` columns of a row. Those that an older row lacks have their defaults.
+    pub fn add_row<R: Record>(&mut self, row: &[u8], count: usize) -> Option<()> {
+        let whole = || postcard::to_stdvec(&read_row::<R>(row)?).ok();
+        self.add::<R>(row, count).or_else(|| self.add::<R>(&whole()?, count))
+    }
+
+    fn add<T: Record>(&mut self, bytes: &[u8], count: usize) -> Option<()> {
+        let (before, end) = (self.ends.len(), self.bytes.len() + bytes.len());
+        let fields = StoredFields::new(bytes, 0);
+        let mut cutter = Cutter { fields, end, ends: &mut self.ends, left: count };
+        // It fails on purpose once it has enough, so that the rest is not read.
+        _ = T::deserialize(Row(&mut cutter));
+        if cutter.left > 0 {
+            self.ends.truncate(before);
+            return None;
+        }
+        self.bytes.extend_from_slice(&bytes[..bytes.len() - cutter.fields.unread.len()]);
+        Some(())
+    }
+}
+
+/// Notes where each of the next `left` fields ends, given where the last of all does.
+struct Cutter<'a, 'de> {
+    fields: StoredFields<'de>,
+    end: usize,
+    ends: &'a mut Vec<usize>,
+    left: usize,
+}
+
+impl<'de> SeqAccess<'de> for Cutter<'_, 'de> {
+    type Error = postcard::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> postcard::Result<Option<S::Value>> {
+        if self.left == 0 || self.fields.unread.is_empty() {
+            return Err(postcard::Error::DeserializeUnexpectedEnd);
+        }
+        let value = self.fields.next_element_seed(seed)?;
+        self.ends.push(self.end - self.fields.unread.len());
+        self.left -= 1;
+        Ok(value)
+    }
 }
 
 struct Row<Fields>(Fields);

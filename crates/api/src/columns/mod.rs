@@ -27,7 +27,7 @@ use std::fmt::{self, Display};
 
 use serde::{Serialize, Serializer};
 
-pub(crate) use self::added::{columns_after, lacks_defaults, read_first_columns, read_row};
+pub(crate) use self::added::{Fields, columns_after, lacks_defaults, read_first_columns, read_row};
 pub use self::cell::{Cell, OwnedCell};
 pub(crate) use self::form::StoredForm;
 pub(crate) use self::read::read;

@@ -26,6 +26,8 @@ pub use self::metadata::{MAX_METADATA_BYTES, Metadata, read_headers, write_heade
 pub use self::once::Outcomes;
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
+pub use self::table::index::IndexSchema;
+pub(crate) use self::table::index::{Entry, EntryKey, entries_named};
 pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;

@@ -11,6 +11,7 @@ use crate::ledger::{
 pub fn proposal(shards: u16, tables: &[&str]) -> Proposal {
     let tables = tables.iter().map(|&name| name.to_owned()).collect();
     Proposal {
+        indexes: Vec::new(),
         identity: identity(1, shards),
         tables,
         expiring: Vec::new(),

@@ -57,6 +57,9 @@ pub enum Version {
         /// Streams whose kept samples the new version may reject, as no such events come any more.
         #[arg(long, value_name = "STREAMS", value_delimiter = ',')]
         accept_rejections_in: Vec<String>,
+        /// Refuses a version whose new indexes take longer than this to build, as events wait meanwhile.
+        #[arg(long, value_name = "SECONDS", default_value_t = reconfiguration::USUAL_INDEX_PAUSE.as_secs())]
+        max_index_pause_s: u64,
     },
     /// Confirms, for a ledger that 61cd04c made, that the application's types are those that it ran.
     ConfirmUnchanged {
@@ -90,8 +93,9 @@ impl Layout {
 impl Version {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         let (config, activation) = match self {
-            Version::Activate { config, to, start, accept_rejections_in } => {
-                (Config::load(&config)?, Activation { version: to, start, accept_rejections_in })
+            Version::Activate { config, to, start, accept_rejections_in, max_index_pause_s } => {
+                let max_index_pause = Some(std::time::Duration::from_secs(max_index_pause_s));
+                (Config::load(&config)?, Activation { version: to, start, accept_rejections_in, max_index_pause })
             }
             Version::ConfirmUnchanged { config } => {
                 let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;

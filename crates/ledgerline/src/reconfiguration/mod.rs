@@ -4,6 +4,7 @@
 //! have a part is ready for it, and then finished by the nodes alone. The caller holds no state, so
 //! calling again resumes a reconfiguration that was interrupted.
 
+mod indexes;
 mod layout;
 mod rows;
 mod samples;
@@ -25,6 +26,7 @@ use ledgerline_protocol::{Epoch, Layout, StreamTopic};
 use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
+pub use self::indexes::USUAL_INDEX_PAUSE;
 pub(crate) use self::layout::apply_change_feed;
 pub use self::layout::apply_layout;
 use crate::{Application, snapshot};
@@ -58,6 +60,8 @@ pub struct Activation {
     pub start: Option<Start>,
     /// Streams whose kept samples the version may reject.
     pub accept_rejections_in: Vec<String>,
+    /// How long a trial of building its new indexes may take. By default, [`USUAL_INDEX_PAUSE`].
+    pub max_index_pause: Option<Duration>,
 }
 
 /// Switches the ledger to a later version that `application` holds, and returns that version's
@@ -65,7 +69,7 @@ pub struct Activation {
 pub async fn activate_version(
     application: &Arc<Application>,
     config: &Config,
-    Activation { version, start, accept_rejections_in }: Activation,
+    Activation { version, start, accept_rejections_in, max_index_pause }: Activation,
     mut progress: impl FnMut(&str),
 ) -> Result<Option<u32>> {
     application.check_overflow()?;
@@ -87,6 +91,9 @@ pub async fn activate_version(
     let rows_compared = reconfiguration.compare_rows(application, next, &mut progress).await?;
     let versions = (running.version_in(application)?, next);
     reconfiguration.try_samples(versions, &accept_rejections_in, &mut progress).await?;
+    let indexes = indexes::added_indexes(versions.0, next);
+    let longest_pause = max_index_pause.unwrap_or(USUAL_INDEX_PAUSE);
+    reconfiguration.try_indexes((next, &indexes), longest_pause, &mut progress).await?;
 
     let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
     let layout = Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next);
@@ -99,7 +106,7 @@ pub async fn activate_version(
         configuration: Configuration { rows_compared, ..running.configuration.with_version(next) },
         ..running.clone()
     };
-    let mut proposal = proposal(identity, next);
+    let mut proposal = Proposal { indexes, ..proposal(identity, next) };
     if let Some(brokers) = &config.kafka {
         let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
         let prepared =
@@ -111,6 +118,7 @@ pub async fn activate_version(
             reconfiguration.checkpoint_store.proposal_after(running.configuration.number).await?
         {
             reconfiguration.carry_out_as(resumed, &proposal, &mut progress).await?;
+            reconfiguration.check_indexes_built().await?;
             reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
             return Ok(Some(version));
         }
@@ -119,6 +127,7 @@ pub async fn activate_version(
         proposal.identity.kafka = Some(prepared.identity);
     }
     reconfiguration.carry_out(proposal, &mut progress).await?;
+    reconfiguration.check_indexes_built().await?;
     reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
     Ok(Some(version))
 }
@@ -212,6 +221,7 @@ pub(crate) fn proposal(identity: Identity, version: &Application) -> Proposal {
         expiring: version.expiring_tables().collect(),
         starts: Vec::new(),
         replacements: Vec::new(),
+        indexes: Vec::new(),
     }
 }
 

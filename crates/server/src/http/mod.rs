@@ -13,6 +13,7 @@ mod error;
 mod events;
 mod floods;
 mod idempotency;
+mod indexes;
 mod metadata;
 mod operations;
 mod outcomes;
@@ -155,6 +156,7 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(pages::read_page))
+        .routes(routes!(indexes::find_rows))
         .routes(routes!(outputs::list_outputs))
         .routes(routes!(outputs::read_records))
         .routes(routes!(operations::take_checkpoint))

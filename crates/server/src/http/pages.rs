@@ -58,11 +58,11 @@ pub(super) async fn read_page(
     let application = &api.gateway.application().await?;
     let scan = Query(uri.query().unwrap_or_default()).scan(find_table(application, &table?.0)?)?;
     room.grow(scan.most_rows * ROW_BYTES)?;
-    let Page { epoch, rows, has_more } = api.gateway.scan(&scan).await?;
+    let page @ Page { epoch, rows, .. } = &api.gateway.scan(&scan).await?;
     // The scan may have run in a later version, whose rows have more columns.
     let application = &api.gateway.application().await?;
     let allowance = api.reads.allow(&mut room, scan.most_rows * ROW_BYTES);
-    let next = json!(rows.last().filter(|_| has_more).map(|(key, _)| URL_SAFE_NO_PAD.encode(key)));
+    let next = cursor_after(page);
     let mut json = format!(r#"{{"epoch":{epoch},"position":0,"next":{next},"rows":["#).into_bytes();
     for (index, (key, row)) in rows.iter().enumerate() {
         json.extend((index > 0).then_some(b','));
@@ -73,8 +73,13 @@ pub(super) async fn read_page(
     Ok(answer(JSON, room, json))
 }
 
+/// A page's `next`.
+pub(super) fn cursor_after(page: &Page) -> Value {
+    json!(page.rows.last().filter(|_| page.has_more).map(|(key, _)| URL_SAFE_NO_PAD.encode(key)))
+}
+
 /// A query as the URL spells it. Its parameters are known, and none comes twice.
-struct Query<'a>(&'a str);
+pub(super) struct Query<'a>(pub &'a str);
 
 impl Query<'_> {
     fn scan(&self, table: &TableSchema) -> Result<Scan, Error> {
@@ -86,27 +91,37 @@ impl Query<'_> {
             )));
         }
         let (columns, prefix) = self.prefix(table)?;
-        let limit = self.text("limit")?.map_or(Some(DEFAULT_LIMIT), |it| it.parse().ok());
-        let limit = (limit.filter(|it| (1..=Scan::MAX_ROWS).contains(it)))
-            .ok_or_else(|| bad("limit", format!("expected 1 to {}", Scan::MAX_ROWS)))?;
-        let mut scan = match self.text("order")?.as_deref() {
-            None | Some("asc") => Scan::under(&prefix, false, limit),
-            Some("desc") => Scan::under(&prefix, true, limit),
-            Some(_) => return Err(bad("order", "expected asc or desc")),
-        };
+        let mut scan = self.scan_under(&prefix)?;
         let bound = |name| {
             let longer = self.text(name)?.map(|it| [&columns[..], &[it]].concat());
             longer.map(|it| table.prefix_from_text(&it).map_err(|it| bad(name, it))).transpose()
         };
         bound("min")?.inspect(|min| scan.start_at(min));
         bound("max")?.inspect(|max| scan.end_at(max));
+        self.continue_scan(&mut scan, &prefix).map(|()| scan)
+    }
+
+    /// A scan with the query's `limit` and `order`.
+    pub fn scan_under(&self, prefix: &[u8]) -> Result<Scan, Error> {
+        let limit = self.text("limit")?.map_or(Some(DEFAULT_LIMIT), |it| it.parse().ok());
+        let limit = (limit.filter(|it| (1..=Scan::MAX_ROWS).contains(it)))
+            .ok_or_else(|| bad("limit", format!("expected 1 to {}", Scan::MAX_ROWS)))?;
+        Ok(match self.text("order")?.as_deref() {
+            None | Some("asc") => Scan::under(prefix, false, limit),
+            Some("desc") => Scan::under(prefix, true, limit),
+            Some(_) => return Err(bad("order", "expected asc or desc")),
+        })
+    }
+
+    /// Makes it begin at the query's `cursor`, if that has one.
+    pub fn continue_scan(&self, scan: &mut Scan, prefix: &[u8]) -> Result<(), Error> {
         if let Some(cursor) = self.text("cursor")? {
             let key = URL_SAFE_NO_PAD.decode(cursor).ok();
-            let key = key.filter(|it| it.starts_with(&prefix) && it.len() <= MAX_KEY_BYTES);
+            let key = key.filter(|it| it.starts_with(prefix) && it.len() <= MAX_KEY_BYTES);
             let problem = "expected the `next` of a page of this table and prefix";
             scan.continue_after(&key.ok_or_else(|| bad("cursor", problem))?);
         }
-        Ok(scan)
+        Ok(())
     }
 
     /// The prefix's columns, and its stored form.
@@ -129,18 +144,18 @@ impl Query<'_> {
         self.escaped(name).map(|value| decode(name, value)).transpose()
     }
 
-    fn escaped(&self, name: &str) -> Option<&str> {
+    pub fn escaped(&self, name: &str) -> Option<&str> {
         let mut pairs = self.0.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, "")));
         pairs.find(|(it, _)| *it == name).map(|(_, value)| value)
     }
 }
 
-fn decode(name: &str, escaped: &str) -> Result<String, Error> {
+pub(super) fn decode(name: &str, escaped: &str) -> Result<String, Error> {
     let spaced = escaped.replace('+', " ");
     let text = percent_decode_str(&spaced).decode_utf8();
     text.map(Into::into).map_err(|_| bad(name, "it is not UTF-8"))
 }
 
-fn bad(name: &str, problem: impl std::fmt::Display) -> Error {
+pub(super) fn bad(name: &str, problem: impl std::fmt::Display) -> Error {
     Kind::BadRequest.because(format!("query parameter `{name}`: {problem}"))
 }

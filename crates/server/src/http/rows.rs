@@ -117,7 +117,7 @@ pub(super) fn find_table<'a>(
     name: &str,
 ) -> Result<&'a TableSchema, Error> {
     application.table_named(name).ok_or_else(|| {
-        let names: Vec<_> = application.tables().iter().map(TableSchema::name).collect();
+        let names: Vec<_> = application.primary_tables().map(TableSchema::name).collect();
         Kind::NotFound.because(format!("there is no table `{name}`; try {}", names.join(", ")))
     })
 }

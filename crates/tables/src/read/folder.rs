@@ -54,7 +54,7 @@ pub(crate) fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
 
 pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Listing<'a>> {
     let unreadable = || format!("cannot read the starting tables in {}", folder.display());
-    let all = application.tables();
+    let all = &Vec::from_iter(application.primary_tables())[..];
     let mut listing = Listing { tables: Vec::new(), nested_stray: None };
     for (name, path) in entries(folder).with_context(unreadable)? {
         // A table may be named `export` or `snapshot`.
@@ -65,7 +65,7 @@ pub(crate) fn list<'a>(application: &'a Application, folder: &Path) -> Result<Li
             continue;
         }
         let (stem, encoding) = split_ending(&name);
-        let table = columns::position(all.iter().map(TableSchema::name), stem).map(|it| &all[it]);
+        let table = columns::position(all.iter().map(|it| it.name()), stem).map(|it| all[it]);
         let parts = match (table, encoding) {
             (Some(_), _) if path.is_dir() => parts_in(&path)?,
             (Some(_), Some(encoding)) => vec![part(path.clone(), encoding, &[])?],
@@ -173,12 +173,12 @@ fn add_parts(
     Ok(())
 }
 
-fn stray(path: &Path, tables: &[TableSchema]) -> Error {
+fn stray(path: &Path, tables: &[&TableSchema]) -> Error {
     anyhow!(
         "{} is not a table file, but looks like one; move it away, or put it directly in the folder \
          as TABLE.csv, TABLE.csv.gz, TABLE.parquet or a folder TABLE of such files, after one of: {}",
         path.display(),
-        Vec::from_iter(tables.iter().map(TableSchema::name)).join(", "),
+        Vec::from_iter(tables.iter().map(|it| it.name())).join(", "),
     )
 }
 
@@ -186,10 +186,10 @@ fn has_extension_in(name: &str, list: &str) -> bool {
     name.split('.').skip(1).any(|it| list.split(' ').any(|known| known.eq_ignore_ascii_case(it)))
 }
 
-fn is_named_like_a_table(name: &str, path: &Path, tables: &[TableSchema]) -> bool {
+fn is_named_like_a_table(name: &str, path: &Path, tables: &[&TableSchema]) -> bool {
     let name = name.to_ascii_lowercase();
     let is_data = has_extension_in(&name, OF_DATA) || (!name.contains('.') && !path.is_dir());
-    let names_it = |table: &TableSchema| {
+    let names_it = |table: &&TableSchema| {
         let table = table.name().to_ascii_lowercase();
         let mut dotted = name.split('.');
         dotted.next() == Some(&table)
@@ -207,7 +207,7 @@ fn is_parquet(path: &Path) -> bool {
 }
 
 /// Whether a file is Parquet, or begins with some table's header. Opening a pipe could block.
-fn holds_a_table(path: &Path, tables: &[TableSchema]) -> bool {
+fn holds_a_table(path: &Path, tables: &[&TableSchema]) -> bool {
     let has_header = |encoding| {
         let file = part(path.into(), encoding, &[]);
         file.is_ok_and(|file| tables.iter().any(|table| file.has_columns_of(table)))
@@ -216,7 +216,7 @@ fn holds_a_table(path: &Path, tables: &[TableSchema]) -> bool {
         || (path.is_file() && [Encoding::Csv, Encoding::GzippedCsv].into_iter().any(has_header))
 }
 
-fn table_under(folder: &Path, tables: &[TableSchema], depth: usize) -> Option<PathBuf> {
+fn table_under(folder: &Path, tables: &[&TableSchema], depth: usize) -> Option<PathBuf> {
     let mut visible = entries(folder).ok()?.into_iter().filter(|(name, _)| !name.starts_with('.'));
     visible.find_map(|(name, path)| {
         if has_extension_in(&name, OF_TABLES) || holds_a_table(&path, tables) {

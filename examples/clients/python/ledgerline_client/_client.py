@@ -109,6 +109,18 @@ class Client:
             if not (cursor := page["next"]):
                 return
 
+    def find(self, index: str, *value: object, limit: int = 100, descending: bool = False,
+             cursor: Optional[str] = None) -> dict:
+        """Reads the rows that have a value of an index, with one argument for each of its columns.
+
+        Returns its `rows`, and as `next` the cursor of the following page, or None.
+        """
+        options = {"limit": limit, "order": "desc" if descending else "asc", "cursor": cursor}
+        query = urlencode({name: option for name, option in options.items() if option is not None})
+        columns = ",".join(quote(_key_text(column), safe="") for column in value)
+        path = f"/v1/indexes/{quote(index, safe='')}/rows?value={columns}&{query}"
+        return json.loads(self._gateways.post(path, {}, None, time.monotonic() + self._timeout))
+
     def outcome(self, stream: str, id: str) -> Optional[dict]:
         """The first result of an id, in a stream that runs each id once. None if no event has run under it."""
         path = f"/v1/streams/{quote(stream, safe='')}/outcomes/{quote(id, safe='')}"

@@ -65,6 +65,15 @@ impl Draft {
         }
     }
 
+    /// As [`write_json`](Self::write_json), but a refund names only its payment and its amount.
+    pub fn write_json_by_payment(&self, out: &mut Vec<u8>) {
+        let Some(payment) = self.payment else { return self.write_json(out) };
+        let parts: [&[u8]; 4] = [br#"{"id":""#, &self.id(), br#"","payment":""#, &uuid(payment)];
+        parts.iter().for_each(|part| out.extend_from_slice(part));
+        push_number(out, r#"","amount":"#, self.payer.amount);
+        out.push(b'}');
+    }
+
     pub(super) fn crosses_currencies(&self) -> bool {
         self.payer.currency != self.payee.currency
     }

@@ -61,6 +61,11 @@ impl Generator {
         })
     }
 
+    /// Goes on with the events of another seed, for the same busy accounts.
+    pub fn draw_from(&mut self, seed: u64) {
+        self.random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    }
+
     /// The next event, which happens at `time_ms`. There are refunds only if time moves on.
     pub fn next(&mut self, time_ms: u64) -> Draft {
         if !self.latest.is_empty() && self.chance(RETRY_SHARE) {

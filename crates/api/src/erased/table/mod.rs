@@ -4,6 +4,7 @@
 //! never reaches storage.
 
 mod export;
+pub(super) mod index;
 mod narrower;
 mod order;
 mod show;
@@ -16,11 +17,12 @@ use std::time::Duration;
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::index::IndexSchema;
 use self::narrower::KnownTypes;
 use self::order::KeyOrder;
 use super::timers::TimerTable;
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
-use crate::columns::{self, Cell, Column, Purpose, RowError, StoredForm};
+use crate::columns::{self, Cell, Column, Fields, Purpose, RowError, StoredForm};
 use crate::{Placement, Record, Rejection, Table, panics, stored};
 
 type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
@@ -46,6 +48,9 @@ pub struct TableSchema {
     pub(crate) is_system: bool,
     pub(crate) timers: Option<TimerTable>,
     pub(crate) generator: Option<Generator>,
+    index: Option<IndexSchema>,
+    /// Those that are kept of this table.
+    pub(crate) indexes: Vec<TableId>,
     /// Whether it has a placement of its own, and its [sample keys](Self::sample_keys). A function
     /// can't be compared, and a row that a changed one looks for in another slot seems absent.
     pub(crate) placement: (bool, Vec<Option<Vec<u8>>>),
@@ -78,6 +83,8 @@ impl TableSchema {
             is_system: false,
             timers: None,
             generator: None,
+            index: None,
+            indexes: Vec::new(),
             placement: Default::default(),
         };
         if let Some(parent_columns) = table.parent_columns {
@@ -372,6 +379,8 @@ trait TypedTable: Any + Send + Sync {
         visit: Visit,
     ) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
+    /// The stored form of each column of the key, and of at least the first `count` columns.
+    fn split(&self, schema: &TableSchema, row: (&[u8], &[u8]), count: usize) -> Option<Fields>;
     fn store_again(&self, schema: &TableSchema, key: &[u8]) -> Option<Vec<u8>>;
     fn widen(&self, first: (&[u8], usize), current: Option<&[u8]>) -> Option<Vec<u8>>;
 }
@@ -441,5 +450,20 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
 
     fn lacks_defaults(&self, stored_fields: usize) -> bool {
         columns::lacks_defaults::<R>(stored_fields)
+    }
+
+    fn split(
+        &self,
+        schema: &TableSchema,
+        (key, row): (&[u8], &[u8]),
+        count: usize,
+    ) -> Option<Fields> {
+        let (mut fields, key) = (Fields::default(), key.get(KEY_PREFIX_BYTES..)?);
+        match &schema.order {
+            Some(order) => fields.add_key::<K>(&order.compact(key)?, schema.key_column_count)?,
+            None => fields.add_key::<K>(key, schema.key_column_count)?,
+        }
+        fields.add_row::<R>(row, count.saturating_sub(schema.key_column_count))?;
+        Some(fields)
     }
 }

@@ -30,7 +30,7 @@ pub(crate) struct KeyOrder {
 
 /// A column's compact form.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Coding {
+pub(super) enum Coding {
     U8,
     I8,
     Unsigned,
@@ -78,6 +78,12 @@ impl KeyOrder {
         Some(placement)
     }
 
+    /// How many bytes the parent takes at the front of a compact key.
+    pub(super) fn compact_parent_bytes(&self, compact: &[u8]) -> Option<usize> {
+        let (mut parent, unused) = (self.codings[..self.parent_columns].iter(), &mut Vec::new());
+        Some(compact.len() - parent.try_fold(compact, |rest, it| it.to_sorting(rest, unused))?.len())
+    }
+
     /// The compact form of a recoded key.
     pub(super) fn compact(&self, key: &[u8]) -> Option<Vec<u8>> {
         let mut out = Vec::with_capacity(key.len());
@@ -87,7 +93,7 @@ impl KeyOrder {
 }
 
 impl Coding {
-    fn of(column: &Column, form: &StoredForm) -> Option<Coding> {
+    pub fn of(column: &Column, form: &StoredForm) -> Option<Coding> {
         Some(match (column.kind, form.first_steps()) {
             (ColumnKind::Uuid, ["bytes"]) => Self::Uuid,
             (ColumnKind::Timestamp, ["i64"]) | (ColumnKind::Decimal(_), ["i128"]) => Self::Signed,
@@ -104,7 +110,7 @@ impl Coding {
     }
 
     /// Appends the column at the front of `compact`, and returns what follows it.
-    fn to_sorting<'a>(self, compact: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
+    pub fn to_sorting<'a>(self, compact: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
         match self {
             Self::U8 => take(compact, |it: u8| put_number(it.into(), 0, out)),
             Self::I8 => take(compact, |it: i8| put_signed(it.into(), out)),

@@ -8,6 +8,14 @@ impl TableSchema {
     /// Checks that this table can read whatever `earlier` stored, as far as their types show.
     pub(crate) fn check_follows(&self, earlier: &TableSchema) -> Result<(), String> {
         let (name, kept) = (self.name, earlier.row_columns());
+        if self.index.as_ref().map(|it| &it.definition)
+            != earlier.index.as_ref().map(|it| &it.definition)
+        {
+            return Err(format!(
+                "index {name} must keep its table, its columns, its order and whether it is unique; \
+                 add a new index"
+            ));
+        }
         if self.key_column_count != earlier.key_column_count {
             return Err(format!("table {name} must keep the columns of its key"));
         }

@@ -10,20 +10,26 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Which rows of an ordered table {@link Client#page} reads. Each method returns a changed copy. */
+/** Which rows of an ordered table or an index {@link Client#page} reads. Each method returns a changed copy. */
 public final class Scan {
-    private final String table;
+    /** Such as {@code tables/entries}. */
+    private final String source;
     /** Their values are escaped. */
     private final Map<String, String> parameters;
 
-    private Scan(String table, Map<String, String> parameters) {
-        this.table = table;
+    private Scan(String source, Map<String, String> parameters) {
+        this.source = source;
         this.parameters = parameters;
     }
 
     /** The first 100 rows whose keys begin with these columns. */
     public static Scan of(String table, Object... prefix) {
-        return new Scan(table, Map.of("prefix", Arrays.stream(prefix).map(Scan::escape).collect(joining(","))));
+        return new Scan("tables/" + escape(table), Map.of("prefix", columns(prefix)));
+    }
+
+    /** The first 100 rows that have this value of an index. Such a scan takes no {@link #min} or {@link #max}. */
+    public static Scan by(String index, Object... value) {
+        return new Scan("indexes/" + escape(index), Map.of("value", columns(value)));
     }
 
     /** The most rows of a page, up to 1,000. */
@@ -53,13 +59,17 @@ public final class Scan {
 
     String path() {
         var pairs = parameters.entrySet().stream().map(it -> it.getKey() + "=" + it.getValue());
-        return "/v1/tables/" + escape(table) + "/rows?" + pairs.collect(joining("&"));
+        return "/v1/" + source + "/rows?" + pairs.collect(joining("&"));
     }
 
     private Scan with(String name, Object value) {
         var changed = new TreeMap<>(parameters);
         changed.put(name, escape(value));
-        return new Scan(table, changed);
+        return new Scan(source, changed);
+    }
+
+    private static String columns(Object[] values) {
+        return Arrays.stream(values).map(Scan::escape).collect(joining(","));
     }
 
     private static String escape(Object value) {

@@ -1,0 +1,254 @@
+//! An [index](crate::Index) as the engine sees it: an ordered table with an *entry* for each row.
+//!
+//! | an entry's | holds |
+//! | --- | --- |
+//! | `home` | The value, as its columns are stored. A *local* index, whose value begins with its table's parent, has only that parent here. |
+//! | `value` | The rest of the value. |
+//! | `order` | Nothing if the index is unique. Otherwise the columns that it is sorted by, and those of the row's key. |
+//! | row | The row's stored key. |
+//!
+//! `home` is the entry's own parent, so whoever may write under a row's parent can declare all that a
+//! local index will need. Ledgers store these bytes, so they must never change.
+
+use serde::{Deserialize, Serialize};
+
+use super::TableSchema;
+use super::order::Coding;
+use crate::columns::{self, Cell, Column, RowError, StoredForm};
+use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId};
+use crate::{Index, Record, Rejection, Table, panics, stored};
+
+/// An entry's `home`, `value` and `order`.
+pub(crate) type EntryKey = (Vec<u8>, Vec<u8>, Vec<u8>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub key: Vec<u8>,
+}
+
+/// What makes a table an index of another.
+pub struct IndexSchema {
+    pub(crate) definition: Definition,
+    /// How many of the value's columns are in `home`.
+    home_columns: usize,
+    pub(crate) is_local: bool,
+    /// The columns in `order`. A key column of a type that has no order is there as it is stored.
+    order: Vec<(usize, Option<Coding>)>,
+    value_columns: Vec<Column>,
+    parse: ParseValue,
+}
+
+type ParseValue = fn(&[Column], &[String]) -> Result<Vec<u8>, RowError>;
+
+/// All that an index's entries depend on. Columns go by their positions.
+#[derive(PartialEq, Eq, Serialize)]
+pub(crate) struct Definition {
+    table: TableId,
+    columns: Vec<usize>,
+    sorted_by: Vec<usize>,
+    is_unique: bool,
+}
+
+impl IndexSchema {
+    /// The table that it finds rows of.
+    #[inline]
+    pub fn table(&self) -> TableId {
+        self.definition.table
+    }
+
+    /// Whether a value has at most one row.
+    pub fn is_unique(&self) -> bool {
+        self.definition.is_unique
+    }
+
+    /// The columns of its value.
+    pub fn columns(&self) -> &[Column] {
+        &self.value_columns
+    }
+
+    /// The stored key that an entry's row holds.
+    pub fn key_in(entry: &[u8]) -> Option<&[u8]> {
+        postcard::from_bytes(entry).ok().filter(|key: &&[u8]| key.len() >= KEY_PREFIX_BYTES)
+    }
+
+    /// Appends the row of the entry for a stored key.
+    pub fn append_entry(key: &[u8], out: &mut Vec<u8>) {
+        stored::append(key, out).expect("bytes can be written to memory");
+    }
+
+    /// The key of the entry for a row of `table`, unless the index leaves that row out.
+    pub(crate) fn entry_key(
+        &self,
+        table: &TableSchema,
+        (key, row): (&[u8], &[u8]),
+    ) -> Result<Option<EntryKey>, Rejection> {
+        let misfit = || Rejection::encoding_failed(super::misfit("row", table).problem);
+        let Definition { columns, sorted_by, .. } = &self.definition;
+        let count = columns.iter().chain(sorted_by).max().map_or(0, |last| last + 1);
+        let fields = table.typed.split(table, (key, row), count).ok_or_else(misfit)?;
+        let (mut home, mut value, mut order) = EntryKey::default();
+        for (place, &column) in columns.iter().enumerate() {
+            let field = match (table.columns[column].nullable, fields.get(column)) {
+                (true, [0]) => return Ok(None),
+                (true, [_, field @ ..]) | (_, field) => field,
+            };
+            if place < self.home_columns { &mut home } else { &mut value }.extend(field);
+        }
+        for &(column, coding) in &self.order {
+            let field = fields.get(column);
+            let coding = coding.unwrap_or(Coding::Array(field.len()));
+            coding.to_sorting(field, &mut order).ok_or_else(misfit)?;
+        }
+        Ok(Some((home, value, order)))
+    }
+
+    /// The `home` and `value` of the entries whose value is stored as `whole`.
+    pub(crate) fn split_value(
+        &self,
+        table: &TableSchema,
+        mut whole: Vec<u8>,
+    ) -> Option<(Vec<u8>, Vec<u8>)> {
+        let value = match table.order.as_ref().filter(|_| self.is_local) {
+            Some(order) => whole.split_off(order.compact_parent_bytes(&whole)?),
+            None => Vec::new(),
+        };
+        Some((whole, value))
+    }
+
+    /// A row's value, as in `email "a@example.com"`.
+    pub fn describe_value(&self, table: &TableSchema, (key, row): (&[u8], &[u8])) -> String {
+        let mut parts = Vec::new();
+        let describe = |column: usize, cell: Cell| {
+            if self.definition.columns.contains(&column) {
+                let json = serde_json::to_string(&cell).expect("a cell is plain data");
+                parts.push(format!("{} {json:.200}", table.columns[column].name));
+            }
+        };
+        _ = panics::contain(|| table.decode(key, row, describe));
+        parts.join(" and ")
+    }
+}
+
+impl TableSchema {
+    pub(crate) fn of_index<K: Record, R: Record, V: Record>(
+        id: TableId,
+        index: Index<K, R, V>,
+        tables: &[TableSchema],
+    ) -> Result<TableSchema, String> {
+        let table = TableSchema::of(tables, index.table)
+            .map_err(|_| format!("no table {} is added before it", index.table.name))?;
+        let (columns, sorted_by) = (table.positions(index.columns)?, table.positions(index.sorted_by)?);
+        if index.is_unique && !sorted_by.is_empty() {
+            return Err("a unique index has one row for each value; remove sorted_by".into());
+        }
+        let value_columns = table.check_value::<V>(index.columns, &columns)?;
+        let coding = |&at: &usize| (at, Coding::of(&table.columns[at], &table.stored_forms[at]));
+        let mut order = Vec::from_iter(sorted_by.iter().map(coding));
+        if let Some(&(column, _)) = order.iter().find(|(_, coding)| coding.is_none()) {
+            return Err(format!(
+                "column {} has no order; sort by a type that an ordered table's key may have",
+                table.columns[column].name
+            ));
+        }
+        if !index.is_unique {
+            let rest = (0..table.key_column_count).filter(|it| !columns.contains(it));
+            order.extend(rest.map(|it| coding(&it)));
+        }
+        let begins_with = |&count: &usize| columns.iter().copied().take(count).eq(0..count);
+        let parent_columns = table.parent_columns().filter(begins_with);
+        let mut entries = entries_named(index.name).ordered_under(1);
+        entries.lifetime = table.lifetime;
+        let mut schema = TableSchema::new(id, entries)?;
+        schema.is_system = true;
+        schema.index = Some(IndexSchema {
+            home_columns: parent_columns.unwrap_or(columns.len()),
+            is_local: parent_columns.is_some(),
+            definition: Definition { table: table.id, columns, sorted_by, is_unique: index.is_unique },
+            order,
+            value_columns,
+            parse: parse_value::<V>,
+        });
+        Ok(schema)
+    }
+
+    fn positions(&self, names: &[&str]) -> Result<Vec<usize>, String> {
+        let position = |(place, name): (usize, &&str)| match names[..place].contains(name) {
+            true => Err(format!("column {name} is named twice")),
+            false => (self.columns.iter().position(|column| column.name == *name))
+                .ok_or_else(|| format!("table {} has no column {name}", self.name)),
+        };
+        names.iter().enumerate().map(position).collect()
+    }
+
+    /// The columns of `V`, if it is stored as the columns at these positions are.
+    fn check_value<V: Record>(
+        &self,
+        names: &[&'static str],
+        positions: &[usize],
+    ) -> Result<Vec<Column>, String> {
+        let misfit = format!(
+            "its value's type must be that of its column, or a tuple of those of {names:?}, without \
+             any Option. A list or a struct can't be indexed"
+        );
+        let mut traced = columns::trace::<V, Entry>(names).map_err(|_| misfit.clone())?;
+        traced.truncate(names.len());
+        let fits = |(place, &position): (usize, &usize)| {
+            let (mut own, steps) = (self.columns[position], self.stored_forms[position].first_steps());
+            own.nullable = false;
+            let steps = steps.strip_prefix(&["option"]).unwrap_or(steps);
+            own.follows(&traced[place]) && steps == StoredForm::of::<V>(place).first_steps()
+        };
+        if positions.iter().enumerate().all(fits) { Ok(traced) } else { Err(misfit) }
+    }
+
+    /// What it is an index of, if it is one.
+    #[inline]
+    pub fn index(&self) -> Option<&IndexSchema> {
+        self.index.as_ref()
+    }
+
+    /// Of an index: the stored key of the entry for a row of `table`, unless it leaves that row out.
+    pub fn entry_for(
+        &self,
+        table: &TableSchema,
+        row: (&[u8], &[u8]),
+    ) -> Result<Option<Vec<u8>>, RowError> {
+        let index = self.index.as_ref().expect("only an index has entries");
+        let store = || {
+            let (Some(entry), mut key) = (index.entry_key(table, row)?, Vec::new()) else {
+                return Ok(None);
+            };
+            self.append_key::<EntryKey, Entry>(&entry, &mut key).map(|()| Some(key))
+        };
+        panics::contain(store).flatten().map_err(|it| RowError::new(it.detail.unwrap_or_default()))
+    }
+
+    /// Of an index: the bytes with which the entries of one value begin, given the text of its columns.
+    pub fn prefix_of_value(&self, table: &TableSchema, texts: &[String]) -> Result<Vec<u8>, RowError> {
+        let index = self.index.as_ref().expect("only an index has values");
+        if texts.len() != index.value_columns.len() {
+            let names = Vec::from_iter(index.value_columns.iter().map(|column| column.name));
+            return Err(RowError::new(format!("expected {}", names.join(","))));
+        }
+        let whole = panics::contain(|| (index.parse)(&index.value_columns, texts))
+            .map_err(|_| RowError::new("the application panicked on this value"))??;
+        let store = || {
+            let mut prefix = vec![self.id.0, 0, 0];
+            stored::append(&index.split_value(table, whole)?, &mut prefix).ok()?;
+            let slot = self.order.as_ref()?.recode(&mut prefix, KEY_PREFIX_BYTES)?.slot;
+            prefix[1..KEY_PREFIX_BYTES].copy_from_slice(&slot.to_be_bytes());
+            Some(prefix).filter(|prefix| prefix.len() <= MAX_KEY_BYTES)
+        };
+        store().ok_or_else(|| RowError::new("it is longer than any value"))
+    }
+}
+
+/// The table of an index's entries.
+pub(crate) const fn entries_named(index: &'static str) -> Table<EntryKey, Entry> {
+    Table::new(index, &["home", "value", "order"])
+}
+
+fn parse_value<V: Record>(columns: &[Column], texts: &[String]) -> Result<Vec<u8>, RowError> {
+    let value: V = columns::read(columns, &mut texts.iter().map(|text| Cell::Text(text)))?;
+    postcard::to_stdvec(&value).map_err(RowError::new)
+}

@@ -1,0 +1,134 @@
+//! Giving a table that has rows a new index, between two configurations.
+//!
+//! The index gets a base as of the old configuration's last checkpoint, before that checkpoint has its
+//! manifest. So no manifest ever names an incomplete index. Several replicas may build it at once, and
+//! one conditional write says how that ended. If it failed, the approved configuration is passed over
+//! for a copy of the old one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_api::erased::{SLOTS, TableId};
+use ledgerline_config::identity::Identity;
+use ledgerline_protocol::Epoch;
+use ledgerline_support::background;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::layer::{LayerName, LayerWriter};
+use super::objects::Objects;
+use super::row_file::RowFile;
+use super::{
+    CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Proposal, Result, document,
+};
+
+/// Writes an index of the version that an identity names, from a checkpoint's rows. It blocks.
+pub type Indexer =
+    dyn Fn(&CheckpointStore, &Identity, &Manifest, &IndexBase) -> Result<Indexing> + Send + Sync;
+
+/// How building a configuration's new indexes has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Indexing {
+    /// They are whole.
+    Built,
+    /// One cannot be built, for this reason.
+    Refused(String),
+}
+
+/// An index's first base, which is written a range of slots at a time. Its methods block.
+pub struct IndexBase {
+    /// The index.
+    pub table: TableId,
+    objects: Objects,
+    name: LayerName,
+    /// By the first slot of their range.
+    files: Mutex<BTreeMap<u16, Vec<RowFile>>>,
+}
+
+impl IndexBase {
+    /// A writer for one range.
+    pub fn writer(&self) -> LayerWriter {
+        LayerWriter::new(&self.objects, self.name.clone())
+    }
+
+    /// Makes the rows of `writer` those of `slots`.
+    pub fn record(&self, slots: &Range<u16>, writer: LayerWriter) -> Result<()> {
+        let files = writer.finish()?;
+        self.files.lock().insert(slots.start, files);
+        Ok(())
+    }
+}
+
+/// The base of a table that begins after this checkpoint.
+pub(super) fn first_base(table: TableId, to: Epoch) -> LayerName {
+    LayerName { from: None, to, slots: 0..SLOTS, table: Some(table.0), attempt: 0 }
+}
+
+fn indexing_path(configuration: u32) -> String {
+    format!("{CONFIGURATIONS}/{configuration:010}.indexing.json")
+}
+
+impl CheckpointStore {
+    /// This checkpoint store, able to complete a checkpoint after which an index begins.
+    pub fn with_indexer(&self, indexer: Arc<Indexer>) -> Self {
+        Self { indexer: Some(indexer), ..self.clone() }
+    }
+
+    /// How building a configuration's new indexes has ended, if it has any and that is over.
+    pub async fn indexing(&self, configuration: u32) -> Result<Option<Indexing>> {
+        self.objects.find(&indexing_path(configuration)).await
+    }
+
+    /// Builds the indexes that `proposal` adds, as of the `last` checkpoint before it, unless somebody
+    /// has.
+    pub(super) async fn build_indexes(
+        &self,
+        last: &Manifest,
+        proposal: &Proposal,
+    ) -> Result<Indexing> {
+        let (mut own, mut paths) = (Indexing::Built, Vec::new());
+        if proposal.indexes.is_empty() {
+            return Ok(own);
+        }
+        if let Some(refusal @ Indexing::Refused(_)) = self.indexing(proposal.configuration()).await? {
+            own = refusal;
+        }
+        for &table in &proposal.indexes {
+            let path = first_base(table, last.epoch()).index_path();
+            if own == Indexing::Built && self.objects.get(&path).await?.is_none() {
+                own = self.build_index(table, last, &proposal.identity).await?;
+            }
+            paths.push(path);
+        }
+        self.objects.settle(super::LAYERS).await?;
+        let path = indexing_path(proposal.configuration());
+        let first = self.objects.create(&path, document::encode(&own)).await?;
+        match (self.objects.decode(&path, &first)?, own) {
+            (Indexing::Built, Indexing::Built) => Ok(Indexing::Built),
+            // The next try finds the other builder's bases.
+            (Indexing::Built, Indexing::Refused(_)) => Err(CheckpointStoreError::IndexAwaited),
+            (refusal, _) => self.objects.delete(paths).await.map(|()| refusal),
+        }
+    }
+
+    async fn build_index(
+        &self,
+        table: TableId,
+        last: &Manifest,
+        next: &Identity,
+    ) -> Result<Indexing> {
+        let indexer = self.indexer.clone().ok_or(CheckpointStoreError::IndexAwaited)?;
+        let (objects, name) = (self.objects.clone(), first_base(table, last.epoch()));
+        let base = IndexBase { table, objects, name, files: Mutex::default() };
+        let (store, last, next) = (self.clone(), last.clone(), next.clone());
+        let build = move || indexer(&store, &next, &last, &base).map(|ending| (ending, base));
+        let (ending, base) = background::run("index", build).await?;
+        if ending == Indexing::Built {
+            let files = Vec::from_iter(base.files.into_inner().into_values().flatten());
+            self.objects.put(&base.name.index_path(), document::encode(&files)).await?;
+        }
+        Ok(ending)
+    }
+}

@@ -11,11 +11,13 @@ use serde_json::Value;
 
 use crate::captured::Captured;
 use crate::erased::{
-    CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, KEY_PREFIX_BYTES, LedgerTime,
-    LookUps, Metadata, RowError, Rows, StreamId, TableSchema, table_of, write_headers,
+    CalendarTime, Cell, Declaration, Effects, EventPayload, Firing, IndexSchema, KEY_PREFIX_BYTES,
+    LedgerTime, LookUps, Metadata, RowError, Rows, StreamId, TableSchema, table_of, write_headers,
 };
 use crate::unfetched::{LookUp, Unfetched};
-use crate::{Application, Change, Emitted, Output, Record, Table, Timestamp, columns, panics};
+use crate::{
+    Application, Change, Emitted, Index, Output, Record, Table, Timestamp, columns, panics,
+};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
@@ -288,7 +290,47 @@ impl Harness {
             let whole = schema.widen((&bytes, count), self.rows.get(&key).map(Vec::as_slice));
             bytes = whole.expect("the table's own type accepts the row");
         }
-        self.write(key, Some(bytes));
+        self.load(key, bytes).unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    /// The rows that have a value, in the index's order.
+    #[track_caller]
+    pub fn rows_by<K: Record, R: Record, V: Record>(
+        &self,
+        index: Index<K, R, V>,
+        value: &V,
+    ) -> Vec<(K, R)> {
+        let schemas @ (_, table) =
+            index.schemas(self.application.tables()).expect("the application has this index");
+        let Ok(Some(prefix)) = index.prefix_of(schemas, value) else { return Vec::new() };
+        let entries = self.rows.range(prefix.clone()..).take_while(|it| it.0.starts_with(&prefix));
+        let row = |entry: &[u8]| {
+            let key = IndexSchema::key_in(entry)?;
+            table.read_key(key).ok().zip(table.read_as::<K, R>(self.rows.get(key)?))
+        };
+        entries.map(|(_, entry)| row(entry).expect("an entry has its row")).collect()
+    }
+
+    /// Writes a row outside any transaction, and its entries.
+    fn load(&mut self, key: Vec<u8>, row: Vec<u8>) -> Result<(), RowError> {
+        let (tables, mut writes) = (self.application.tables(), Vec::new());
+        let table = &tables[usize::from(table_of(&key).0)];
+        for index in table.indexes.iter().map(|id| &tables[usize::from(id.0)]) {
+            let (old, mut entry) = (self.rows.get(&key), Vec::new());
+            let old = old.map_or(Ok(None), |old| index.entry_for(table, (&key, old)))?;
+            writes.extend(old.map(|old| (old, None)));
+            let Some(new) = index.entry_for(table, (&key, &row))? else { continue };
+            IndexSchema::append_entry(&key, &mut entry);
+            if self.rows.get(&new).is_some_and(|holder| *holder != entry) {
+                let (name, key) = (index.name(), table.key_to_text(&key)?);
+                let problem =
+                    format!("index {name} is unique, and `{key}` has another row's value");
+                return Err(RowError::new(problem));
+            }
+            writes.push((new, Some(entry)));
+        }
+        writes.into_iter().chain([(key, Some(row))]).for_each(|(key, row)| self.write(key, row));
+        Ok(())
     }
 
     /// Loads starting rows from CSV text that has a header line and no quoting.
@@ -301,7 +343,7 @@ impl Harness {
         for line in lines {
             let (mut key, mut row) = Default::default();
             schema(&self.application, table).encode_text(line.split(','), &mut key, &mut row)?;
-            self.write(key, Some(row));
+            self.load(key, row)?;
         }
         Ok(())
     }

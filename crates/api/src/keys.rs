@@ -11,6 +11,8 @@ pub struct Keys<'a> {
     declared: &'a mut KeySet,
     fault: Option<Rejection>,
     pub(crate) serial: Serial,
+    /// The hashed names of the indexes about which the event has made a promise.
+    pub(crate) confined: Vec<u64>,
 }
 
 impl<'a> Keys<'a> {
@@ -22,10 +24,13 @@ impl<'a> Keys<'a> {
         (event, serial): (&impl Event, Serial),
         declared: &'a mut KeySet,
     ) -> Result<(), Rejection> {
-        let mut keys = Self { tables, declared, fault: None, serial };
+        let mut keys = Self { tables, declared, fault: None, serial, confined: Vec::new() };
         // Which of several panics comes first may depend on the order, so none is quoted.
         panics::contain(|| event.declare(&mut keys))
             .map_err(|it| it.with_detail(panics::UNQUOTED))?;
+        if TableSchema::any_index(tables) {
+            keys.add_index_scopes();
+        }
         if keys.declared.len() > MAX_KEYS {
             let detail = format!("an event may declare at most {MAX_KEYS} keys");
             return Err(Rejection::new(Rejection::TOO_MANY_KEYS).with_detail(detail));

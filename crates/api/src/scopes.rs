@@ -293,7 +293,12 @@ impl Transaction<'_> {
                  times; get_many counts once"
             )));
         }
-        if self.reach.bytes > MAX_TRANSACTION_BYTES {
+        self.check_looked_up(0);
+    }
+
+    /// Ends the event if so many bytes, on top of those that are counted, are too many.
+    pub(crate) fn check_looked_up(&mut self, bytes: usize) {
+        if self.reach.bytes + bytes > MAX_TRANSACTION_BYTES {
             let detail = format!("the event has looked up over {MAX_TRANSACTION_BYTES} bytes");
             self.end_with(Rejection::new(Rejection::TOO_LARGE).with_detail(detail));
         }

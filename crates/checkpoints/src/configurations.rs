@@ -211,7 +211,15 @@ impl CheckpointStore {
         checkpoint.add_sources(&identity.layout, starts);
         replacements.iter().for_each(|it| checkpoint.replace_topic(&identity.layout, it));
         let layout = identity.layout;
-        Ok(Manifest { checkpoint, configuration: number, layout, tables, expiring, indexed, ..last })
+        Ok(Manifest {
+            checkpoint,
+            configuration: number,
+            layout,
+            tables,
+            expiring,
+            indexed,
+            ..last
+        })
     }
 
     /// Approves the configuration that ends with `last` once more, under another number. That is free,

@@ -16,8 +16,8 @@ use super::manifest::manifest_path;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
-    CheckpointStore, CheckpointStoreError, GENESIS, IDENTITY, Manifest, PARTS, Piece, Result, StagedTable,
-    document,
+    CheckpointStore, CheckpointStoreError, GENESIS, IDENTITY, Manifest, PARTS, Piece, Result,
+    StagedTable, document,
 };
 
 /// Epoch 0's bases: written to the checkpoint store, and waiting for
@@ -97,7 +97,8 @@ impl StartingTables {
 
     /// A table's rows, if it has any.
     pub fn pieces(&self, table: TableId) -> Vec<Piece> {
-        let bases = self.bases.iter().filter(|(name, files)| name.holds(table) && !files.is_empty());
+        let bases =
+            self.bases.iter().filter(|(name, files)| name.holds(table) && !files.is_empty());
         let piece = |(name, files): &(LayerName, Vec<_>)| {
             Piece::new(table, None, name.slots.clone(), true, [&files[..]].into_iter())
         };

@@ -92,7 +92,9 @@ impl CheckpointStore {
         if proposal.indexes.is_empty() {
             return Ok(own);
         }
-        if let Some(refusal @ Indexing::Refused(_)) = self.indexing(proposal.configuration()).await? {
+        if let Some(refusal @ Indexing::Refused(_)) =
+            self.indexing(proposal.configuration()).await?
+        {
             own = refusal;
         }
         for &table in &proposal.indexes {

@@ -101,7 +101,8 @@ fn write(
             return Ok(Written::Refused(reason.context(unwritable(out))));
         }
     };
-    let is_exported = |piece: &&Piece| application.primary_tables().any(|it| it.id() == piece.table);
+    let is_exported =
+        |piece: &&Piece| application.primary_tables().any(|it| it.id() == piece.table);
     let exported = plan.pieces.iter().filter(is_exported);
     let progress = progress_bar(exported.map(|piece| piece.bytes).sum());
     let (mut rows, mut checksums) = (BTreeMap::new(), BTreeMap::new());

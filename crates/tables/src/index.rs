@@ -118,7 +118,8 @@ impl<'a> Builder<'a> {
         let from = |table| (table != self.table.id()).then_some(manifest.epoch());
         let build = || {
             let plan = block_on(self.store.plan_by_table(0..SLOTS, from, manifest))?;
-            let built = self.build(&plan.pieces, ranges_for(&manifest.layout, &plan.pieces), target);
+            let built =
+                self.build(&plan.pieces, ranges_for(&manifest.layout, &plan.pieces), target);
             block_on(plan.finish());
             built
         };
@@ -129,7 +130,8 @@ impl<'a> Builder<'a> {
 
     fn build(&self, pieces: &[Piece], ranges: Vec<Range<u16>>, target: Target) -> Result<()> {
         let build = || {
-            let shares = pieces.iter().flat_map(|it| ranges.iter().filter_map(|slots| it.within(slots)));
+            let shares =
+                pieces.iter().flat_map(|it| ranges.iter().filter_map(|slots| it.within(slots)));
             let spill = Spill::new(ranges.clone(), self.folder)?;
             let deal = |buffer: &mut Buffer, piece| self.deal(&piece, &spill, buffer);
             let mut buffers = workers::run(workers::cores(), shares, deal)?;
@@ -148,7 +150,11 @@ impl<'a> Builder<'a> {
             let stored = stored.expect("a plan from nothing has no deletions");
             let Some(row) = self.table.live_row(stored, LedgerTime::START) else { continue };
             let entry_key = self.index.entry_for(self.table, (key, row)).map_err(|problem| {
-                anyhow!("the row of {} with the key {}: {problem}", self.table.name(), self.show(key))
+                anyhow!(
+                    "the row of {} with the key {}: {problem}",
+                    self.table.name(),
+                    self.show(key)
+                )
             })?;
             let Some(entry_key) = entry_key else { continue };
             entry.clear();
@@ -179,7 +185,9 @@ impl<'a> Builder<'a> {
             entries.try_for_each(|(key, entry)| writer.push(key, entry)).map(|()| writer)
         };
         match target {
-            Target::Staged(to) if repeats.count == 0 => to.record(&slots, fill(to.writer(&slots))?)?,
+            Target::Staged(to) if repeats.count == 0 => {
+                to.record(&slots, fill(to.writer(&slots))?)?
+            }
             Target::Base(to) if repeats.count == 0 => to.record(&slots, fill(to.writer())?)?,
             _ => {}
         }
@@ -190,7 +198,8 @@ impl<'a> Builder<'a> {
         let mut entries = Vec::from_iter(rows_in(entries));
         entries.sort_unstable();
         for same in entries.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() > 1) {
-            let keys = same.iter().take(NAMED).filter_map(|&(_, entry)| IndexSchema::key_in(entry?));
+            let keys =
+                same.iter().take(NAMED).filter_map(|&(_, entry)| IndexSchema::key_in(entry?));
             let mut keys = Vec::from_iter(keys.map(|key| self.show(key)));
             keys.extend((same.len() > NAMED).then(|| format!("and {} more", same.len() - NAMED)));
             repeats.count += 1;
@@ -222,6 +231,9 @@ impl<'a> Builder<'a> {
     }
 
     fn show(&self, key: &[u8]) -> String {
-        format!("`{:.200}`", self.table.key_to_text(key).unwrap_or_default().escape_debug().to_string())
+        format!(
+            "`{:.200}`",
+            self.table.key_to_text(key).unwrap_or_default().escape_debug().to_string()
+        )
     }
 }

@@ -76,7 +76,9 @@ impl Spill {
 impl SpilledRange {
     pub fn read_by_slot(self) -> Result<Vec<Vec<u8>>> {
         let ((mut file, hasher), mut rows) = (self.file.into_inner(), Vec::new());
-        file.rewind().and_then(|()| file.read_to_end(&mut rows)).with_context(|| cannot_spill(&self.folder))?;
+        file.rewind()
+            .and_then(|()| file.read_to_end(&mut rows))
+            .with_context(|| cannot_spill(&self.folder))?;
         ensure!(
             xxh3_64(&rows) == hasher.digest(),
             "a temporary file in {} is damaged; check that disk or point TMPDIR at another, and \
@@ -105,7 +107,8 @@ mod tests {
 
     #[test]
     fn damaged_rows_are_not_loaded() {
-        let (mut spill, mut rows) = (Spill::new(vec![0..1, 1..SLOTS], &std::env::temp_dir()).unwrap(), Vec::new());
+        let (mut spill, mut rows) =
+            (Spill::new(vec![0..1, 1..SLOTS], &std::env::temp_dir()).unwrap(), Vec::new());
         put_row(&mut rows, &[0, 0, 0, 1], Some(&[7; 100]));
         spill.flush(&mut Buffer { ranges: vec![rows], bytes: 0 }).unwrap();
         let range = spill.ranges.remove(0);

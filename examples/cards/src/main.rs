@@ -1,5 +1,10 @@
 //! Card authorisations that hold money until they are captured, voided or expired.
+//!
+//! This file has version 1. Version 2 adds the three modules.
 
+mod customers;
+mod refunds;
+mod statements;
 #[cfg(test)]
 mod tests;
 
@@ -7,7 +12,8 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use ledgerline::{Application, BuildError, Decimal, Event, Keys, Output, Rejection, Table};
-use ledgerline::{Timers, Timestamp, Transaction, Uuid};
+use ledgerline::{ApplicationBuilder, Timers, Timestamp, Transaction, Uuid};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -115,7 +121,7 @@ impl Event for CardEvent {
                 let hold = self.release(&mut card, transaction)?;
                 require(Money::ZERO < amount && amount <= hold.amount, "bad_amount")?;
                 card.available -= amount;
-                // The merchant's key is known only now, so another transaction credits it.
+                // Another transaction credits the merchant, so that no two cards share a row.
                 let payout = Payout { merchant: hold.merchant.clone(), amount };
                 transaction.enqueue(PAYOUTS, self.card, &payout);
                 ("captured", Hold { amount, ..hold })
@@ -197,17 +203,32 @@ impl Event for Payout {
     }
 }
 
-fn application() -> Result<Application, BuildError> {
-    Application::builder("cards", 1)
+/// What both versions have. `E` handles a card's events.
+fn authorisations<E: Event + DeserializeOwned>(version: u32) -> ApplicationBuilder {
+    Application::builder("cards", version)
         .table(CARDS)
         .table(HOLDS)
         .table(MERCHANTS)
-        .stream::<CardEvent>("card_events", 4)
+        .stream::<E>("card_events", 4)
         .stream::<Payout>("payouts", 1)
         .once_per_id("card_events", 8 * DAY)
         .timers(EXPIRIES)
         .timers(PAYOUTS)
         .output(NOTICES, 4)
+}
+
+fn application() -> Result<Application, BuildError> {
+    authorisations::<statements::Recorded>(2)
+        .table(statements::STATEMENTS)
+        .table(refunds::PAYMENTS)
+        .table(customers::CUSTOMERS)
+        .index(customers::BY_EMAIL)
+        .stream::<refunds::Refund>("refunds", 1)
+        .stream::<customers::Registration>("registrations", 1)
+        .stream::<customers::Gift>("gifts", 1)
+        .once_per_id("refunds", 8 * DAY)
+        .once_per_id("gifts", 8 * DAY)
+        .upgrades(authorisations::<CardEvent>(1).build()?)
         .build()
 }
 

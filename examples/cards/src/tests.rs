@@ -77,3 +77,47 @@ fn the_limit_slides_with_the_ledgers_time() {
     });
     assert_eq!(Vec::from_iter(passed), [true, true, true, true, true, false, false, true, true]);
 }
+
+/// The amounts on a card's statement, each with what the card then had.
+fn statement(ledger: &Harness, card: u64) -> Vec<String> {
+    let lines = (1..).map_while(|number| ledger.get(statements::STATEMENTS, &(card, number)));
+    lines.map(|line| format!("{} {}", line.amount, line.balance)).collect()
+}
+
+#[test]
+fn a_refund_names_only_its_payment_and_never_returns_more_than_that() {
+    let mut ledger = ledger();
+    send(&mut ledger, "authorise", 1, "30");
+    let payment = send(&mut ledger, "capture", 1, "25")["payment"].clone();
+    ledger.pass_time(Duration::ZERO);
+    let mut refund = |id: &str, payment: &Value, amount: &str| {
+        ledger.send("refunds", json!({"id": id, "payment": payment, "amount": amount}).to_string())
+    };
+    assert_eq!(refund("a", &payment, "20")["refunded"], "20.00");
+    assert_eq!(refund("a", &payment, "20")["repeat"], true);
+    assert_eq!(refund("b", &payment, "5.01")["reason"], "bad_amount");
+    assert_eq!(refund("c", &json!("none"), "1")["reason"], "unknown_payment");
+    assert_eq!(ledger.to_csv("merchants"), "name,balance\ninn,5.00\n");
+    assert_eq!(statement(&ledger, 1), ["-25.00 75.00", "20.00 95.00"]);
+}
+
+#[test]
+fn a_gift_follows_an_email_address_that_only_one_customer_may_have() {
+    let mut ledger = ledger();
+    let mut register = |customer: u64, email: &str| {
+        let event = json!({"customer": customer, "email": email, "name": "Ada", "card": customer});
+        ledger.send("registrations", event.to_string())
+    };
+    register(1, "ada@example.com");
+    assert_eq!(register(2, "Ada@example.com")["reason"], "not_unique");
+    register(1, "lovelace@example.com");
+    register(2, "Ada@example.com");
+    let mut give = |to: &str| {
+        ledger.send("gifts", json!({"id": to, "card": 1, "to": to, "amount": "10"}).to_string())
+    };
+    assert_eq!(give("nobody@example.com")["reason"], "unknown_email");
+    assert_eq!(give("lovelace@example.com")["status"], "applied");
+    assert_eq!(give("ada@example.com")["status"], "applied");
+    assert_eq!(statement(&ledger, 1), ["-10.00 90.00", "10.00 100.00", "-10.00 90.00"]);
+    assert_eq!(statement(&ledger, 2), ["10.00 260.00"]);
+}

@@ -50,13 +50,15 @@ impl Bench {
             let mut generator = Generator::new(history.accounts, Load::STANDARD, options.seed)?;
             generator.draw_from(seed);
             Ok(move |batches: &mut [Vec<u8>]| {
-                let draft = generator.next(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+                let draft =
+                    generator.next(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
                 let batch = &mut batches[draft.stream as usize];
                 draft.write_json_by_payment(batch);
                 batch.push(b'\n');
             })
         };
-        let (exchanges, busy) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Busy::new([history.account(0); 2])));
+        let (exchanges, busy) =
+            (Arc::new(Mutex::new(Vec::new())), Arc::new(Busy::new([history.account(0); 2])));
         let (kept, noted) = (exchanges.clone(), busy.clone());
         let receive = move |exchange: ledgerline_load::Exchange| {
             let first = ledgerline_load::lines(&exchange.events).next().unwrap_or_default();
@@ -68,17 +70,21 @@ impl Bench {
         };
         let [of_events, of_pages] = [options.rate, pages].map(|rate| Meter::start(rate, &options));
         let sending = ledgerline_load::send((&nodes, &of_events), &STREAMS, source, receive);
-        let ((), pages) = tokio::try_join!(sending, read_pages((&nodes, &of_pages), history, &busy))?;
+        let ((), pages) =
+            tokio::try_join!(sending, read_pages((&nodes, &of_pages), history, &busy))?;
         let figures = format!("pages: {}\nevents: {}", of_pages.figures(), of_events.figures());
         eprintln!("{figures}\nverifying seed {}", options.seed);
-        let (tables, exchanges) =
-            (ledgerline::snapshot::stream(application, &config).await?, std::mem::take(&mut *exchanges.lock()));
+        let (tables, exchanges) = (
+            ledgerline::snapshot::stream(application, &config).await?,
+            std::mem::take(&mut *exchanges.lock()),
+        );
         let verified = tokio::task::block_in_place(|| {
             let (model, summary) = verify::replay(&from, &exchanges, pages)?;
             let scan = |table: &str, visit: verify::Visit| {
                 tables.scan(application.table_named(table).context("it is a table")?, 1, visit)
             };
-            verify::compare_tables(&model, scan).map(|rows| format!("{summary}, and all {rows} rows"))
+            verify::compare_tables(&model, scan)
+                .map(|rows| format!("{summary}, and all {rows} rows"))
         });
         println!("verified: {}\n{figures}", verified?);
         Ok(())
@@ -105,7 +111,9 @@ async fn read_pages(
             _ => history.account(rand::random_range(0..history.account_count())),
         };
         let (nodes, meter) = (nodes.clone(), meter.clone());
-        reads.spawn(async move { read_page(&nodes, account).await.inspect(|_| meter.record(&[time])) });
+        reads.spawn(
+            async move { read_page(&nodes, account).await.inspect(|_| meter.record(&[time])) },
+        );
     }
     pages.into_iter().map(Ok).chain(reads.join_all().await).collect()
 }
@@ -116,7 +124,11 @@ async fn read_page(nodes: &Nodes, account @ (is_merchant, id): Party) -> Result<
     let read = || {
         let (head, rows) = str::from_utf8(&page).ok()?.split_once(r#""rows":"#)?;
         let epoch = head.strip_prefix(r#"{"epoch":"#)?.split_once(',')?.0.parse().ok()?;
-        Some(Page { account, epoch, digest: xxh3_64(rows.trim_end().strip_suffix('}')?.as_bytes()) })
+        Some(Page {
+            account,
+            epoch,
+            digest: xxh3_64(rows.trim_end().strip_suffix('}')?.as_bytes()),
+        })
     };
     read().with_context(|| format!("this is no page: {page:?}"))
 }

@@ -70,11 +70,15 @@ impl Event for Refund {
             .filter(|entry| entry.kind == Kind::Payment && entry.status == Status::Applied)
             .ok_or(Status::UnknownPayment.name())?;
         let amount = i64::try_from(self.amount.get()).unwrap_or(i64::MAX);
-        require(amount <= payment.credited - payment.refunded, Status::RefundExceedsPayment.name())?;
+        require(
+            amount <= payment.credited - payment.refunded,
+            Status::RefundExceedsPayment.name(),
+        )?;
         let merchant = transaction.get(MERCHANTS, &payment.payee);
         let wallet = transaction.get(WALLETS, &payment.payer);
         let (merchant, wallet) = merchant.zip(wallet).ok_or(Status::UnknownAccount.name())?;
-        let credited = i128::from(amount) * i128::from(payment.amount) / i128::from(payment.credited);
+        let credited =
+            i128::from(amount) * i128::from(payment.amount) / i128::from(payment.credited);
         let credit = Credit { currency: wallet.currency, amount: credited as i64 };
         let movement = Movement {
             id: self.id,

@@ -38,7 +38,8 @@ pub struct History {
 impl Generate {
     pub fn run(self) -> Result<()> {
         ensure!(!self.out.exists(), "{} exists; name a new folder", self.out.display());
-        History { accounts: Accounts::new(self.wallets)?, lines: self.lines.into() }.write(&self.out)
+        History { accounts: Accounts::new(self.wallets)?, lines: self.lines.into() }
+            .write(&self.out)
     }
 }
 
@@ -104,10 +105,16 @@ impl GeneratedRows for History {
         key: &mut Vec<u8>,
         row: &mut Vec<u8>,
     ) -> Result<(), RowError> {
-        let ((is_merchant, id), number) = (self.account(number / self.lines), number % self.lines + 1);
-        let ((event, amount, balance), text) = (History::line(id, number), &mut Uuid::encode_buffer());
+        let ((is_merchant, id), number) =
+            (self.account(number / self.lines), number % self.lines + 1);
+        let ((event, amount, balance), text) =
+            (History::line(id, number), &mut Uuid::encode_buffer());
         let of_key = [Cell::Text(holder_name(is_merchant)), Cell::U64(id), Cell::U64(number)];
         let event = Cell::Text(event.hyphenated().encode_lower(text));
-        table.encode(of_key.into_iter().chain([event, Cell::I64(amount), Cell::I64(balance)]), key, row)
+        table.encode(
+            of_key.into_iter().chain([event, Cell::I64(amount), Cell::I64(balance)]),
+            key,
+            row,
+        )
     }
 }

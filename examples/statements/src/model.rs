@@ -73,7 +73,8 @@ impl Event<'_> {
 impl Model {
     pub fn load(folder: &Path) -> Result<Model> {
         let (accounts, limits, positions, entries) = Default::default();
-        let mut model = Model { history: History::read(folder)?, accounts, limits, positions, entries };
+        let mut model =
+            Model { history: History::read(folder)?, accounts, limits, positions, entries };
         for table in ["wallets", "merchants", "limits", "fx_positions"] {
             for row in fs::read_to_string(folder.join(format!("{table}.csv")))?.lines().skip(1) {
                 model.add(table, row).with_context(|| format!("{table} has the row {row}"))?;
@@ -87,9 +88,12 @@ impl Model {
         let number = |column: usize| fields.get(column)?.parse::<i64>().ok();
         match table {
             "fx_positions" => _ = self.positions.insert(fields[0].into(), [number(1)?, number(2)?]),
-            "limits" => _ = self.limits.insert(number(0)? as u64, [number(1)?, number(2)?, number(3)?]),
+            "limits" => {
+                _ = self.limits.insert(number(0)? as u64, [number(1)?, number(2)?, number(3)?])
+            }
             _ => {
-                let account = Account { balance: number(2)?, currency: fields[1].into(), lines: Vec::new() };
+                let account =
+                    Account { balance: number(2)?, currency: fields[1].into(), lines: Vec::new() };
                 self.accounts.insert((table == "merchants", number(0)? as u64), account);
             }
         }
@@ -104,8 +108,12 @@ impl Model {
             let parties = event.parties().ok_or("malformed")?;
             return self.enter(event, parties, [event.currency, credit.currency], credit.amount);
         };
-        let Some(&Entry { status: "applied", parties: [wallet, merchant @ (true, _)], amounts, refunded }) =
-            self.entries.get(&payment)
+        let Some(&Entry {
+            status: "applied",
+            parties: [wallet, merchant @ (true, _)],
+            amounts,
+            refunded,
+        }) = self.entries.get(&payment)
         else {
             return Err("unknown_payment");
         };
@@ -143,7 +151,8 @@ impl Model {
         };
         check(paying.currency == from && paid.currency == to, "currency_mismatch")?;
         check(paying.balance >= amount, "insufficient_funds")?;
-        let (limit, today) = (self.limits.get_mut(&payer.1).filter(|_| !payer.0), time / 86_400_000);
+        let (limit, today) =
+            (self.limits.get_mut(&payer.1).filter(|_| !payer.0), time / 86_400_000);
         let charge = |[most, day, spent]: [i64; 3]| {
             [most, day.max(today), amount + if today > day { 0 } else { spent }]
         };
@@ -164,8 +173,12 @@ impl Model {
     }
 
     /// An account's lines, each with its number.
-    pub fn statement(&self, party: Party) -> impl DoubleEndedIterator<Item = (u64, (Uuid, i64, i64))> {
-        let (old, new) = self.accounts.get(&party).map_or((0, &[][..]), |it| (self.history.lines, &it.lines));
+    pub fn statement(
+        &self,
+        party: Party,
+    ) -> impl DoubleEndedIterator<Item = (u64, (Uuid, i64, i64))> {
+        let (old, new) =
+            self.accounts.get(&party).map_or((0, &[][..]), |it| (self.history.lines, &it.lines));
         (1..=old + new.len() as u64).map(move |number| match number.checked_sub(old + 1) {
             Some(place) => (number, new[place as usize]),
             None => (number, History::line(party.1, number)),

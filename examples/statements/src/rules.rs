@@ -23,11 +23,15 @@ pub fn settle(movement: &Movement, transaction: &mut Transaction) -> Result<Rece
     let ([from, to], credit) = (holders(kind), credit(movement));
     let payer = transaction.get(from.table(), &movement.payer).ok_or(Status::UnknownAccount)?;
     let payee = transaction.get(to.table(), &movement.payee).ok_or(Status::UnknownAccount)?;
-    require(payer.currency == currency && payee.currency == credit.currency, Status::CurrencyMismatch)?;
+    require(
+        payer.currency == currency && payee.currency == credit.currency,
+        Status::CurrencyMismatch,
+    )?;
     require(payer.balance >= amount, Status::InsufficientFunds)?;
     let limit = charged_limit(movement, transaction)?;
     if movement.fx.is_some() {
-        let [bought, sold] = [currency, credit.currency].map(|it| transaction.get(FX_POSITIONS, &it));
+        let [bought, sold] =
+            [currency, credit.currency].map(|it| transaction.get(FX_POSITIONS, &it));
         let (mut bought, mut sold) = bought.zip(sold).ok_or(Status::FxUnavailable)?;
         bought.position += amount;
         sold.position -= credit.amount;
@@ -39,7 +43,8 @@ pub fn settle(movement: &Movement, transaction: &mut Transaction) -> Result<Rece
         transaction.put(LIMITS, &movement.payer, &limit);
     }
     let receipt = Receipt { balance: payer.balance - amount };
-    let sides = [(from, movement.payer, payer, -amount), (to, movement.payee, payee, credit.amount)];
+    let sides =
+        [(from, movement.payer, payer, -amount), (to, movement.payee, payee, credit.amount)];
     for (holder, id, mut account, amount) in sides {
         account.balance += amount;
         account.lines += 1;
@@ -65,7 +70,10 @@ pub fn record(
 }
 
 /// The payer's limit as the movement would leave it.
-fn charged_limit(movement: &Movement, transaction: &mut Transaction) -> Result<Option<Limit>, Status> {
+fn charged_limit(
+    movement: &Movement,
+    transaction: &mut Transaction,
+) -> Result<Option<Limit>, Status> {
     if movement.kind == Kind::Refund {
         return Ok(None);
     }

@@ -28,7 +28,11 @@ struct Answer<'a> {
 }
 
 /// Runs the events on the starting tables in the ledger's order. Returns the model, and what matched.
-pub fn replay(from: &Path, exchanges: &[Exchange], mut pages: Vec<Page>) -> Result<(Model, String)> {
+pub fn replay(
+    from: &Path,
+    exchanges: &[Exchange],
+    mut pages: Vec<Page>,
+) -> Result<(Model, String)> {
     let pairs = exchanges.par_iter().flat_map_iter(|it| lines(&it.results).zip(lines(&it.events)));
     let pairs = pairs.map(|(result, event)| Ok((serde_json::from_slice::<Answer>(result)?, event)));
     let (mut model, mut pairs) = (Model::load(from)?, pairs.collect::<Result<Vec<_>>>()?);
@@ -41,7 +45,8 @@ pub fn replay(from: &Path, exchanges: &[Exchange], mut pages: Vec<Page>) -> Resu
             while let Some(page) = unchecked.next_if(|page| page.epoch <= answer.epoch) {
                 check_page(&model, page)?;
             }
-            let (expected, found) = (model.run(&event), answer.balance.ok_or(answer.reason.unwrap_or_default()));
+            let (expected, found) =
+                (model.run(&event), answer.balance.ok_or(answer.reason.unwrap_or_default()));
             ensure!(
                 (event.id, expected) == (answer.id, found),
                 "{} came to {found:?} in epoch {}, and a serial run gives {expected:?}",
@@ -54,10 +59,16 @@ pub fn replay(from: &Path, exchanges: &[Exchange], mut pages: Vec<Page>) -> Resu
     }
     unchecked.try_for_each(|page| check_page(&model, page))?;
     let (results, pages) = (pairs.len(), pages.len());
-    Ok((model, format!("{results} results ({applied} applied, {refunds} of them refunds), {pages} pages")))
+    Ok((
+        model,
+        format!("{results} results ({applied} applied, {refunds} of them refunds), {pages} pages"),
+    ))
 }
 
-fn check_page(model: &Model, &Page { account: account @ (is_merchant, id), epoch, digest }: &Page) -> Result<()> {
+fn check_page(
+    model: &Model,
+    &Page { account: account @ (is_merchant, id), epoch, digest }: &Page,
+) -> Result<()> {
     let parent = format!(r#""holder":"{}","account":{id}"#, holder_name(is_merchant));
     let rows = model.statement(account).rev().take(PAGE_ROWS as usize).map(|(number, (event, amount, balance))| {
         format!(r#"{{{parent},"number":{number},"event":"{event}","amount":{amount},"balance":{balance}}}"#)
@@ -102,12 +113,16 @@ fn digests(model: &Model) -> [(&'static str, Wrapping<u64>); 6] {
         .map(|(currency, [position, floor])| hash(format_args!("{currency},{position},{floor}")));
     let entries = entries.par_iter().map(|(id, Entry { status, parties, amounts, refunded })| {
         let ([(is_refund, payer), (is_payment, payee)], [amount, credited]) = (parties, amounts);
-        let kind = ["transfer", "payment", "refund"][usize::from(*is_payment) + 2 * usize::from(*is_refund)];
+        let kind = ["transfer", "payment", "refund"]
+            [usize::from(*is_payment) + 2 * usize::from(*is_refund)];
         hash(format_args!("{id},{kind},{status},{payer},{payee},{amount},{credited},{refunded}"))
     });
     let statements = all.par_iter().flat_map_iter(|&(&party @ (is_merchant, id), _)| {
         model.statement(party).map(move |(number, (event, amount, balance))| {
-            hash(format_args!("{},{id},{number},{event},{amount},{balance}", holder_name(is_merchant)))
+            hash(format_args!(
+                "{},{id},{number},{event},{amount},{balance}",
+                holder_name(is_merchant)
+            ))
         })
     });
     [

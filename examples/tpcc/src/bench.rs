@@ -75,7 +75,10 @@ impl Bench {
         let meter = Meter::start(options.rate, &options);
         ledgerline_load::send((&nodes, &meter), &[STREAM], source, receive).await?;
         let [applied, rolled_back] = [0, 1].map(|it| counts[it].load(Relaxed));
-        println!("seed {}: {applied} applied, and {rolled_back} rolled back on purpose", options.seed);
+        println!(
+            "seed {}: {applied} applied, and {rolled_back} rolled back on purpose",
+            options.seed
+        );
         println!("transactions: {}", meter.figures());
         Ok(())
     }
@@ -90,7 +93,8 @@ impl Terminal {
                 Request::NewOrder(NewOrder { w_id, d_id, c_id, date, lines })
             }
             46..=88 => {
-                let (c_w_id, c_d_id) = match self.remote_orders.is_none() && self.random.percent(15) {
+                let (c_w_id, c_d_id) = match self.remote_orders.is_none() && self.random.percent(15)
+                {
                     true => (self.other_than(w_id), self.district()),
                     false => (w_id, d_id),
                 };
@@ -98,9 +102,11 @@ impl Terminal {
                 Request::Payment(Payment { w_id, d_id, c_w_id, c_d_id, customer, amount, date })
             }
             89..=92 => Request::OrderStatus(OrderStatus { w_id, d_id, customer: self.customer() }),
-            93..=96 => {
-                Request::Delivery(Delivery { w_id, carrier_id: self.random.within(1..=10) as u8, date })
-            }
+            93..=96 => Request::Delivery(Delivery {
+                w_id,
+                carrier_id: self.random.within(1..=10) as u8,
+                date,
+            }),
             _ => {
                 let threshold = self.random.within(10..=20).cast_signed();
                 Request::StockLevel(StockLevel { w_id, d_id, threshold })
@@ -116,7 +122,8 @@ impl Terminal {
                 None => self.random.percent(1),
                 Some(share) => lines.is_empty() && self.random.percent(share),
             };
-            let (i_id, supplier) = (self.random.item(), if is_remote { self.other_than(w_id) } else { w_id });
+            let (i_id, supplier) =
+                (self.random.item(), if is_remote { self.other_than(w_id) } else { w_id });
             if lines.iter().all(|line| line.0 != i_id) {
                 lines.push((i_id, supplier, self.random.within(1..=10) as u8));
             }

@@ -42,8 +42,9 @@ impl Generate {
         let mut files = BTreeMap::new();
         for table in application.primary_tables() {
             let path = self.out.join(format!("{}.csv", table.name()));
-            let mut file = File::create_new(&path)
-                .with_context(|| format!("cannot create {}; name an empty folder", path.display()))?;
+            let mut file = File::create_new(&path).with_context(|| {
+                format!("cannot create {}; name an empty folder", path.display())
+            })?;
             let header = Vec::from_iter(table.columns().iter().map(|column| column.name));
             writeln!(file, "{}", header.join(",")).with_context(unwritable)?;
             files.insert(table.name(), Mutex::new(file));
@@ -51,7 +52,8 @@ impl Generate {
         let write = |w_id: u32| {
             let random = &mut Random::new(self.seed, w_id.into());
             let Rows(rows) = if w_id == 0 { items(random) } else { warehouse(w_id, random) };
-            rows.iter().try_for_each(|(table, lines)| files[table].lock().write_all(lines.as_bytes()))
+            rows.iter()
+                .try_for_each(|(table, lines)| files[table].lock().write_all(lines.as_bytes()))
         };
         (0..=self.warehouses).into_par_iter().try_for_each(write).with_context(unwritable)
     }
@@ -75,7 +77,8 @@ pub fn items(random: &mut Random) -> Rows {
 
 pub fn warehouse(w_id: u32, random: &mut Random) -> Rows {
     let mut rows = Rows::default();
-    let mut place = || format!("{},{},{}", random.letters(6..=10), random.address(), random.rate(2000));
+    let mut place =
+        || format!("{},{},{}", random.letters(6..=10), random.address(), random.rate(2000));
     rows.add("warehouse", format_args!("{w_id},{},300000.00", place()));
     for d_id in 1..=DISTRICTS {
         rows.add("district", format_args!("{w_id},{d_id},{},30000.00,{}", place(), CUSTOMERS + 1));
@@ -101,7 +104,10 @@ fn add_customers((w_id, d_id): (u32, u8), random: &mut Random, rows: &mut Rows) 
         let credit = if random.percent(10) { "BC" } else { "GC" };
         let terms = format!("{DATE},{credit},50000.00,{}", random.rate(5000));
         let data = random.letters(300..=500);
-        rows.add("customer", format_args!("{key},{name},{contact},{terms},-10.00,10.00,1,0,{data}"));
+        rows.add(
+            "customer",
+            format_args!("{key},{name},{contact},{terms},-10.00,10.00,1,0,{data}"),
+        );
         let data = random.letters(12..=24);
         rows.add("history", format_args!("{key},1,{d_id},{w_id},{DATE},10.00,{data}"));
     }
@@ -119,9 +125,13 @@ fn add_orders((w_id, d_id): (u32, u8), random: &mut Random, rows: &mut Rows) {
             rows.add("new_order", format_args!("{key},{c_id}"));
         }
         for number in 1..=lines {
-            let (date, amount) = if is_new { ("", random.cents(1..=999_999)) } else { (DATE, Money::ZERO) };
+            let (date, amount) =
+                if is_new { ("", random.cents(1..=999_999)) } else { (DATE, Money::ZERO) };
             let (i_id, info) = (random.within(1..=ITEMS), random.letters(24..=24));
-            rows.add("order_line", format_args!("{key},{number},{i_id},{w_id},{date},5,{amount},{info}"));
+            rows.add(
+                "order_line",
+                format_args!("{key},{number},{i_id},{w_id},{date},5,{amount},{info}"),
+            );
         }
     }
 }

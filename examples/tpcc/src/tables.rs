@@ -151,8 +151,10 @@ pub struct Stock {
 impl Stock {
     /// `s_dist_xx` for a district from 1 to 10.
     pub fn dist(&self, d_id: u8) -> Text<24> {
-        let low = [&self.s_dist_01, &self.s_dist_02, &self.s_dist_03, &self.s_dist_04, &self.s_dist_05];
-        let high = [&self.s_dist_06, &self.s_dist_07, &self.s_dist_08, &self.s_dist_09, &self.s_dist_10];
+        let low =
+            [&self.s_dist_01, &self.s_dist_02, &self.s_dist_03, &self.s_dist_04, &self.s_dist_05];
+        let high =
+            [&self.s_dist_06, &self.s_dist_07, &self.s_dist_08, &self.s_dist_09, &self.s_dist_10];
         *[low, high].as_flattened()[usize::from(d_id - 1)]
     }
 }

@@ -9,7 +9,8 @@ const DATE: &str = "2030-01-01T00:00:00Z";
 fn ledger() -> Harness {
     let (tables, mut ledger) = (application().unwrap(), Harness::new(application().unwrap()));
     let mut load = |table: &str, rows: &[String]| {
-        let header = Vec::from_iter(tables.table_named(table).unwrap().columns().iter().map(|it| it.name));
+        let header =
+            Vec::from_iter(tables.table_named(table).unwrap().columns().iter().map(|it| it.name));
         ledger.load_csv(table, &format!("{}\n{}", header.join(","), rows.join("\n"))).unwrap();
     };
     load("warehouse", &[1, 2].map(|w| format!("{w},W,a,b,c,XY,z,0.1000,0")));
@@ -34,10 +35,14 @@ fn send(ledger: &mut Harness, kind: &str, mut fields: Value) -> Value {
 #[test]
 fn an_order_takes_stock_from_each_supplier_and_one_with_an_unused_item_leaves_nothing() {
     let mut ledger = ledger();
-    let failed = send(&mut ledger, "new_order", json!({"c_id": 1, "lines": [[1, 1, 5], [9, 1, 1]]}));
+    let failed =
+        send(&mut ledger, "new_order", json!({"c_id": 1, "lines": [[1, 1, 5], [9, 1, 1]]}));
     assert_eq!(failed["reason"], "unknown_item");
     let order = send(&mut ledger, "new_order", json!({"c_id": 1, "lines": [[1, 1, 5], [2, 2, 9]]}));
-    assert_eq!(order, json!({"status": "applied", "o_id": 1, "total": "57.50", "brand_generic": "BG"}));
+    assert_eq!(
+        order,
+        json!({"status": "applied", "o_id": 1, "total": "57.50", "brand_generic": "BG"})
+    );
     let stock = [(1, 1), (2, 2)].map(|key| ledger.get(STOCK, &key).unwrap());
     assert_eq!(stock.map(|it| (it.s_quantity, it.s_remote_cnt)), [(10, 0), (97, 1)]);
     assert_eq!(send(&mut ledger, "stock_level", json!({"threshold": 11}))["low_stock"], 1);

@@ -27,8 +27,15 @@ pub enum Request {
 #[serde(untagged)]
 pub enum Answer {
     /// `brand_generic` has a letter for each line.
-    NewOrder { o_id: u32, total: Money, brand_generic: String },
-    Payment { c_id: u32, c_balance: Money },
+    NewOrder {
+        o_id: u32,
+        total: Money,
+        brand_generic: String,
+    },
+    Payment {
+        c_id: u32,
+        c_balance: Money,
+    },
     /// Each line has its item, its supplier, its quantity and its amount.
     OrderStatus {
         c_id: u32,
@@ -38,8 +45,12 @@ pub enum Answer {
         lines: Vec<(u32, u32, u8, Money)>,
     },
     /// The order that each district has delivered, if it had one.
-    Delivery { o_ids: Vec<Option<u32>> },
-    StockLevel { low_stock: usize },
+    Delivery {
+        o_ids: Vec<Option<u32>>,
+    },
+    StockLevel {
+        low_stock: usize,
+    },
 }
 
 impl Event for Request {
@@ -134,7 +145,8 @@ impl NewOrder {
         }
         // Ten places hold both products exactly, so the total is rounded once.
         let (one, sum): (Rate, Decimal<10>) = (1.into(), sum.round());
-        let total = sum.times(one - customer.c_discount).times(one + warehouse.w_tax + district.d_tax);
+        let total =
+            sum.times(one - customer.c_discount).times(one + warehouse.w_tax + district.d_tax);
         Ok(Answer::NewOrder { o_id, total: total.round(), brand_generic })
     }
 }
@@ -158,7 +170,8 @@ impl Who {
         let found = match self {
             Who::Number(c_id) => Some(c_id).zip(transaction.get(CUSTOMER, &(w_id, d_id, c_id))),
             Who::LastName(name) => {
-                let all = transaction.first_by(CUSTOMER_BY_NAME, &(w_id, d_id, name), MOST_NAMESAKES);
+                let all =
+                    transaction.first_by(CUSTOMER_BY_NAME, &(w_id, d_id, name), MOST_NAMESAKES);
                 require(all.len() < MOST_NAMESAKES, "too_many_namesakes")?;
                 let middle = all.len().saturating_sub(1) / 2;
                 all.into_iter().nth(middle).map(|((.., c_id), customer)| (c_id, customer))
@@ -210,7 +223,8 @@ impl Payment {
         transaction.put(DISTRICT, &(w_id, d_id), &district);
         transaction.put(CUSTOMER, &(c_w_id, c_d_id, c_id), &customer);
         let h_data = Text::cut(&[&*warehouse.w_name, &*district.d_name].join("    "));
-        let history = History { h_d_id: d_id, h_w_id: w_id, h_date: date, h_amount: amount, h_data };
+        let history =
+            History { h_d_id: d_id, h_w_id: w_id, h_date: date, h_amount: amount, h_data };
         transaction.put(HISTORY, &(c_w_id, c_d_id, c_id, customer.c_payment_cnt), &history);
         Ok(Answer::Payment { c_id, c_balance: customer.c_balance })
     }
@@ -239,7 +253,8 @@ impl OrderStatus {
         let newest = transaction.last_by(ORDERS_BY_CUSTOMER, &(w_id, d_id, c_id), 1).pop();
         let ((.., o_id), Order { o_carrier_id, .. }) = newest.ok_or("no_order")?;
         let lines = transaction.first(ORDER_LINE, &(w_id, d_id, o_id), MOST_LINES).into_iter();
-        let lines = lines.map(|(_, it)| (it.ol_i_id, it.ol_supply_w_id, it.ol_quantity, it.ol_amount));
+        let lines =
+            lines.map(|(_, it)| (it.ol_i_id, it.ol_supply_w_id, it.ol_quantity, it.ol_amount));
         Ok(Answer::OrderStatus { c_id, c_balance, o_id, o_carrier_id, lines: lines.collect() })
     }
 }
@@ -279,7 +294,11 @@ impl Delivery {
         transaction.put(ORDERS, &key, &Order { o_carrier_id: Some(self.carrier_id), ..order });
         for (key, line) in lines {
             customer.c_balance += line.ol_amount;
-            transaction.put(ORDER_LINE, &key, &OrderLine { ol_delivery_d: Some(self.date), ..line });
+            transaction.put(
+                ORDER_LINE,
+                &key,
+                &OrderLine { ol_delivery_d: Some(self.date), ..line },
+            );
         }
         customer.c_delivery_cnt += 1;
         transaction.put(CUSTOMER, &buyer, &customer);
@@ -296,7 +315,8 @@ pub struct StockLevel {
 
 impl StockLevel {
     fn declare(&self, keys: &mut Keys) {
-        keys.read(DISTRICT, &(self.w_id, self.d_id)).read_under(ORDER_LINE, &(self.w_id, self.d_id));
+        keys.read(DISTRICT, &(self.w_id, self.d_id))
+            .read_under(ORDER_LINE, &(self.w_id, self.d_id));
         keys.read_under(STOCK, &self.w_id);
     }
 

@@ -56,7 +56,8 @@ pub struct Exchange {
 /// The lines of a batch, without their ends.
 pub fn lines(batch: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut start = 0;
-    memchr::memchr_iter(b'\n', batch).map(move |end| &batch[std::mem::replace(&mut start, end + 1)..end])
+    memchr::memchr_iter(b'\n', batch)
+        .map(move |end| &batch[std::mem::replace(&mut start, end + 1)..end])
 }
 
 /// Sends events until the meter's time is up, and returns once each has its result.
@@ -71,7 +72,8 @@ pub async fn send<Source: FnMut(&mut [Vec<u8>]) + Send + 'static>(
 ) -> Result<()> {
     let most_unanswered = (meter.rate as f64 * MOST_BEHIND.as_secs_f64()) as u64 + MAX_BATCH_EVENTS;
     let room = Semaphore::new(most_unanswered as usize);
-    let link = Arc::new(Link { nodes: nodes.clone(), meter: meter.clone(), streams, room, receive });
+    let link =
+        Arc::new(Link { nodes: nodes.clone(), meter: meter.clone(), streams, room, receive });
     let mut senders = JoinSet::new();
     for number in 0..SENDERS {
         senders.spawn(link.clone().send_share(number, source(number)?));
@@ -135,7 +137,12 @@ impl<Receive: Fn(Exchange) -> Result<()> + Send + Sync + 'static> Link<Receive> 
         finish(posts).await
     }
 
-    async fn post(self: Arc<Self>, stream: usize, events: Bytes, times: Vec<Duration>) -> Result<()> {
+    async fn post(
+        self: Arc<Self>,
+        stream: usize,
+        events: Bytes,
+        times: Vec<Duration>,
+    ) -> Result<()> {
         let results = self.nodes.post(self.streams[stream], events.clone()).await?;
         self.meter.record(&times);
         self.room.add_permits(times.len());

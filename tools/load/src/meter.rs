@@ -69,7 +69,8 @@ impl Meter {
             offered: self.rate,
             finished: *finished as f64 / span.as_secs_f64(),
             unsent: (self.rate * span.as_secs()).saturating_sub(latencies.len()),
-            latencies: [0.5, 0.99, 1.0].map(|it| Duration::from_micros(latencies.value_at_quantile(it))),
+            latencies: [0.5, 0.99, 1.0]
+                .map(|it| Duration::from_micros(latencies.value_at_quantile(it))),
         }
     }
 }

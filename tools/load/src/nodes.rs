@@ -63,7 +63,8 @@ impl Nodes {
             let failure = match answer.await {
                 Ok((StatusCode::OK, body)) => return Ok(body),
                 Ok((status, body)) => {
-                    let failure = anyhow!("{url} answers {status}: {}", String::from_utf8_lossy(&body));
+                    let failure =
+                        anyhow!("{url} answers {status}: {}", String::from_utf8_lossy(&body));
                     if !status.is_server_error() && status != StatusCode::TOO_MANY_REQUESTS {
                         return Err(failure);
                     }

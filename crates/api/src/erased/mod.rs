@@ -29,7 +29,6 @@ pub use self::scope::{LookUps, Span, end_of, table_scope};
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use self::table::index::IndexSchema;
-pub(crate) use self::table::index::{Entry, EntryKey, entries_named};
 pub use self::timers::{CalendarTime, Firing, Serial};
 pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::key_set::PackedKeys;

@@ -444,6 +444,10 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         let rows: Rows = (&row, rows.1, rows.2);
         let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
         transaction.now = out.now;
-        outcome::write_applied(&event.apply(&mut transaction)?, reserved, &mut out.outcome)
+        let applied = event.apply(&mut transaction);
+        if TableSchema::any_index(tables) && !applied.as_ref().is_err_and(|it| !it.keeps_writes) {
+            transaction.keep_indexes();
+        }
+        outcome::write_applied(&applied?, reserved, &mut out.outcome)
     }
 }

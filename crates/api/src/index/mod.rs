@@ -1,10 +1,14 @@
 //! A secondary index finds a table's rows by other columns than their key.
 
+mod declare;
+mod upkeep;
+
 use std::marker::PhantomData;
 
 use xxhash_rust::const_xxh3;
 
-use crate::Table;
+use crate::erased::TableSchema;
+use crate::{Record, Rejection, Table};
 
 /// Finds the rows of a `Table<K, R>` by a value of type `V`, which is one of their columns or a tuple
 /// of several. Every transaction that writes the table keeps it up to date.
@@ -59,6 +63,36 @@ impl<K, R, V> Index<K, R, V> {
         self.name
     }
 }
+
+impl<K: Record, R: Record, V: Record> Index<K, R, V> {
+    /// The application's table of this index's entries, and that of their rows.
+    pub(crate) fn schemas(self, tables: &[TableSchema]) -> Result<Schemas<'_>, Rejection> {
+        let table = TableSchema::of(tables, self.table)?;
+        let mut indexes = table.indexes.iter().map(|id| &tables[usize::from(id.0)]);
+        let named = indexes.find(|entries| entries.name_hash() == self.name_hash);
+        let entries = named.filter(|it| it.index().is_some_and(|index| index.has_values::<V>()));
+        entries.map(|entries| (entries, table)).ok_or_else(|| {
+            Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(format!(
+                "the application has no index {} with this table and type of value",
+                self.name
+            ))
+        })
+    }
+
+    /// The bytes with which the entries of a value begin, unless it is too long to have any.
+    pub(crate) fn prefix_of(
+        self,
+        (entries, table): Schemas,
+        value: &V,
+    ) -> Result<Option<Vec<u8>>, Rejection> {
+        let value = postcard::to_stdvec(value).map_err(|error| {
+            Rejection::encoding_failed(format!("a value of {} can't be stored: {error}", self.name))
+        })?;
+        Ok(entries.prefix_of_stored(table, value))
+    }
+}
+
+type Schemas<'a> = (&'a TableSchema, &'a TableSchema);
 
 impl<K, R, V> Clone for Index<K, R, V> {
     fn clone(&self) -> Self {

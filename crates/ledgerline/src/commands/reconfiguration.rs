@@ -95,7 +95,10 @@ impl Version {
         let (config, activation) = match self {
             Version::Activate { config, to, start, accept_rejections_in, max_index_pause_s } => {
                 let max_index_pause = Some(std::time::Duration::from_secs(max_index_pause_s));
-                (Config::load(&config)?, Activation { version: to, start, accept_rejections_in, max_index_pause })
+                (
+                    Config::load(&config)?,
+                    Activation { version: to, start, accept_rejections_in, max_index_pause },
+                )
             }
             Version::ConfirmUnchanged { config } => {
                 let store = CheckpointStore::open(&Config::load(&config)?.checkpoints)?;

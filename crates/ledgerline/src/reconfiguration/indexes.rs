@@ -42,7 +42,8 @@ impl Reconfiguration<'_> {
         let began = Instant::now();
         for &index in indexes {
             progress(&format!("trying index {}", next.tables()[usize::from(index.0)].name()));
-            let (next, store, newest) = (next.clone(), store.clone(), store.newest_manifest().await?);
+            let (next, store, newest) =
+                (next.clone(), store.clone(), store.newest_manifest().await?);
             let build = move || ledgerline_tables::try_index(&next, index, &store, &newest);
             background::run("index", build).await.context(REFUSED)?;
         }
@@ -53,7 +54,9 @@ impl Reconfiguration<'_> {
              To accept that, pass --max-index-pause-s {}",
             2 * pause.as_secs() + 2
         );
-        progress(&format!("events will wait about {seconds:.1} s while the nodes build the indexes"));
+        progress(&format!(
+            "events will wait about {seconds:.1} s while the nodes build the indexes"
+        ));
         Ok(())
     }
 

@@ -192,7 +192,8 @@ impl Node {
 
     async fn open(&self) -> Result<Ledger> {
         let indexer = ledgerline_tables::indexer(self.application.clone(), self.own.dir.clone());
-        let checkpoint_store = CheckpointStore::open(&self.config.checkpoints)?.with_indexer(indexer);
+        let checkpoint_store =
+            CheckpointStore::open(&self.config.checkpoints)?.with_indexer(indexer);
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         self.gateway.ledger.get_or_init(|| first.ledger);

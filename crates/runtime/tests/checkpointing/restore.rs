@@ -44,7 +44,14 @@ async fn a_restore_takes_no_checkpoint_of_a_later_configuration() {
 
     let tables = ["first", "second", "third"].map(String::from).into();
     let (expiring, starts, replacements) = Default::default();
-    let next = Proposal { identity: identity(2), tables, expiring, starts, replacements, indexes: Vec::new() };
+    let next = Proposal {
+        identity: identity(2),
+        tables,
+        expiring,
+        starts,
+        replacements,
+        indexes: Vec::new(),
+    };
     let next = checkpoint_store.propose(0, next).await.unwrap().configuration();
     checkpoint_store.decide(next, Verdict::Approved).await.unwrap();
     let last = Part { ends_configuration: true, ..ledger.part(2, &changes_at(2)) };

@@ -123,7 +123,10 @@ fn find_index<'a>(
 }
 
 /// The bytes with which the entries of the query's value begin.
-fn prefix_of(query: &Query, (index, table): (&TableSchema, &TableSchema)) -> Result<Vec<u8>, Error> {
+fn prefix_of(
+    query: &Query,
+    (index, table): (&TableSchema, &TableSchema),
+) -> Result<Vec<u8>, Error> {
     let escaped = query.escaped("value").ok_or_else(|| bad("value", "it is missing"))?;
     let count = index.index().map_or(0, |index| index.columns().len());
     let columns = escaped.splitn(count, ',').map(|column| decode("value", column));

@@ -110,8 +110,14 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
         };
         let tables = version.tables().iter().map(|table| table.name().into()).collect();
         let expiring = version.expiring_tables().collect();
-        let mut proposal =
-            Proposal { identity, tables, expiring, starts: Vec::new(), replacements: Vec::new(), indexes: Vec::new() };
+        let mut proposal = Proposal {
+            identity,
+            tables,
+            expiring,
+            starts: Vec::new(),
+            replacements: Vec::new(),
+            indexes: Vec::new(),
+        };
         let upgrades = shape.version > running.configuration.version;
         while let Some(brokers) = config.kafka.as_ref().filter(|_| upgrades) {
             if let Ok(prepared) = connector::prepare_next(

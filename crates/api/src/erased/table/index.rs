@@ -10,20 +10,22 @@
 //! `home` is the entry's own parent, so whoever may write under a row's parent can declare all that a
 //! local index will need. Ledgers store these bytes, so they must never change.
 
+use std::any::TypeId;
+
 use serde::{Deserialize, Serialize};
 
 use super::TableSchema;
-use super::order::Coding;
+use super::order::{Coding, put_escaped, take_escaped};
 use crate::columns::{self, Cell, Column, RowError, StoredForm};
-use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId};
-use crate::{Index, Record, Rejection, Table, panics, stored};
+use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId, table_scope};
+use crate::{Index, Placement, Record, Rejection, Table, panics, stored};
 
 /// An entry's `home`, `value` and `order`.
-pub(crate) type EntryKey = (Vec<u8>, Vec<u8>, Vec<u8>);
+type EntryKey = (Vec<u8>, Vec<u8>, Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub key: Vec<u8>,
+struct Entry {
+    key: Vec<u8>,
 }
 
 /// What makes a table an index of another.
@@ -31,10 +33,11 @@ pub struct IndexSchema {
     pub(crate) definition: Definition,
     /// How many of the value's columns are in `home`.
     home_columns: usize,
-    pub(crate) is_local: bool,
+    is_local: bool,
     /// The columns in `order`. A key column of a type that has no order is there as it is stored.
     order: Vec<(usize, Option<Coding>)>,
     value_columns: Vec<Column>,
+    value_type: TypeId,
     parse: ParseValue,
 }
 
@@ -77,7 +80,7 @@ impl IndexSchema {
     }
 
     /// The key of the entry for a row of `table`, unless the index leaves that row out.
-    pub(crate) fn entry_key(
+    fn entry_key(
         &self,
         table: &TableSchema,
         (key, row): (&[u8], &[u8]),
@@ -102,17 +105,8 @@ impl IndexSchema {
         Ok(Some((home, value, order)))
     }
 
-    /// The `home` and `value` of the entries whose value is stored as `whole`.
-    pub(crate) fn split_value(
-        &self,
-        table: &TableSchema,
-        mut whole: Vec<u8>,
-    ) -> Option<(Vec<u8>, Vec<u8>)> {
-        let value = match table.order.as_ref().filter(|_| self.is_local) {
-            Some(order) => whole.split_off(order.compact_parent_bytes(&whole)?),
-            None => Vec::new(),
-        };
-        Some((whole, value))
+    pub(crate) fn has_values<V: Record>(&self) -> bool {
+        self.value_type == TypeId::of::<V>()
     }
 
     /// A row's value, as in `email "a@example.com"`.
@@ -137,7 +131,8 @@ impl TableSchema {
     ) -> Result<TableSchema, String> {
         let table = TableSchema::of(tables, index.table)
             .map_err(|_| format!("no table {} is added before it", index.table.name))?;
-        let (columns, sorted_by) = (table.positions(index.columns)?, table.positions(index.sorted_by)?);
+        let (columns, sorted_by) =
+            (table.positions(index.columns)?, table.positions(index.sorted_by)?);
         if index.is_unique && !sorted_by.is_empty() {
             return Err("a unique index has one row for each value; remove sorted_by".into());
         }
@@ -156,16 +151,23 @@ impl TableSchema {
         }
         let begins_with = |&count: &usize| columns.iter().copied().take(count).eq(0..count);
         let parent_columns = table.parent_columns().filter(begins_with);
-        let mut entries = entries_named(index.name).ordered_under(1);
+        let mut entries =
+            Table::<EntryKey, Entry>::new(index.name, &["home", "value", "order"]).ordered_under(1);
         entries.lifetime = table.lifetime;
         let mut schema = TableSchema::new(id, entries)?;
         schema.is_system = true;
         schema.index = Some(IndexSchema {
             home_columns: parent_columns.unwrap_or(columns.len()),
             is_local: parent_columns.is_some(),
-            definition: Definition { table: table.id, columns, sorted_by, is_unique: index.is_unique },
+            definition: Definition {
+                table: table.id,
+                columns,
+                sorted_by,
+                is_unique: index.is_unique,
+            },
             order,
             value_columns,
+            value_type: TypeId::of::<V>(),
             parse: parse_value::<V>,
         });
         Ok(schema)
@@ -193,7 +195,8 @@ impl TableSchema {
         let mut traced = columns::trace::<V, Entry>(names).map_err(|_| misfit.clone())?;
         traced.truncate(names.len());
         let fits = |(place, &position): (usize, &usize)| {
-            let (mut own, steps) = (self.columns[position], self.stored_forms[position].first_steps());
+            let (mut own, steps) =
+                (self.columns[position], self.stored_forms[position].first_steps());
             own.nullable = false;
             let steps = steps.strip_prefix(&["option"]).unwrap_or(steps);
             own.follows(&traced[place]) && steps == StoredForm::of::<V>(place).first_steps()
@@ -213,18 +216,65 @@ impl TableSchema {
         table: &TableSchema,
         row: (&[u8], &[u8]),
     ) -> Result<Option<Vec<u8>>, RowError> {
+        let entry = panics::contain(|| self.entry(table, row)).flatten();
+        entry.map_err(|fault| RowError::new(fault.detail.unwrap_or_default()))
+    }
+
+    pub(crate) fn entry(
+        &self,
+        table: &TableSchema,
+        row: (&[u8], &[u8]),
+    ) -> Result<Option<Vec<u8>>, Rejection> {
         let index = self.index.as_ref().expect("only an index has entries");
-        let store = || {
-            let (Some(entry), mut key) = (index.entry_key(table, row)?, Vec::new()) else {
-                return Ok(None);
-            };
-            self.append_key::<EntryKey, Entry>(&entry, &mut key).map(|()| Some(key))
+        let Some(parts) = index.entry_key(table, row)? else { return Ok(None) };
+        let key = self.entries_under(&[&parts.0, &parts.1, &parts.2]);
+        if key.len() > MAX_KEY_BYTES {
+            let what = format!("an entry of {}", self.name);
+            return Err(Rejection::too_large(&what, key.len() as u64, MAX_KEY_BYTES));
+        }
+        Ok(Some(key))
+    }
+
+    /// The stored form of the first columns of an entry's key.
+    fn entries_under(&self, columns: &[&[u8]]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(64);
+        key.push(self.id.0);
+        key.extend(Placement::of(columns[0]).slot.to_be_bytes());
+        columns.iter().for_each(|column| put_escaped(column, &mut key));
+        key
+    }
+
+    /// Of a local index: the scope of the entries for the rows under the parent of a key of `table`.
+    pub(crate) fn scope_of_local_entries(
+        &self,
+        table: &TableSchema,
+        key: &[u8],
+    ) -> Option<Vec<u8>> {
+        let order = table.order.as_ref().filter(|_| self.index().is_some_and(|it| it.is_local))?;
+        let home = order.compact_parent(&key[KEY_PREFIX_BYTES..])?;
+        Some(self.entries_under(&[&home])).filter(|scope| scope.len() <= MAX_KEY_BYTES)
+    }
+
+    /// The narrowest scope in `table` that has all the rows of the entries under a prefix.
+    pub(crate) fn scope_of_rows(&self, table: &TableSchema, prefix: &[u8]) -> Vec<u8> {
+        let parent = || {
+            let order =
+                table.order.as_ref().filter(|_| self.index().is_some_and(|it| it.is_local))?;
+            let mut scope = vec![table.id.0, 0, 0];
+            scope.extend(take_escaped(&mut &prefix[KEY_PREFIX_BYTES..])?);
+            let slot = order.recode(&mut scope, KEY_PREFIX_BYTES)?.slot;
+            scope[1..KEY_PREFIX_BYTES].copy_from_slice(&slot.to_be_bytes());
+            Some(scope).filter(|scope| scope.len() <= MAX_KEY_BYTES)
         };
-        panics::contain(store).flatten().map_err(|it| RowError::new(it.detail.unwrap_or_default()))
+        parent().unwrap_or_else(|| table_scope(table.id).into())
     }
 
     /// Of an index: the bytes with which the entries of one value begin, given the text of its columns.
-    pub fn prefix_of_value(&self, table: &TableSchema, texts: &[String]) -> Result<Vec<u8>, RowError> {
+    pub fn prefix_of_value(
+        &self,
+        table: &TableSchema,
+        texts: &[String],
+    ) -> Result<Vec<u8>, RowError> {
         let index = self.index.as_ref().expect("only an index has values");
         if texts.len() != index.value_columns.len() {
             let names = Vec::from_iter(index.value_columns.iter().map(|column| column.name));
@@ -232,20 +282,17 @@ impl TableSchema {
         }
         let whole = panics::contain(|| (index.parse)(&index.value_columns, texts))
             .map_err(|_| RowError::new("the application panicked on this value"))??;
-        let store = || {
-            let mut prefix = vec![self.id.0, 0, 0];
-            stored::append(&index.split_value(table, whole)?, &mut prefix).ok()?;
-            let slot = self.order.as_ref()?.recode(&mut prefix, KEY_PREFIX_BYTES)?.slot;
-            prefix[1..KEY_PREFIX_BYTES].copy_from_slice(&slot.to_be_bytes());
-            Some(prefix).filter(|prefix| prefix.len() <= MAX_KEY_BYTES)
-        };
-        store().ok_or_else(|| RowError::new("it is longer than any value"))
+        self.prefix_of_stored(table, whole)
+            .ok_or_else(|| RowError::new("it is longer than any value"))
     }
-}
 
-/// The table of an index's entries.
-pub(crate) const fn entries_named(index: &'static str) -> Table<EntryKey, Entry> {
-    Table::new(index, &["home", "value", "order"])
+    /// Likewise for a value's stored form, unless that is too long for an entry.
+    pub(crate) fn prefix_of_stored(&self, table: &TableSchema, value: Vec<u8>) -> Option<Vec<u8>> {
+        let order = table.order.as_ref().filter(|_| self.index().is_some_and(|it| it.is_local));
+        let home_bytes = order.map_or(Some(value.len()), |it| it.compact_parent_bytes(&value))?;
+        let (home, rest) = value.split_at(home_bytes);
+        Some(self.entries_under(&[home, rest])).filter(|prefix| prefix.len() <= MAX_KEY_BYTES)
+    }
 }
 
 fn parse_value<V: Record>(columns: &[Column], texts: &[String]) -> Result<Vec<u8>, RowError> {

@@ -123,6 +123,16 @@ impl TableSchema {
         self.name
     }
 
+    pub(crate) fn name_hash(&self) -> u64 {
+        self.name_hash
+    }
+
+    /// Whether any of these tables is an index.
+    #[inline]
+    pub(crate) fn any_index(tables: &[TableSchema]) -> bool {
+        tables.iter().any(|table| !table.indexes.is_empty())
+    }
+
     /// All columns, those of the key first.
     pub fn columns(&self) -> &[Column] {
         &self.columns

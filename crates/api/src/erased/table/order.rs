@@ -97,7 +97,15 @@ impl KeyOrder {
     /// How many bytes the parent takes at the front of a compact key.
     pub(super) fn compact_parent_bytes(&self, compact: &[u8]) -> Option<usize> {
         let (mut parent, unused) = (self.codings[..self.parent_columns].iter(), &mut Vec::new());
-        Some(compact.len() - parent.try_fold(compact, |rest, it| it.to_sorting(rest, unused))?.len())
+        Some(
+            compact.len() - parent.try_fold(compact, |rest, it| it.to_sorting(rest, unused))?.len(),
+        )
+    }
+
+    /// The compact form of the parent at the front of a recoded key.
+    pub(super) fn compact_parent(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let (mut parent, mut out) = (self.codings[..self.parent_columns].iter(), Vec::new());
+        parent.try_fold(key, |rest, it| it.to_compact(rest, &mut out)).map(|_| out)
     }
 
     /// The compact form of a recoded key.
@@ -133,13 +141,7 @@ impl Coding {
             Self::Unsigned => take(compact, |it| put_number(it, 0, out)),
             Self::Signed => take(compact, |it| put_signed(it, out)),
             Self::Uuid => take(compact, |it| out.extend_from_slice(it)),
-            Self::Bytes => take(compact, |bytes: &[u8]| {
-                for &byte in bytes {
-                    out.push(byte);
-                    out.extend((byte == 0).then_some(u8::MAX));
-                }
-                out.extend([0, 0]);
-            }),
+            Self::Bytes => take(compact, |bytes| put_escaped(bytes, out)),
             Self::Array(length) => copy(compact, length, out),
         }
     }
@@ -208,7 +210,15 @@ fn take_number(key: &mut &[u8]) -> Option<u128> {
     Some(digits.iter().fold(sign, |number, &digit| number << 8 | u128::from(digit)))
 }
 
-fn take_escaped(key: &mut &[u8]) -> Option<Vec<u8>> {
+pub(super) fn put_escaped(bytes: &[u8], out: &mut Vec<u8>) {
+    for &byte in bytes {
+        out.push(byte);
+        out.extend((byte == 0).then_some(u8::MAX));
+    }
+    out.extend([0, 0]);
+}
+
+pub(super) fn take_escaped(key: &mut &[u8]) -> Option<Vec<u8>> {
     let mut bytes = Vec::new();
     loop {
         let byte = *key.split_off_first()?;

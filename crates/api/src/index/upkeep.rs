@@ -1,0 +1,199 @@
+//! Keeping indexes, and finding rows by them, inside a transaction.
+//!
+//! Entries are written once the event has ended, from each changed row as it was and as it is. So two
+//! rows may swap their unique values. Until then a look-up lays the same moves over the stored entries.
+
+use super::Index;
+use crate::erased::{IndexSchema, MAX_SCANNED_ROWS, Span, TableSchema, end_of, table_of};
+use crate::key_set::Access;
+use crate::{Record, Rejection, Transaction};
+
+/// What a write does to its row's entry in one index.
+struct Move<'a> {
+    entries: &'a TableSchema,
+    /// The row's place among the transaction's keys.
+    place: usize,
+    /// The entry's stored key, before and after.
+    old: Option<Vec<u8>>,
+    new: Option<Vec<u8>>,
+}
+
+impl<'a> Transaction<'a> {
+    /// The key and a copy of the row that has this value, or of the first such row. The event must
+    /// have declared the value with [`read_by`](crate::Keys::read_by). It counts as two look-ups.
+    pub fn get_by<K: Record, R: Record, V: Record>(
+        &mut self,
+        index: Index<K, R, V>,
+        value: &V,
+    ) -> Option<(K, R)> {
+        self.first_by(index, value, 1).pop()
+    }
+
+    /// As [`get_by`](Self::get_by), for the first `count` rows in the index's
+    /// [order](Index::sorted_by), or all if there are fewer. `count` is at most 1,000.
+    pub fn first_by<K: Record, R: Record, V: Record>(
+        &mut self,
+        index: Index<K, R, V>,
+        value: &V,
+        count: usize,
+    ) -> Vec<(K, R)> {
+        self.rows_by((index, value), (false, count))
+    }
+
+    /// As [`first_by`](Self::first_by), from the other end and in the opposite order.
+    pub fn last_by<K: Record, R: Record, V: Record>(
+        &mut self,
+        index: Index<K, R, V>,
+        value: &V,
+        count: usize,
+    ) -> Vec<(K, R)> {
+        self.rows_by((index, value), (true, count))
+    }
+
+    fn rows_by<K: Record, R: Record, V: Record>(
+        &mut self,
+        (index, value): (Index<K, R, V>, &V),
+        order: (bool, usize),
+    ) -> Vec<(K, R)> {
+        let keys = self.keys_by((index, value), order).map_err(|fault| fault.note_in(self.fault));
+        let keys = keys.unwrap_or_default();
+        let rows = self.get_many(index.table, &keys);
+        keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?))).collect()
+    }
+
+    fn keys_by<K: Record, R: Record, V: Record>(
+        &mut self,
+        (index, value): (Index<K, R, V>, &V),
+        (is_descending, count): (bool, usize),
+    ) -> Result<Vec<K>, Rejection> {
+        let (name, (entries, table)) = (index.name, index.schemas(self.tables)?);
+        if count > MAX_SCANNED_ROWS {
+            return Err(Rejection::new(Rejection::TOO_LARGE).with_detail(format!(
+                "a look-up by {name} asks for {count} rows, and the limit is {MAX_SCANNED_ROWS}"
+            )));
+        }
+        let Some(prefix) = index.prefix_of((entries, table), value)?.filter(|_| count > 0) else {
+            return Ok(Vec::new());
+        };
+        if !self.declared.access_in_scopes(entries, &prefix).reads {
+            let value = serde_json::to_string(value).unwrap_or_default();
+            return Err(Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(format!(
+                "the event did not declare that it would read by {value} of {name}"
+            )));
+        }
+        let mut moves = self.moves(|it| it.id() == entries.id());
+        moves.retain(|it| it.old != it.new && !planted!("a-look-up-misses-its-own-entry"));
+        let has_value = |entry: &&Vec<u8>| entry.starts_with(&prefix);
+        let gone = Vec::from_iter(moves.iter().filter_map(|it| it.old.as_ref()).filter(has_value));
+        let (start, end, most_rows) = (prefix.clone(), end_of(&prefix), count + gone.len());
+        // Each entry's key, and that of its row.
+        let mut found = Vec::new();
+        self.scan_stored(&Span { start, end, is_descending, most_rows }, |entry, row| {
+            if !gone.iter().any(|it| *it == entry) {
+                found.push((
+                    entry.to_vec(),
+                    table.read_key(IndexSchema::key_in(row).unwrap_or(&[])),
+                ));
+            }
+        });
+        for Move { place, new, .. } in &moves {
+            let key = || table.read_key(self.declared.stored(*place));
+            found.extend(new.as_ref().filter(has_value).map(|entry| (entry.clone(), key())));
+        }
+        found.sort_by(|(a, _), (b, _)| if is_descending { b.cmp(a) } else { a.cmp(b) });
+        let keys = found.into_iter().take(count).map(|(_, key)| key).collect::<Result<_, _>>();
+        keys.map_err(|error| Rejection::encoding_failed(error.to_string()))
+    }
+
+    /// The moves of the rows that have been written, in some indexes. They are in the order of those
+    /// rows' keys, since a result must not depend on the order of the writes.
+    fn moves(&mut self, is_wanted: impl Fn(&TableSchema) -> bool) -> Vec<Move<'a>> {
+        let (tables, mut moves, mut looked_up) = (self.tables, Vec::new(), 0);
+        for place in 0..self.declared.len() {
+            let table = &tables[usize::from(table_of(self.declared.stored(place)).0)];
+            let indexes = table.indexes.iter().map(|id| &tables[usize::from(id.0)]);
+            let mut indexes = indexes.filter(|it| is_wanted(it)).peekable();
+            if indexes.peek().is_none() || !self.writes.has_changed(place) {
+                continue;
+            }
+            self.writes.encode(place);
+            let before = self.stored_row(place);
+            if place >= self.reach.declared {
+                looked_up += before.map_or(0, <[u8]>::len);
+                self.check_looked_up(looked_up);
+            }
+            let (key, after) = (self.declared.stored(place), self.writes.current(place, || None));
+            for entries in indexes {
+                let entry =
+                    |row: Option<_>| row.map_or(Ok(None), |it| entries.entry(table, (key, it)));
+                match (entry(before), entry(after)) {
+                    (Ok(old), Ok(new)) => moves.push(Move { entries, place, old, new }),
+                    (Err(fault), _) | (_, Err(fault)) => fault.note_in(self.fault),
+                }
+            }
+        }
+        moves.sort_by_key(|it| self.declared.stored(it.place));
+        moves
+    }
+
+    /// Writes the entries for what the event has written, or else notes a fault.
+    #[inline(never)]
+    pub(crate) fn keep_indexes(&mut self) {
+        let mut moves = self.moves(|_| true);
+        // Putting a row renews it, and its entry must live as long.
+        let renews =
+            |it: &Move| it.entries.lifetime().is_some() && !planted!("an-entry-expires-early");
+        moves.retain(|it| it.old != it.new || renews(it));
+        for Move { entries, old, new, .. } in &moves {
+            let is_kept = old == new || new.is_some() && planted!("an-old-entry-stays");
+            if let Some(at) =
+                old.as_ref().filter(|_| !is_kept).and_then(|it| self.entry_at(entries, it))
+            {
+                self.writes.delete((at, self.declared.len()));
+            }
+        }
+        for moved @ Move { entries, place, old, new } in &moves {
+            let Some(at) = new.as_ref().and_then(|it| self.entry_at(entries, it)) else { continue };
+            if old != new && entries.index().is_some_and(IndexSchema::is_unique) {
+                self.check_free(at, moved).unwrap_or_else(|fault| fault.note_in(self.fault));
+            }
+            let key = self.declared.stored(*place);
+            self.writes.put((at, self.declared.len()), |row| IndexSchema::append_entry(key, row));
+        }
+        self.writes.check_room(0).unwrap_or_else(|fault| fault.note_in(self.fault));
+    }
+
+    /// The place of an entry that the event may write, or else notes a fault.
+    fn entry_at(&mut self, entries: &TableSchema, entry: &[u8]) -> Option<usize> {
+        if !self.declared.access_in_scopes(entries, entry).writes {
+            let verb = if entries.lifetime().is_some() { "change or renew" } else { "change" };
+            let detail = format!(
+                "the event promised that it would not {verb} this value of {}",
+                entries.name()
+            );
+            Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail).note_in(self.fault);
+            return None;
+        }
+        let place = self.declared.add_stored(entry, Access::NONE);
+        self.take_in_new_keys();
+        Some(place)
+    }
+
+    /// Fails if another row has the unique entry at this place.
+    fn check_free(&self, at: usize, Move { entries, place, .. }: &Move) -> Result<(), Rejection> {
+        let holder = self.writes.current(at, || self.stored_row(at)).and_then(IndexSchema::key_in);
+        let Some(holder) = holder.filter(|_| !planted!("a-unique-value-is-taken-over")) else {
+            return Ok(());
+        };
+        let (index, key) = (entries.index().expect("it is an index"), self.declared.stored(*place));
+        let table = &self.tables[usize::from(index.table().0)];
+        let row = self.writes.current(*place, || None).unwrap_or_default();
+        let [holder, own] = [holder, key].map(|it| table.key_to_text(it).unwrap_or_default());
+        Err(Rejection::new(Rejection::NOT_UNIQUE).with_detail(format!(
+            "index {} is unique, and the rows `{holder:.200}` and `{own:.200}` of {} would both have {}",
+            entries.name(),
+            table.name(),
+            index.describe_value(table, (key, row)),
+        )))
+    }
+}

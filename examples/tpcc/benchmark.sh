@@ -33,6 +33,7 @@ trap 'stop_ledger; stop_postgres "$work/postgres"; rm -rf "$work"; printf "%s\n"
 
 # measure LABEL COMMAND...: keeps the command's last line, with how many of the machine's cores were busy meanwhile.
 measure() {
+  # shellcheck disable=SC2016
   local busy=(awk '/^cpu / { print $2 + $3 + $4 + $7 + $8 }' /proc/stat) before began=$SECONDS line
   before=$("${busy[@]}")
   line=$("${@:2}" | tail -1)

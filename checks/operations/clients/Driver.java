@@ -44,6 +44,9 @@ public class Driver {
                             scan = page.next().orElse(null);
                         }
                         report(number, pages.toString(), null);
+                    } else if (words[0].equals("find")) {
+                        Object[] value = words[1].substring(1, words[1].length() - 1).split("\\|");
+                        report(number, client.page(Scan.by("by_name", value).limit(2).descending().cursor("a-_1")).json(), null);
                     } else if (words[0].equals("outcome")) {
                         String id = words[1].substring(1, words[1].length() - 1);
                         report(number, client.outcome("transfers", id).orElse("null"), null);

@@ -33,6 +33,10 @@ with Client(urls.split(","), token=token, ssl_context=ssl.create_default_context
             rows_under = client.rows("entries", *json.loads(text).split("|"), descending=True, min=5)
             report(number, lambda rows_under=rows_under: [{"rows": list(rows_under)}])
             continue
+        if stream == "find":
+            value = json.loads(text).split("|")
+            report(number, lambda value=value: client.find("by_name", *value, limit=2, descending=True, cursor="a-_1"))
+            continue
         if stream == "outcome":
             report(number, lambda text=text: client.outcome("transfers", json.loads(text)))
             continue

@@ -83,6 +83,14 @@ class Replies:
         self.assertEqual(dict(parse_qsl(query)),
                          {"prefix": "a,b&c+,7", "limit": "1000", "order": "desc", "min": "5", "cursor": "a-_1"})
 
+    def test_an_index_is_asked_for_a_value_that_stays_text(self):
+        script = [UNAVAILABLE, (200, b'{"epoch":2,"position":1,"next":null,"rows":[{"id":7}]}')]
+        [(_, page)] = Driver(self, self.language, self.serve(script.__getitem__)).send("find", "a,b&c+|7").finish()
+        self.assertEqual(page["rows"], [{"id": 7}])
+        route, query = self.copies[1].path.split("?")
+        self.assertEqual(route, "/v1/indexes/by_name/rows")
+        self.assertCountEqual(query.split("&"), ["value=a%2Cb%26c%2B,7", "limit=2", "order=desc", "cursor=a-_1"])
+
     def test_retries_have_the_same_key_time_and_body(self):
         script = [HANG_UP, OVERLOADED, UNAVAILABLE, UNKNOWN, (502, b"a proxy"), ECHO]
         self.assertEqual(self.send_one(self.serve(script.__getitem__)), ("ok", {"name": "Zoë"}))

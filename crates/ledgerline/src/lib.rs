@@ -43,6 +43,7 @@ pub fn main(application: Application) -> ExitCode {
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/applications.md")]
 #[doc = include_str!("../../../docs/columns.md")]
+#[doc = include_str!("../../../docs/indexes.md")]
 #[doc = include_str!("../../../docs/ordered-tables.md")]
 struct Tutorial;
 

@@ -45,6 +45,9 @@ struct Arguments {
     /// As --pages, and has scripts scan, append and look rows up in scopes that they declare.
     #[arg(long)]
     scopes: bool,
+    /// As --pages, and gives some tables indexes, by which scripts find rows.
+    #[arg(long)]
+    indexes: bool,
     /// Has the nodes serve the topics, and Kafka clients produce to them and consume from them.
     #[arg(long, conflicts_with = "flawed")]
     native: bool,

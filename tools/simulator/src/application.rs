@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use ledgerline_api::erased::MAX_RESULT_BYTES;
 use ledgerline_api::{Application, ApplicationBuilder, Codec, Event, Keys, Placement, Record};
-use ledgerline_api::{Rejection, Table, Transaction};
+use ledgerline_api::{Index, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::indexes::{By, Indexes, Search};
 use crate::resends::Resends;
 use crate::scopes::{LETTERS, Listing, Scope, Sequel};
 use crate::script::{
@@ -52,6 +53,19 @@ const NOTES: Table<(u64, u32), Note> =
     Table::new("notes", &["account", "number"]).placed_by(|(account, _)| Placement::of(account));
 const ORDERED_NOTES: Table<(u64, u32), Note> =
     Table::new("notes", &["account", "number"]).ordered_under(1);
+const BY_BALANCE: Index<u64, Account, i64> = Index::new("by_balance", ACCOUNTS, &["balance"]);
+const BY_VALUE: Index<String, Cell, u64> = Index::new("by_value", CELLS, &["value"]).unique();
+const BY_NUMBER: Index<(u64, u32), Note, u32> = Index::new("by_number", NOTES, &["number"]);
+const BY_ACCOUNT: Index<(u64, u32), Note, u64> =
+    Index::new("by_account", NOTES, &["account"]).sorted_by(&["text"]);
+
+/// What the three tables are like.
+#[derive(Clone, Copy, Default)]
+pub struct Shape {
+    /// Whether notes are ordered.
+    pub has_pages: bool,
+    pub indexes: Indexes,
+}
 
 /// A way for an application to differ from one replica to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,18 +93,18 @@ pub fn build(
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
-    build_upgrading(None, version, partitions, (lifetime, false), flaw)
+    build_upgrading(None, version, partitions, (lifetime, Shape::default()), flaw)
 }
 
-/// The same, in a binary that also holds the `earlier` versions. With `has_pages`, notes are ordered.
+/// The same, in a binary that also holds the `earlier` versions.
 pub fn build_upgrading(
     earlier: Option<Application>,
     version: u32,
     partitions: &[u32],
-    (lifetime, has_pages): (Option<Duration>, bool),
+    (lifetime, shape): (Option<Duration>, Shape),
     flaw: Option<Flaw>,
 ) -> Application {
-    let streams = tables_and_streams((version, false), partitions, (lifetime, has_pages), flaw, 0);
+    let streams = tables_and_streams((version, false), partitions, (lifetime, shape), flaw, 0);
     let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
     versions.build().expect("the application is well formed")
 }
@@ -102,16 +116,11 @@ pub fn build_for(
     timed_streams: usize,
     (version, emits): (u32, bool),
     partitions: &[u32],
-    (lifetime, has_pages): (Option<Duration>, bool),
+    (lifetime, shape): (Option<Duration>, Shape),
     flaw: Option<Flaw>,
 ) -> Application {
-    let mut builder = tables_and_streams(
-        (version, emits),
-        partitions,
-        (lifetime, has_pages),
-        flaw,
-        timed_streams,
-    );
+    let mut builder =
+        tables_and_streams((version, emits), partitions, (lifetime, shape), flaw, timed_streams);
     builder = timers::OF_STREAMS
         .into_iter()
         .take(timed_streams)
@@ -130,16 +139,22 @@ pub fn build_for(
 fn tables_and_streams(
     (version, emits): (u32, bool),
     partitions: &[u32],
-    (lifetime, has_pages): (Option<Duration>, bool),
+    (lifetime, shape): (Option<Duration>, Shape),
     flaw: Option<Flaw>,
     timed_streams: usize,
 ) -> ApplicationBuilder {
-    let notes = if has_pages { ORDERED_NOTES } else { NOTES };
+    let notes = if shape.has_pages { ORDERED_NOTES } else { NOTES };
     let (cells, notes) = match lifetime.map(|lifetime| lifetime / version) {
         Some(lifetime) => (CELLS.expires_after(lifetime), notes.expires_after(lifetime * 3)),
         None => (CELLS, notes),
     };
     let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
+    let tables = shape.indexes.all().into_iter().fold(tables, |builder, by| match by {
+        By::Balance => builder.index(BY_BALANCE),
+        By::Value => builder.index(BY_VALUE),
+        By::Number => builder.index(BY_NUMBER),
+        By::Account => builder.index(BY_ACCOUNT),
+    });
     partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
         let codec = Scripts { packs: stream % 2 == 1, emits, version, flaw, timed_streams };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
@@ -239,6 +254,12 @@ impl Event for Run {
             match *step {
                 Step::InDeclare(mischief) => mischief.make(),
                 Step::Declare(scope, access) => declare_scope(keys, self.version, scope, access),
+                Step::Search(search @ Search { by, value, .. }) => match by {
+                    By::Balance => search.declare(keys, BY_BALANCE, value as i64),
+                    By::Value => search.declare(keys, BY_VALUE, value),
+                    By::Number => search.declare(keys, BY_NUMBER, value as u32),
+                    By::Account => search.declare(keys, BY_ACCOUNT, value),
+                },
                 _ => {}
             }
         }
@@ -320,6 +341,8 @@ impl Run {
                 return Err(rejection.with_detail(format!("{} {}", self.version, out.seen)));
             }
             Step::InApply(mischief) => mischief.make(),
+            Step::Claim(number, value) => rows.put(CELLS, &cell_name(number), &Cell { value }),
+            Step::Search(search) => search.run(rows, &mut out.seen),
             Step::List(listing) => list(rows, listing, &mut out.seen),
             Step::Reject { .. } | Step::Sweep(_) | Step::InDeclare(_) => {}
             Step::Declare(..) | Step::Choose(..) => {}
@@ -371,6 +394,48 @@ fn declare_scope(keys: &mut Keys, version: u32, scope: Scope, access: Access) {
         (Scope::NotesOf(account), Access::Read) => _ = keys.read_under(NOTES, &account),
         (Scope::NotesOf(account), Access::Write) => _ = keys.write_under(NOTES, &account),
         (Scope::NotesOf(account), Access::Both) => _ = keys.read_write_under(NOTES, &account),
+    }
+}
+
+impl Search {
+    fn declare<K: Record, R: Record, V: Record>(
+        self,
+        keys: &mut Keys,
+        by: Index<K, R, V>,
+        value: V,
+    ) {
+        _ = if self.deletes { keys.read_write_by(by, &value) } else { keys.read_by(by, &value) };
+    }
+
+    fn run(self, rows: &mut Transaction, seen: &mut u64) {
+        let account = |(id, row): (u64, Account)| (id, row.balance as u64);
+        let cell = |(name, row): (String, Cell)| (xxh3_64(name.as_bytes()), row.value);
+        let note = |((account, number), row): ((u64, u32), Note)| {
+            (account << 32 | u64::from(number), xxh3_64(row.text.as_bytes()))
+        };
+        let found: Vec<_> = match self.by {
+            By::Balance => self.find(rows, BY_BALANCE, self.value as i64).map(account).collect(),
+            By::Value => self.find(rows, BY_VALUE, self.value).map(cell).collect(),
+            By::Number => self.find(rows, BY_NUMBER, self.value as u32).map(note).collect(),
+            By::Account => self.find(rows, BY_ACCOUNT, self.value).map(note).collect(),
+        };
+        found.into_iter().for_each(|(key, row)| *seen = stir(*seen ^ key, Some(row)));
+    }
+
+    fn find<K: Record, R: Record, V: Record>(
+        self,
+        rows: &mut Transaction,
+        by: Index<K, R, V>,
+        value: V,
+    ) -> std::vec::IntoIter<(K, R)> {
+        let found = match self.is_descending {
+            true => rows.last_by(by, &value, self.count),
+            false => rows.first_by(by, &value, self.count),
+        };
+        if let Some((key, _)) = found.first().filter(|_| self.deletes) {
+            rows.delete(by.table(), key);
+        }
+        found.into_iter()
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::indexes::{Indexes, Search};
 use crate::model::{Outcome, Row};
 use crate::scopes::{LETTERS, Listing, Scope, Sequel};
 use crate::script::{Access, Key, Mischief, Put, Script, Step, first_seen, letter, stir};
@@ -77,9 +78,12 @@ impl<'a> Draft<'a> {
         }
         let mut scopes = BTreeMap::<Scope, Rights>::new();
         for step in &script.steps {
-            if let Step::Declare(scope, access) = *step {
-                scopes.entry(scope).or_default().add(access);
-            }
+            let (scope, access) = match *step {
+                Step::Declare(scope, access) => (scope, access),
+                Step::Search(search) => search.scope(),
+                _ => continue,
+            };
+            scopes.entry(scope).or_default().add(access);
         }
         if script.steps.iter().any(|step| matches!(step, Step::InDeclare(Mischief::Panic))) {
             Err("panicked")
@@ -111,9 +115,15 @@ impl<'a> Draft<'a> {
     }
 
     /// Returns the result, and the changes that last.
-    pub fn run(mut self, version: u32) -> (Ran, Changes) {
+    pub fn run(mut self, version: u32, indexes: Indexes) -> (Ran, Changes) {
         let ran = self.take_steps(version);
+        // Its result is measured only once the indexes are written.
+        let has_ended = matches!(ran.outcome, Ok(_) | Err("refused" | "too_large"));
+        let refusal = indexes.refusal(self.before, &self.changes);
         let ran = match (self.is_too_large, self.is_undeclared) {
+            _ if let Some(reason) = refusal.filter(|_| has_ended && self.excess.is_none()) => {
+                Ran::rejected(reason)
+            }
             (true, _) => Ran::rejected("too_large"),
             _ if let Some(reason) = self.excess => Ran::rejected(reason),
             (_, true) => Ran::rejected("undeclared_access"),
@@ -128,6 +138,8 @@ impl<'a> Draft<'a> {
         for step in self.script.all_steps() {
             match step.after(seen) {
                 Step::List(listing) => seen = self.list(listing, seen),
+                Step::Search(search) => seen = self.search(search, seen),
+                Step::Claim(cell, value) => self.change(Key::Cell(cell), Some(Row::Number(value))),
                 Step::Declare(..) | Step::Choose(..) => {}
                 Step::Read(key) => seen = stir(seen, self.look(key).map(|row| row.summed_up())),
                 Step::Set(cell) => self.change(Key::Cell(cell), Some(Row::Number(seen))),
@@ -204,6 +216,30 @@ impl<'a> Draft<'a> {
                 self.change(note(number.map_or(0, |it| it.wrapping_add(1))), Some(text));
             }
             _ => {}
+        }
+        seen
+    }
+
+    /// Returns what the script has seen afterwards.
+    fn search(&mut self, search: Search, mut seen: u64) -> u64 {
+        let found = search.rows(self.before, &self.changes);
+        self.count_look_up();
+        if found
+            .iter()
+            .any(|(key, _)| !self.declared.contains_key(key) && !self.changes.contains_key(key))
+        {
+            self.count_look_up();
+        }
+        for (key, row) in &found {
+            let key = match *key {
+                Key::Cell(number) => xxh3_64(format!("cell-{number}").as_bytes()),
+                Key::Note(account, number) => account << 32 | u64::from(number),
+                Key::Account(id) | Key::Wide(_, id) => id,
+            };
+            seen = stir(seen ^ key, Some(row.summed_up()));
+        }
+        if let Some(&(key, _)) = found.first().filter(|_| search.deletes) {
+            self.change(key, None);
         }
         seen
     }

@@ -20,6 +20,7 @@ mod dice;
 mod draft;
 mod fault;
 mod history;
+mod indexes;
 mod model;
 mod outputs;
 mod pages;

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, StreamId, TableSchema};
+use ledgerline_api::erased::{IndexSchema, LedgerTime, StreamId, TableSchema};
 use ledgerline_protocol::Limits;
 
 use crate::draft::{Draft, Ran};
+use crate::indexes::Indexes;
 use crate::resends::{Answer, Firsts};
 use crate::script::{CLUMPED, Content, Key, NAMED, letter, logic_for, name};
 use crate::timers::Schedule;
@@ -94,12 +95,21 @@ impl Model {
         expired.len()
     }
 
-    /// The rows as a checkpoint should hold them, with their deadlines.
+    /// The rows as a checkpoint should hold them, with their deadlines and their entries in any indexes.
     pub fn checkpoint(&self) -> Tables {
         let mut tables = self.stored.clone();
         for (&key, deadline) in &self.deadlines {
             let row = tables.entry(stored_key(&self.application, key).into()).or_default();
             *row = [&row[..], &deadline.to_le_bytes()].concat().into();
+        }
+        for index in self.application.tables() {
+            let Some(table) = self.application.table_of_index(index) else { continue };
+            for (key, row) in self.stored.iter().filter(|(key, _)| key[0] == table.id().0) {
+                let (entry_key, mut entry) = (index.entry_for(table, (key, row)), Vec::new());
+                IndexSchema::append_entry(key, &mut entry);
+                entry.extend_from_slice(&tables[key][row.len()..]);
+                tables.insert(entry_key.ok().flatten().expect("it fits").into(), entry.into());
+            }
         }
         tables
     }
@@ -164,8 +174,10 @@ impl Model {
             Ok(_) if is_condemned => return Ran::rejected("poison"),
             Ok(draft) => draft,
         };
-        let (ran, changes) =
-            draft.run(logic_for(script.id, self.application.version(), self.hotfix));
+        let (ran, changes) = draft.run(
+            logic_for(script.id, self.application.version(), self.hotfix),
+            Indexes::of(&self.application),
+        );
         changes.into_iter().for_each(|(key, row)| self.set(key, row));
         ran
     }

@@ -372,6 +372,12 @@ impl Scenario {
         self.with_pages()
     }
 
+    /// The same scenario with [pages](Self::with_pages), some indexes, and scripts that use them.
+    pub fn with_indexes(mut self) -> Scenario {
+        self.workload.add_indexes(self.seed);
+        self.with_pages()
+    }
+
     /// The same storm, which only one replica of each shard survives, and no flaw.
     pub fn with_lone_survivors(self) -> Scenario {
         Scenario { course: Course::Liveness, flaw: None, ..self }

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::indexes::Search;
 use crate::scopes::{Choice, Listing, Scope};
 use crate::sweep::Sweep;
 use crate::wide::table_name;
@@ -113,6 +114,10 @@ pub enum Step {
     Choose(Choice, u64),
     /// Scans some notes.
     List(Listing),
+    /// Writes this value to a cell without reading it.
+    Claim(u64, u64),
+    /// Finds rows by an index.
+    Search(Search),
 }
 
 /// How a put uses its number of letters.

@@ -2,7 +2,9 @@
 
 use ledgerline_api::Application;
 
+use crate::application::Shape;
 use crate::dice::Dice;
+use crate::indexes::Indexes;
 use crate::model::Row;
 use crate::pages::{NOTE_NUMBERS, NoteScan};
 use crate::scopes::Scopes;
@@ -23,6 +25,7 @@ pub struct Workload {
     /// Whether notes are ordered, many and busy, and clients read pages of them.
     pub has_pages: bool,
     scopes: Option<Scopes>,
+    indexes: Indexes,
 }
 
 impl Workload {
@@ -35,12 +38,23 @@ impl Workload {
             odd_percent: dice.pick(&[0, 5, 20]),
             has_pages: false,
             scopes: None,
+            indexes: Indexes::default(),
         }
     }
 
     /// Has scripts use scopes, which takes ordered notes.
     pub fn add_scopes(&mut self, seed: u64) {
         (self.has_pages, self.scopes) = (true, Some(Scopes::draw(seed)));
+    }
+
+    /// Gives some tables indexes, and has scripts use them. That takes ordered notes too.
+    pub fn add_indexes(&mut self, seed: u64) {
+        (self.has_pages, self.indexes) = (true, Indexes::draw(seed));
+    }
+
+    /// What its application's tables must be like.
+    pub fn shape(&self) -> Shape {
+        Shape { has_pages: self.has_pages, indexes: self.indexes }
     }
 
     pub fn starting_rows(&self, dice: &mut Dice) -> Vec<(Key, Row)> {
@@ -65,6 +79,7 @@ impl Workload {
         if let Some(scopes) = self.scopes {
             scopes.change(&mut script, dice, (self.keys, |dice: &mut Dice| self.number(dice)));
         }
+        self.indexes.change(&mut script, dice, |dice| self.number(dice));
         if !dice.percent(self.odd_percent) {
             return Content::Script(script);
         }

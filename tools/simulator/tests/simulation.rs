@@ -141,6 +141,24 @@ fn scans_appends_and_look_ups_equal_the_serial_run_beside_every_other_feature() 
 }
 
 #[test]
+fn indexes_equal_a_search_of_all_rows_beside_every_other_feature() {
+    let coverage = run_all((0..280).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_indexes();
+        let scenario = if seed % 2 == 0 { scenario.with_scopes() } else { scenario };
+        match seed % 7 {
+            0 => scenario,
+            1 => scenario.with_expiry().with_outputs(),
+            2 => scenario.with_reconfigurations().with_resends(),
+            3 => scenario.with_lane_changes().with_outputs(),
+            4 => scenario.with_timers(),
+            5 => scenario.with_native_topics(),
+            _ => scenario.with_builds(),
+        }
+    }));
+    assert!(coverage.0.get("not_unique").is_some_and(|&count| count >= 100));
+}
+
+#[test]
 fn pages_equal_the_serial_run_under_faults_expiry_reconfigurations_and_deploys() {
     let coverage = run_all((0..800).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_pages();

@@ -58,6 +58,11 @@ impl<K, R, V> Index<K, R, V> {
         self
     }
 
+    /// The table whose rows it finds.
+    pub const fn table(&self) -> Table<K, R> {
+        self.table
+    }
+
     /// The index's name.
     pub const fn name(&self) -> &'static str {
         self.name

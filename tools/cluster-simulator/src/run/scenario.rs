@@ -90,6 +90,9 @@ impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
         let mut scenario = Scenario::draw(seed, arguments);
         scenario.workload.has_pages = arguments.pages;
+        if arguments.indexes {
+            scenario.workload.add_indexes(seed);
+        }
         if arguments.scopes {
             scenario.workload.add_scopes(seed);
         }
@@ -220,7 +223,7 @@ impl Scenario {
     pub fn application(&self, flaw: Option<Flaw>) -> Arc<Application> {
         let (mut partitions, mut earlier) = (self.partitions.clone(), None);
         for version in 1..=self.shapes[self.shapes.len() - 1].version {
-            let tables = (self.lifetime, self.workload.has_pages);
+            let tables = (self.lifetime, self.workload.shape());
             earlier = Some(build_upgrading(earlier, version, &partitions, tables, flaw));
             partitions.push(ADDED_PARTITIONS);
         }

@@ -48,6 +48,9 @@ struct Arguments {
     /// As --pages, and has scripts scan, append and look rows up in scopes that they declare.
     #[arg(long, conflicts_with = "failover")]
     scopes: bool,
+    /// As --pages, and gives some tables indexes, by which scripts find rows.
+    #[arg(long, conflicts_with = "failover")]
+    indexes: bool,
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
@@ -125,6 +128,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.scopes {
         scenario = scenario.with_scopes();
+    }
+    if arguments.indexes {
+        scenario = scenario.with_indexes();
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();

@@ -44,7 +44,7 @@ impl World<'_> {
         let (version, flaw) = (it.application.version(), Some(Flaw::Hotfix(one_in)));
         let (resends, lifetime) = (self.scenario.resends, self.scenario.lifetime);
         let version = (version, self.scenario.has_outputs);
-        let tables = (lifetime, self.scenario.workload.has_pages);
+        let tables = (lifetime, self.scenario.workload.shape());
         Arc::new(application::build_for(
             resends,
             self.scenario.timed_streams,

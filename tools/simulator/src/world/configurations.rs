@@ -40,7 +40,7 @@ pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
             scenario.timed_streams,
             (version, scenario.has_outputs),
             &partitions,
-            (scenario.lifetime, scenario.workload.has_pages),
+            (scenario.lifetime, scenario.workload.shape()),
             None,
         ));
         let mut layout = Layout {

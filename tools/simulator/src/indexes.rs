@@ -1,0 +1,167 @@
+//! Indexes of the three tables, and scripts that find rows by them.
+//!
+//! The serial model has no indexes. It searches and compares all of its rows instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_api::Application;
+use serde::{Deserialize, Serialize};
+
+use crate::dice::Dice;
+use crate::model::Row;
+use crate::pages::NOTE_NUMBERS;
+use crate::scopes::Scope;
+use crate::script::{Access, Key, Script, Step};
+
+/// Scripts contend for so many values of cells, from 0.
+const CLAIMED_VALUES: u64 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum By {
+    /// Accounts by their balance.
+    Balance,
+    /// Cells by their value. It is unique.
+    Value,
+    /// Notes by their number.
+    Number,
+    /// Notes by their account, and then by their text. It is local.
+    Account,
+}
+
+/// The indexes that one run has.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Indexes(u8);
+
+/// Stirs the keys and rows that an index finds into `seen`. It declares its own value.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub by: By,
+    pub value: u64,
+    pub is_descending: bool,
+    pub count: usize,
+    /// Whether the first row is then deleted.
+    pub deletes: bool,
+}
+
+impl Indexes {
+    pub fn draw(seed: u64) -> Indexes {
+        Indexes(Dice::new(seed.rotate_left(12) ^ 464).within(1..=15) as u8)
+    }
+
+    pub fn of(application: &Application) -> Indexes {
+        let names = ["by_balance", "by_value", "by_number", "by_account"].into_iter().enumerate();
+        let has = |name| application.tables().iter().any(|table| table.name() == name);
+        Indexes(names.map(|(bit, name)| u8::from(has(name)) << bit).sum())
+    }
+
+    pub fn has(self, by: By) -> bool {
+        self.0 >> by as u8 & 1 == 1
+    }
+
+    pub fn all(self) -> Vec<By> {
+        Vec::from_iter(
+            [By::Balance, By::Value, By::Number, By::Account]
+                .into_iter()
+                .filter(|&by| self.has(by)),
+        )
+    }
+
+    /// May add steps to a script. `number` draws a key's number.
+    pub fn change(self, script: &mut Script, dice: &mut Dice, number: impl Fn(&mut Dice) -> u64) {
+        while self.0 != 0 && dice.one_in(3) {
+            let (by, number) = (dice.pick(&self.all()), number(dice));
+            let value = match by {
+                By::Balance => dice.pick(&[0, 1, 2, 5, 100]),
+                By::Value => dice.within(0..=CLAIMED_VALUES - 1),
+                By::Number => dice.pick(&NOTE_NUMBERS).into(),
+                By::Account => number,
+            };
+            let step = if by == By::Value && dice.one_in(2) {
+                script.declared.push((Key::Cell(number), Access::Write));
+                Step::Claim(number, value)
+            } else {
+                let (is_descending, count) = (dice.one_in(2), dice.pick(&[1, 2, 20]));
+                let deletes = by != By::Balance && dice.one_in(3);
+                Step::Search(Search { by, value, is_descending, count, deletes })
+            };
+            script.steps.insert(dice.index(script.steps.len() + 1), step);
+        }
+    }
+
+    /// Why the indexes refuse a script's changes to these rows, if they do.
+    pub fn refusal(self, before: &BTreeMap<Key, Row>, changes: &Changes) -> Option<&'static str> {
+        let mut values = BTreeSet::new();
+        let repeats =
+            |it| matches!(it, (Key::Cell(_), &Row::Number(value)) if !values.insert(value));
+        let is_too_long = |(key, row): (&Key, &Option<Row>)| match (key, row) {
+            (&Key::Note(account, number), Some(Row::Text(text))) => {
+                entry_bytes(account, number, text) > 1024
+            }
+            _ => false,
+        };
+        let sets_a_cell = changes.keys().any(|key| matches!(key, Key::Cell(_)));
+        if self.has(By::Value) && sets_a_cell && after(before, changes).any(repeats) {
+            return Some("not_unique");
+        }
+        (self.has(By::Account) && changes.iter().any(is_too_long)).then_some("too_large")
+    }
+}
+
+type Changes = BTreeMap<Key, Option<Row>>;
+
+fn after<'a>(
+    before: &'a BTreeMap<Key, Row>,
+    changes: &'a Changes,
+) -> impl Iterator<Item = (Key, &'a Row)> {
+    let put = changes.iter().filter_map(|(key, row)| Some((key, row.as_ref()?)));
+    before
+        .iter()
+        .filter(|(key, _)| !changes.contains_key(key))
+        .chain(put)
+        .map(|(&key, row)| (key, row))
+}
+
+/// The size of a note's key in the local index. Each zero in its three columns takes two bytes.
+fn entry_bytes(account: u64, number: u32, text: &str) -> usize {
+    let account = postcard::to_stdvec(&account).expect("it is a number");
+    let digits = number.to_be_bytes().into_iter().skip_while(|&digit| digit == 0);
+    let escaped = account.into_iter().chain(digits).map(|byte| 1 + usize::from(byte == 0));
+    let (table_and_slot, ends_of_columns, end_of_text, count_of_digits) = (3, 6, 4, 1);
+    table_and_slot
+        + ends_of_columns
+        + text.len()
+        + end_of_text
+        + count_of_digits
+        + escaped.sum::<usize>()
+}
+
+impl Search {
+    /// What declaring it lets the script do with its table.
+    pub fn scope(self) -> (Scope, Access) {
+        let scope = match self.by {
+            By::Balance => Scope::Accounts,
+            By::Value => Scope::Cells,
+            By::Number => Scope::Notes,
+            By::Account => Scope::NotesOf(self.value),
+        };
+        (scope, if self.deletes { Access::Both } else { Access::Read })
+    }
+
+    pub fn rows(self, before: &BTreeMap<Key, Row>, changes: &Changes) -> Vec<(Key, Row)> {
+        let mut found = Vec::from_iter(after(before, changes).filter_map(|(key, row)| {
+            let (value, order) = match (self.by, key, row) {
+                (By::Balance, Key::Account(_), &Row::Number(value))
+                | (By::Value, Key::Cell(_), &Row::Number(value)) => (value, ""),
+                (By::Number, Key::Note(_, number), _) => (number.into(), ""),
+                (By::Account, Key::Note(account, _), Row::Text(text)) => (account, text.as_str()),
+                _ => return None,
+            };
+            (value == self.value).then_some((order, key, row))
+        }));
+        found.sort_by_key(|&(order, key, _)| (order, key));
+        if self.is_descending {
+            found.reverse();
+        }
+        found.into_iter().take(self.count).map(|(_, key, row)| (key, row.clone())).collect()
+    }
+}

@@ -80,11 +80,10 @@ impl Display for Figures {
         let Figures { offered, finished, unsent, latencies } = self;
         let [p50, p99, longest] = latencies.map(|it| it.as_secs_f64() * 1e3);
         write!(formatter, "offered {offered}/s, finished {finished:.0}/s, ")?;
-        write!(formatter, "p50 {p50:.1} ms, p99 {p99:.1} ms, longest {longest:.0} ms: ")?;
-        match (unsent, latencies[1] < HELD) {
-            (0, true) => write!(formatter, "held"),
-            (0, false) => write!(formatter, "NOT held"),
-            _ => write!(formatter, "NOT held, and {unsent} were never sent"),
+        if *unsent > 0 {
+            return write!(formatter, "NOT held, as {unsent} were never sent");
         }
+        write!(formatter, "p50 {p50:.1} ms, p99 {p99:.1} ms, longest {longest:.0} ms: ")?;
+        formatter.write_str(if latencies[1] < HELD { "held" } else { "NOT held" })
     }
 }

@@ -89,19 +89,22 @@ impl<'a> Transaction<'a> {
         // Each entry's key, and that of its row.
         let mut found = Vec::new();
         self.scan_stored(&Span { start, end, is_descending, most_rows }, |entry, row| {
-            if !gone.iter().any(|it| *it == entry) {
-                found.push((
-                    entry.to_vec(),
-                    table.read_key(IndexSchema::key_in(row).unwrap_or(&[])),
-                ));
-            }
+            let key = IndexSchema::key_in(row).unwrap_or_default();
+            found.extend(
+                (!gone.iter().any(|it| *it == entry)).then(|| (entry.to_vec(), key.to_vec())),
+            );
         });
         for Move { place, new, .. } in &moves {
-            let key = || table.read_key(self.declared.stored(*place));
-            found.extend(new.as_ref().filter(has_value).map(|entry| (entry.clone(), key())));
+            let key = self.declared.stored(*place);
+            found.extend(new.as_ref().filter(has_value).map(|entry| (entry.clone(), key.to_vec())));
         }
-        found.sort_by(|(a, _), (b, _)| if is_descending { b.cmp(a) } else { a.cmp(b) });
-        let keys = found.into_iter().take(count).map(|(_, key)| key).collect::<Result<_, _>>();
+        let rank = |key: &[u8]| entries.index()?.rank(table, key);
+        found.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| rank(&a.1).cmp(&rank(&b.1))));
+        if is_descending {
+            found.reverse();
+        }
+        let keys =
+            found.iter().take(count).map(|(_, key)| table.read_key(key)).collect::<Result<_, _>>();
         keys.map_err(|error| Rejection::encoding_failed(error.to_string()))
     }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::TableSchema;
 use super::order::{Coding, put_escaped, take_escaped};
-use crate::columns::{self, Cell, Column, RowError, StoredForm};
+use crate::columns::{self, Cell, Column, Fields, RowError, StoredForm};
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId, table_scope};
 use crate::{Index, Placement, Record, Rejection, Table, panics, stored};
 
@@ -89,7 +89,7 @@ impl IndexSchema {
         let Definition { columns, sorted_by, .. } = &self.definition;
         let count = columns.iter().chain(sorted_by).max().map_or(0, |last| last + 1);
         let fields = table.typed.split(table, (key, row), count).ok_or_else(misfit)?;
-        let (mut home, mut value, mut order) = EntryKey::default();
+        let (mut home, mut value) = (Vec::new(), Vec::new());
         for (place, &column) in columns.iter().enumerate() {
             let field = match (table.columns[column].nullable, fields.get(column)) {
                 (true, [0]) => return Ok(None),
@@ -97,12 +97,26 @@ impl IndexSchema {
             };
             if place < self.home_columns { &mut home } else { &mut value }.extend(field);
         }
+        let order = if self.is_unique() {
+            Vec::new()
+        } else {
+            self.order_of(&fields).ok_or_else(misfit)?
+        };
+        Ok(Some((home, value, order)))
+    }
+
+    fn order_of(&self, fields: &Fields) -> Option<Vec<u8>> {
+        let mut order = Vec::new();
         for &(column, coding) in &self.order {
             let field = fields.get(column);
-            let coding = coding.unwrap_or(Coding::Array(field.len()));
-            coding.to_sorting(field, &mut order).ok_or_else(misfit)?;
+            coding.unwrap_or(Coding::Array(field.len())).to_sorting(field, &mut order)?;
         }
-        Ok(Some((home, value, order)))
+        Some(order)
+    }
+
+    /// Orders the keys of rows that share a unique value, as they may until their transaction ends.
+    pub(crate) fn rank(&self, table: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
+        self.order_of(&table.typed.split(table, (key, &[]), 0).filter(|_| self.is_unique())?)
     }
 
     pub(crate) fn has_values<V: Record>(&self) -> bool {
@@ -145,10 +159,8 @@ impl TableSchema {
                 table.columns[column].name
             ));
         }
-        if !index.is_unique {
-            let rest = (0..table.key_column_count).filter(|it| !columns.contains(it));
-            order.extend(rest.map(|it| coding(&it)));
-        }
+        let rest = (0..table.key_column_count).filter(|it| !columns.contains(it));
+        order.extend(rest.map(|it| coding(&it)));
         let begins_with = |&count: &usize| columns.iter().copied().take(count).eq(0..count);
         let parent_columns = table.parent_columns().filter(begins_with);
         let mut entries =

@@ -33,6 +33,7 @@ CONDITIONS = {
            """SELECT w, d, sum(n) FROM (SELECT o_w_id w, o_d_id d, 1 n FROM orders
               UNION ALL SELECT no_w_id, no_d_id, -1 FROM new_order) GROUP BY ALL"""),
     "12": ("SELECT c_w_id, c_d_id, c_id, c_balance + c_ytd_payment FROM customer", f"SELECT w, d, c, coalesce(bought, 0) FROM {DELIVERED}"),
+    "of our own, for last orders": ("FROM last_order", "SELECT o_w_id, o_d_id, o_c_id, max(o_id) FROM orders GROUP BY ALL"),
     "of our own, for stock": (
         "SELECT s_w_id, s_i_id, s_ytd, s_order_cnt, s_remote_cnt FROM stock WHERE s_order_cnt > 0",
         """SELECT ol_supply_w_id, ol_i_id, sum(ol_quantity), count(*), count(*) FILTER (ol_w_id <> ol_supply_w_id)
@@ -43,7 +44,7 @@ CONDITIONS = {
 def open_export(folder: Path) -> duckdb.DuckDBPyConnection:
     database = duckdb.connect()
     database.sql("SET enable_progress_bar = false")
-    for table in TABLES:
+    for table in [*TABLES, "last_order"]:
         database.read_parquet(str(folder / f"{table}.parquet")).create_view(table)
     return database
 

@@ -121,6 +121,7 @@ fn add_orders((w_id, d_id): (u32, u8), random: &mut Random, rows: &mut Rows) {
         let is_new = o_id >= FIRST_NEW_ORDER;
         let carrier = if is_new { String::new() } else { random.within(1..=10).to_string() };
         rows.add("orders", format_args!("{key},{c_id},{DATE},{carrier},{lines},1"));
+        rows.add("last_order", format_args!("{w_id},{d_id},{c_id},{o_id}"));
         if is_new {
             rows.add("new_order", format_args!("{key},{c_id}"));
         }

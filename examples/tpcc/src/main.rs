@@ -47,7 +47,7 @@ fn application() -> Result<Application, BuildError> {
         .table(ITEM)
         .table(STOCK)
         .index(CUSTOMER_BY_NAME)
-        .index(ORDERS_BY_CUSTOMER)
+        .table(LAST_ORDER)
         .stream::<transactions::Request>(STREAM, 32)
         .parse_ahead::<transactions::Request>()
         .build()

@@ -1,4 +1,4 @@
-//! The nine tables of the specification's clause 1.3, and two indexes.
+//! The nine tables of the specification's clause 1.3, and two ways to find their rows.
 
 use ledgerline::{Decimal, Index, Table, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -33,12 +33,19 @@ pub const ITEM: Table<u32, Item> = Table::new("item", &["i_id"]);
 pub const STOCK: Table<(u32, u32), Stock> =
     Table::new("stock", &["s_w_id", "s_i_id"]).ordered_under(1);
 
-/// Both begin with their table's parent, so they are local, and join no two districts.
+/// It begins with its table's parent, so it is local, and joins no two districts.
 pub const CUSTOMER_BY_NAME: Index<InDistrict, Customer, (u32, u8, Name)> =
     Index::new("customer_by_name", CUSTOMER, &["c_w_id", "c_d_id", "c_last"])
         .sorted_by(&["c_first"]);
-pub const ORDERS_BY_CUSTOMER: Index<InDistrict, Order, InDistrict> =
-    Index::new("orders_by_customer", ORDERS, &["o_w_id", "o_d_id", "o_c_id"]);
+/// Each customer's latest order. An index of `orders` would have to look up the row that each new
+/// order replaces, which makes every such event run twice.
+pub const LAST_ORDER: Table<InDistrict, LastOrder> =
+    Table::new("last_order", &["lo_w_id", "lo_d_id", "lo_c_id"]).ordered_under(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct LastOrder {
+    pub lo_o_id: u32,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Warehouse {

@@ -93,9 +93,13 @@ impl NewOrder {
         keys.read(WAREHOUSE, &self.w_id).read_write(DISTRICT, &district);
         keys.read(CUSTOMER, &(self.w_id, self.d_id, self.c_id));
         keys.write_under(ORDERS, &district).write_under(NEW_ORDER, &district);
-        keys.write_under(ORDER_LINE, &district);
+        keys.write_under(ORDER_LINE, &district).write_under(LAST_ORDER, &district);
         for &(i_id, supplier, _) in &self.lines {
             keys.read(ITEM, &i_id).read_write(STOCK, &(supplier, i_id));
+            if supplier != self.w_id {
+                // A Stock-Level of the same epoch then has this row at hand.
+                keys.read(STOCK, &(self.w_id, i_id));
+            }
         }
     }
 
@@ -118,6 +122,7 @@ impl NewOrder {
         };
         transaction.put(ORDERS, &(w_id, d_id, o_id), &order);
         transaction.put(NEW_ORDER, &(w_id, d_id, o_id), &tables::NewOrder { no_c_id: c_id });
+        transaction.put(LAST_ORDER, &(w_id, d_id, c_id), &LastOrder { lo_o_id: o_id });
 
         let (mut sum, mut brand_generic) = (Money::ZERO, String::with_capacity(MOST_LINES));
         for (&(i_id, supplier, quantity), number) in lines.iter().zip(1..) {
@@ -166,18 +171,14 @@ impl Who {
         self,
         (w_id, d_id): (u32, u8),
         transaction: &mut Transaction,
-    ) -> Result<(u32, Customer), Rejection> {
-        let found = match self {
-            Who::Number(c_id) => Some(c_id).zip(transaction.get(CUSTOMER, &(w_id, d_id, c_id))),
-            Who::LastName(name) => {
-                let all =
-                    transaction.first_by(CUSTOMER_BY_NAME, &(w_id, d_id, name), MOST_NAMESAKES);
-                require(all.len() < MOST_NAMESAKES, "too_many_namesakes")?;
-                let middle = all.len().saturating_sub(1) / 2;
-                all.into_iter().nth(middle).map(|((.., c_id), customer)| (c_id, customer))
-            }
+    ) -> Result<InDistrict, Rejection> {
+        let name = match self {
+            Who::Number(c_id) => return Ok((w_id, d_id, c_id)),
+            Who::LastName(name) => name,
         };
-        Ok(found.ok_or("unknown_customer")?)
+        let all = transaction.keys_by(CUSTOMER_BY_NAME, &(w_id, d_id, name), MOST_NAMESAKES);
+        require(all.len() < MOST_NAMESAKES, "too_many_namesakes")?;
+        Ok(*all.get(all.len().saturating_sub(1) / 2).ok_or("unknown_customer")?)
     }
 }
 
@@ -196,7 +197,7 @@ impl Payment {
     fn declare(&self, keys: &mut Keys) {
         let &Payment { w_id, d_id, c_w_id, c_d_id, .. } = self;
         keys.read_write(WAREHOUSE, &w_id).read_write(DISTRICT, &(w_id, d_id));
-        keys.write_under(HISTORY, &(c_w_id, c_d_id));
+        keys.write_under(HISTORY, &(c_w_id, c_d_id)).leaves(CUSTOMER_BY_NAME);
         match self.customer {
             Who::Number(c_id) => keys.read_write(CUSTOMER, &(c_w_id, c_d_id, c_id)),
             Who::LastName(name) => keys.read_write_by(CUSTOMER_BY_NAME, &(c_w_id, c_d_id, name)),
@@ -206,9 +207,10 @@ impl Payment {
     fn apply(&self, transaction: &mut Transaction) -> Result<Answer, Rejection> {
         let &Payment { w_id, d_id, c_w_id, c_d_id, customer, amount, date } = self;
         require(amount > Money::ZERO, "bad_amount")?;
+        let key @ (.., c_id) = customer.find((c_w_id, c_d_id), transaction)?;
+        let mut customer = transaction.get(CUSTOMER, &key).ok_or("unknown_customer")?;
         let mut warehouse = transaction.get(WAREHOUSE, &w_id).ok_or("unknown_warehouse")?;
         let mut district = transaction.get(DISTRICT, &(w_id, d_id)).ok_or("unknown_district")?;
-        let (c_id, mut customer) = customer.find((c_w_id, c_d_id), transaction)?;
         warehouse.w_ytd += amount;
         district.d_ytd += amount;
         customer.c_balance -= amount;
@@ -221,7 +223,7 @@ impl Payment {
         }
         transaction.put(WAREHOUSE, &w_id, &warehouse);
         transaction.put(DISTRICT, &(w_id, d_id), &district);
-        transaction.put(CUSTOMER, &(c_w_id, c_d_id, c_id), &customer);
+        transaction.put(CUSTOMER, &key, &customer);
         let h_data = Text::cut(&[&*warehouse.w_name, &*district.d_name].join("    "));
         let history =
             History { h_d_id: d_id, h_w_id: w_id, h_date: date, h_amount: amount, h_data };
@@ -244,15 +246,19 @@ impl OrderStatus {
             Who::Number(c_id) => keys.read(CUSTOMER, &(w_id, d_id, c_id)),
             Who::LastName(name) => keys.read_by(CUSTOMER_BY_NAME, &(w_id, d_id, name)),
         };
+        keys.read_under(LAST_ORDER, &(w_id, d_id));
         keys.read_under(ORDERS, &(w_id, d_id)).read_under(ORDER_LINE, &(w_id, d_id));
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Answer, Rejection> {
         let &OrderStatus { w_id, d_id, customer } = self;
-        let (c_id, Customer { c_balance, .. }) = customer.find((w_id, d_id), transaction)?;
-        let newest = transaction.last_by(ORDERS_BY_CUSTOMER, &(w_id, d_id, c_id), 1).pop();
-        let ((.., o_id), Order { o_carrier_id, .. }) = newest.ok_or("no_order")?;
+        let key @ (.., c_id) = customer.find((w_id, d_id), transaction)?;
+        let found = transaction.get(CUSTOMER, &key).zip(transaction.get(LAST_ORDER, &key));
+        let (Customer { c_balance, .. }, LastOrder { lo_o_id: o_id }) =
+            found.ok_or("unknown_customer")?;
         let lines = transaction.first(ORDER_LINE, &(w_id, d_id, o_id), MOST_LINES).into_iter();
+        let Order { o_carrier_id, .. } =
+            transaction.get(ORDERS, &(w_id, d_id, o_id)).ok_or("broken_order")?;
         let lines =
             lines.map(|(_, it)| (it.ol_i_id, it.ol_supply_w_id, it.ol_quantity, it.ol_amount));
         Ok(Answer::OrderStatus { c_id, c_balance, o_id, o_carrier_id, lines: lines.collect() })

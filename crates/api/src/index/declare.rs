@@ -85,6 +85,9 @@ impl Keys<'_> {
                         access.reads &= key == table_scope(table.id());
                         table_scope(entries.id()).into()
                     });
+                    // Such a write may look up its old row or its new entry, and readers are scouted.
+                    let is_unique = entries.index().is_some_and(|it| it.is_unique());
+                    access.reads |= access.writes && (is_unique || table.is_scope(key));
                     if access != Access::NONE {
                         declared.add_stored(&scope, access);
                     }

@@ -20,7 +20,7 @@ struct Move<'a> {
 
 impl<'a> Transaction<'a> {
     /// The key and a copy of the row that has this value, or of the first such row. The event must
-    /// have declared the value with [`read_by`](crate::Keys::read_by). It counts as two look-ups.
+    /// have declared the value with [`read_by`](crate::Keys::read_by). It is up to two look-ups.
     pub fn get_by<K: Record, R: Record, V: Record>(
         &mut self,
         index: Index<K, R, V>,
@@ -50,18 +50,29 @@ impl<'a> Transaction<'a> {
         self.rows_by((index, value), (true, count))
     }
 
+    /// As [`first_by`](Self::first_by), but it reads only the keys, in one look-up.
+    pub fn keys_by<K: Record, R: Record, V: Record>(
+        &mut self,
+        index: Index<K, R, V>,
+        value: &V,
+        count: usize,
+    ) -> Vec<K> {
+        let keys = self.search((index, value), (false, count));
+        keys.map_err(|fault| fault.note_in(self.fault)).unwrap_or_default()
+    }
+
     fn rows_by<K: Record, R: Record, V: Record>(
         &mut self,
         (index, value): (Index<K, R, V>, &V),
         order: (bool, usize),
     ) -> Vec<(K, R)> {
-        let keys = self.keys_by((index, value), order).map_err(|fault| fault.note_in(self.fault));
+        let keys = self.search((index, value), order).map_err(|fault| fault.note_in(self.fault));
         let keys = keys.unwrap_or_default();
         let rows = self.get_many(index.table, &keys);
         keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?))).collect()
     }
 
-    fn keys_by<K: Record, R: Record, V: Record>(
+    fn search<K: Record, R: Record, V: Record>(
         &mut self,
         (index, value): (Index<K, R, V>, &V),
         (is_descending, count): (bool, usize),

@@ -278,7 +278,7 @@ impl Delivery {
             keys.read_write_under(NEW_ORDER, &district).read_write_under(ORDERS, &district);
             keys.read_write_under(ORDER_LINE, &district).read_write_under(CUSTOMER, &district);
         }
-        keys.leaves(ORDERS_BY_CUSTOMER).leaves(CUSTOMER_BY_NAME);
+        keys.leaves(CUSTOMER_BY_NAME);
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Answer, Rejection> {

@@ -158,7 +158,10 @@ impl Search {
             };
             (value == self.value).then_some((order, key, row))
         }));
-        found.sort_by_key(|&(order, key, _)| (order, key));
+        // A cell's key is text, so 19 comes before 4.
+        let text =
+            |key| if let Key::Cell(number) = key { number.to_string() } else { String::new() };
+        found.sort_by_key(|&(order, key, _)| (order, text(key), key));
         if self.is_descending {
             found.reverse();
         }

@@ -19,5 +19,6 @@ pub(crate) mod loading;
 pub(crate) mod run;
 pub(crate) mod run_loop;
 pub(crate) mod scoped;
+mod sieve;
 pub(crate) mod slices;
 pub(crate) mod worked;

@@ -125,6 +125,10 @@ fn every_route_in_the_openapi_document_answers() {
             None => client.try_get(&path),
         };
         let (status, body) = answer.unwrap();
+        if path.starts_with("/v1/indexes/") {
+            assert!(status == StatusCode::NOT_FOUND && body.contains("version has none"), "{body}");
+            continue;
+        }
         if path.ends_with("/rows") {
             // Tallyway has no ordered table.
             assert!(status == StatusCode::BAD_REQUEST && body.contains("is not ordered"), "{body}");

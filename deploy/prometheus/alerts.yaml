@@ -200,6 +200,13 @@ groups:
           summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
           runbook: docs/operations.md#ledgerlinetimeheldback
 
+      - alert: LedgerlineSchemaAwaited
+        expr: max by (job, subject) (ledgerline_alert{kind="schema_awaited"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Events wait, because {{ $labels.subject }} gets no answer from the schema registry."
+          runbook: docs/operations.md#ledgerlineschemaawaited
+
       - alert: LedgerlineClientClock
         expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1
         labels: { severity: warning }
@@ -268,6 +275,14 @@ groups:
         annotations:
           summary: "{{ $labels.subject }} lacks idempotency keys that the checkpoint store has lost."
           runbook: docs/operations.md#ledgerlinestoredkeyslost
+
+      - alert: LedgerlineBackupBehind
+        expr: max by (job, subject) (ledgerline_alert{kind="backup_behind"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup {{ $labels.subject }} is behind."
+          runbook: docs/operations.md#ledgerlinebackupbehind
 
       - alert: LedgerlineTablesCorrupt
         expr: max by (job, subject) (ledgerline_alert{kind="tables_corrupt"}) == 1

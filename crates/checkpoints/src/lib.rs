@@ -21,7 +21,7 @@
 //! genesis/       epoch 0, as the ledger's creator described it
 //! configurations/ each proposed reconfiguration, its verdict and its indexing, and each change of the log servers
 //! creator.json   a random mark, with which the ledger claims its results topics
-//! created/       the sources that the ledger has asked Kafka to create
+//! created/       the topics that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
 //! landmarks/     one per source partition: some batches that were read, which a restored Kafka lacks
 //! coordinators/ which brokers were seen to run a Kafka that can skip a transaction's marker
@@ -41,6 +41,7 @@
 //! tokens/        one per node, by which its peers know that it uses this copy of the store
 //! moves/         one per change of the store's address, which the order log names and older copies lack
 //! elsewhere/     the nodes that were found to use another copy
+//! backups/       how far each backup reaches, and the trimmed order log that one still lacks
 //! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
@@ -57,6 +58,7 @@ mod answers;
 mod cases;
 mod columns;
 mod configurations;
+mod contents;
 mod coordinators;
 mod credentials;
 mod damage;
@@ -65,6 +67,7 @@ mod depositions;
 mod disputes;
 mod document;
 mod error;
+mod files;
 mod folder;
 mod forms;
 mod garbage;
@@ -119,12 +122,14 @@ use tokio::time::Instant;
 
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
+pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};
 pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
 pub use self::damage::Salvage;
 pub use self::delta::Delta;
 pub use self::depositions::{Deposition, KnownDepositions};
 pub use self::error::{CheckpointStoreError, Result};
+pub use self::files::Files;
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
 pub use self::indexes::{IndexBase, Indexer, Indexing};
@@ -137,7 +142,7 @@ pub use self::manifest::Manifest;
 use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
-pub use self::objects::block_on;
+pub use self::objects::{Listed, block_on};
 pub use self::overdue::{note_failure, overdue_step};
 pub use self::part::SortedPart;
 pub use self::patrol::Patrol;
@@ -205,10 +210,20 @@ pub struct CheckpointStore {
 impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
-        let objects = Objects::open(config)?;
+        Objects::open(config).map(Self::of)
+    }
+
+    /// The same objects, with none of what one node remembers of them.
+    pub fn for_another_node(&self) -> Self {
+        let mut objects = self.objects.clone();
+        objects.outbox = Default::default();
+        Self::of(objects)
+    }
+
+    fn of(objects: Objects) -> Self {
         let (released, awaited, marks, bases_asked, late_shard, damage, spares) =
             Default::default();
-        Ok(Self {
+        Self {
             objects,
             released,
             awaited,
@@ -223,7 +238,7 @@ impl CheckpointStore {
             topic_notes: Arc::default(),
             indexer: None,
             threads: 1,
-        })
+        }
     }
 
     /// This checkpoint store, with so many threads for each upload of a part and for each merge.

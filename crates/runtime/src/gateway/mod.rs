@@ -121,6 +121,8 @@ pub struct Gateway {
     /// Every posted request needs a place here before its body is read.
     pub window: Arc<Window>,
     pub(crate) disk: Arc<DiskTroubles>,
+    pub(crate) schemas: crate::schemas::SchemaTroubles,
+    pub(crate) backups: Arc<crate::backup::Backups>,
     stored: StoredAnswers,
     clocks: Clocks,
     pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
@@ -166,9 +168,11 @@ impl Gateway {
             topics: Arc::default(),
             window: Arc::default(),
             disk: Arc::default(),
+            backups: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             calendar: Arc::default(),
+            schemas: Default::default(),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
             quarantine: Arc::default(),
@@ -215,8 +219,9 @@ impl Gateway {
         }
     }
 
-    /// Has the node look for a proposed reconfiguration or its verdict now.
+    /// Has the node look for a proposed reconfiguration or its verdict now, and for a new backup.
     pub fn prompt(&self) {
+        self.backups.prompt();
         self.prompt.notify_one();
     }
 
@@ -400,6 +405,7 @@ impl Gateway {
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());
         self.disk.describe(&mut status);
+        self.backups.describe(&mut status);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {
@@ -428,6 +434,7 @@ impl Gateway {
                 *error = error.take().or_else(|| checkpoint_store.upload_failure());
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
+                status.alerts.extend(self.schemas.alert(&self.name));
                 self.calendar.lock().report(&self.name, &mut status);
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();

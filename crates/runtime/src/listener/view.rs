@@ -83,7 +83,8 @@ impl View {
         shown: &mut Option<Facts>,
     ) {
         let configuration = &standing.identity.configuration;
-        let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && is_open);
+        let names_itself = is_open && !presence.is_on_probation();
+        let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
         let facts = Facts {
             configuration: configuration.number,
             history: self.ledger.records.history(),
@@ -111,7 +112,7 @@ impl View {
         });
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
         Cluster {
-            ledger: identity.ledger,
+            ledger: identity.founder(),
             own: number_of(&self.name),
             nodes: nodes.collect(),
             topics: self.topics(standing, &numbers),
@@ -188,5 +189,6 @@ fn sight(
         has_clients,
         done: *done,
         beats: bulletins.take_beats(),
+        heard: bulletins.take_signs_of_life(),
     }
 }

@@ -156,7 +156,7 @@ impl Scratch {
             let refusal = || format!("cannot restore epoch {} of {}", route.epoch, backup.url());
             identity.version_in(application).with_context(refusal)?;
             let number = identity.configuration.number;
-            match store.proposal_after(number).await?.filter(|_| number < route.configuration) {
+            match store.successor_of(number).await?.filter(|_| number < route.configuration) {
                 Some(next) => identity = next.identity,
                 None => return Ok(Scratch { store, files, _folder: (locked, folder) }),
             }

@@ -4,7 +4,7 @@
 //! 0 | the schema's id, in four big-endian bytes | for Protobuf, which message | the value
 //! ```
 //!
-//! A record is read in one walk of its compiled [`Schema`], into [`Fields`](ledgerline_api::Fields).
+//! A record is read in one walk of its compiled [`Schema`], into [`Fields`].
 //! No schemas are resolved against each other: the event's type picks its fields by name, as in JSON.
 //! Writing goes the other way, from the JSON that a result or an output would otherwise be.
 

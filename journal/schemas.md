@@ -40,6 +40,9 @@ A schema cannot be derived from `Serialize`, so the operator gives one. A value 
   and every replica gives it a verdict that makes the producer retry.
 - Carrying every schema in every batch would have needed no state. But after a restart, a registry that is down would hold every partition.
 
-## A wrong guess
+## Wrong guesses
+
+We let a producer's retry count as a new batch. On an overloaded machine the check then stalled: look-ups of missing ids took over 3 s, so each answer was too old for the retry that met it.
+A retry now keeps its first arrival, by the hash of its bytes, and the check has a step with a slow registry.
 
 We took a Protobuf schema in a registry to be text. Confluent's Python client registers a descriptor in base64, and Apicurio 2.3.1 gives that back as it is. Both forms are now read.

@@ -7,6 +7,7 @@ import base64
 import json
 import ssl
 import threading
+import time
 import urllib.error
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -26,6 +27,7 @@ class Registry:
         self.subjects: dict[str, list[int]] = {}
         self.fails_the_ledger = False
         self.requests_of_the_ledger = 0
+        self.delay_s = 0.0
         self.lock = threading.Lock()
         registry = self
 
@@ -54,6 +56,7 @@ class Registry:
         user, _, password = login.partition(":")
         if password != PASSWORD:
             return 401, b'{"error_code":401,"message":"Unauthorized"}'
+        time.sleep(self.delay_s)
         with self.lock:
             self.requests_of_the_ledger += user == LEDGERS_USER
             if user == LEDGERS_USER and self.fails_the_ledger:

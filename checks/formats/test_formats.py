@@ -235,6 +235,11 @@ def check(ledger, registry):
         clients.read = read
         clients.send_many(5, [*known, second, third])
         check_bad_records(clients, second)
+    registry.delay_s = 4
+    clients.send_bytes(1, b"\0\0\1\0\0", {"reason": "malformed"})
+    clients.send_bytes(2, b"\0\0\1\0\1", {"reason": "malformed"}, clients.plain_producer)
+    clients.await_results()
+    print("A slow registry's word that it lacks an id has counted.")
     print(f"All {sum(clients.checked)} results, in Avro, Protobuf and JSON, were right.")
 
 

@@ -3,17 +3,19 @@
 //! They take room that their lane's other partitions need, at their gateways too. So a batch waits
 //! only briefly, and is then logged without its records, which tells its producer to retry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::Partition;
 use ledgerline_protocol::topics::ProducerId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::queues::{Queued, Queues};
 use crate::context::Context;
 use crate::schemas::gate::SchemaGate;
 
 const PATIENCE: Duration = Duration::from_secs(3);
+const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -22,6 +24,9 @@ pub(super) struct Held {
     flows: BTreeSet<(Partition, ProducerId)>,
     /// When to look at them all again, if no answer comes before.
     pub until: Option<Duration>,
+    /// When each batch that was put off first came, by the hash of its bytes. If a retry counted as
+    /// new, a slow registry's word that it lacks an id would always be too old for it.
+    first_arrivals: BTreeMap<u64, Duration>,
 }
 
 impl Held {
@@ -39,6 +44,10 @@ impl Held {
         let flow = (copy.partition, copy.stamp.producer);
         if !self.flows.contains(&flow) {
             let mut give_up_at = None;
+            let is_known = copy.schema_ids.iter().all(|&id| gate.knows(id, arrived_at));
+            let digest = (!is_known).then(|| xxh3_64(&copy.bytes));
+            let arrived_at =
+                *digest.and_then(|it| self.first_arrivals.get(&it)).unwrap_or(&arrived_at);
             for &id in &copy.schema_ids {
                 if !gate.knows(id, arrived_at) {
                     if gate.may_ask() {
@@ -51,6 +60,10 @@ impl Held {
             match give_up_at {
                 None if gate.admit(&copy.schema_ids) => return Some(queued),
                 Some(at) if at <= context.now => {
+                    if self.first_arrivals.len() >= MOST_REMEMBERED {
+                        self.first_arrivals.clear();
+                    }
+                    self.first_arrivals.extend(digest.zip(Some(arrived_at)));
                     copy.put_off();
                     return Some(queued);
                 }
@@ -64,8 +77,8 @@ impl Held {
 
     /// Puts them all back among those that wait for a batch.
     pub fn release(&mut self, queues: &mut Queues, now: Duration) {
-        let mut held = std::mem::take(self).queues;
-        while let Some(queued) = held.pop() {
+        (self.flows, self.until) = Default::default();
+        while let Some(queued) = self.queues.pop() {
             queues.push(queued, now);
         }
     }

@@ -19,7 +19,7 @@ use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
     CheckpointStore, CheckpointStoreError, Contents, Documents, GENESIS, IDENTITY, LogLosses,
-    Manifest, PARTS, Proposal, Result, StagedTable, Verdict, document,
+    Manifest, PARTS, Piece, Proposal, Result, StagedTable, Verdict, document,
 };
 
 /// Epoch 0's bases: written to the checkpoint store, and waiting for
@@ -100,6 +100,16 @@ impl StartingTables {
         Ok(())
     }
 
+    /// A table's rows, if it has any.
+    pub fn pieces(&self, table: TableId) -> Vec<Piece> {
+        let bases =
+            self.bases.iter().filter(|(name, files)| name.holds(table) && !files.is_empty());
+        let piece = |(name, files): &(LayerName, Vec<_>)| {
+            Piece::new(table, None, name.slots.clone(), true, [&files[..]].into_iter())
+        };
+        bases.map(piece).collect()
+    }
+
     fn base_of(&self, table: TableId, slot: u16) -> usize {
         let shard = self.layout.owner_of_slot(slot);
         usize::from(table.0) * usize::from(self.layout.shards) + usize::from(shard.0)
@@ -140,6 +150,7 @@ impl CheckpointStore {
         let manifest = Manifest {
             lineage: Default::default(),
             topics: Vec::new(),
+            indexed: Vec::new(),
             checkpoint,
             configuration: 0,
             layout: layout.clone(),
@@ -162,9 +173,15 @@ impl CheckpointStore {
         assert!(
             (configuration, identity.configuration.number) == (1, 1) && identity.layout == layout
         );
-        let (starts, replacements) = Default::default();
-        let proposal =
-            Proposal { identity: identity.clone(), tables, expiring, starts, replacements };
+        let (starts, replacements, indexes) = Default::default();
+        let proposal = Proposal {
+            identity: identity.clone(),
+            tables,
+            expiring,
+            starts,
+            replacements,
+            indexes,
+        };
         let own = [
             (proposal_path(1), document::encode_identity(&proposal)),
             (verdict_path(1), document::encode(&Verdict::Approved)),

@@ -241,4 +241,4 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "inputs", forge("card_events.results", b"", lambda _: [])
     yield "serial", replace(record, timers_are_done_by_ms=2 * record.timers_are_done_by_ms)
     yield "serial", replace(record, states=[replace(record.states[-1], epoch=record.states[-1].epoch // 2)])
-    yield "serial", replace(record, pages=[(card, not descends, limit, answer) for card, descends, limit, answer in record.pages])
+    yield "serial", replace(record, pages=[(*page[:3], page[3] | {"next": not page[3]["next"]}) for page in record.pages])

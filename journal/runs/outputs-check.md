@@ -31,7 +31,7 @@ Every promise held in each of these. Runs 1 to 3 are of 50c349b2, and the others
 
 In seed 6 the paused node took 96 s to be ready, as it began a state sync three times in a row. That is the known loop on starved cores.
 
-Two runs failed. `nothing@move` did on 50c349b2, as above. In the first run of seed 4, a cut of everything killed the sink, and the check never started it again.
+Three runs failed. In a very short one, a forgery that reversed the pages changed nothing, as none had two rows; it now falsifies `next`. `nothing@move` did on 50c349b2, as above. In the first run of seed 4, a cut of everything killed the sink, and the check never started it again.
 
 ## By hand
 

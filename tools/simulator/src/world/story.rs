@@ -139,6 +139,7 @@ impl World<'_> {
 
     fn finish(&mut self) -> Verdict {
         // Firings keep the newest epoch moving, so each is a step. Scripts schedule only so many.
+        // Clients' events would count too, so no traffic may be planned during this goal.
         self.reach("catching up", |world| match world.catching_up_left() {
             0 => 0,
             left => left + ((MOST_EVENTS - world.history.next_id() as u64) << 40),

@@ -43,15 +43,7 @@ struct Waiting {
     claim: Claim,
     time_ms: u64,
     ends_configuration: bool,
-    receipt: Expected,
-}
-
-#[derive(PartialEq)]
-enum Expected {
-    No,
-    /// It holds only producers' batches. If they were all repeats, it ran nothing.
-    Perhaps,
-    Yes,
+    gets_receipt: bool,
 }
 
 impl Assembler {
@@ -97,12 +89,7 @@ impl Assembler {
             claim: lane.state.claim,
             time_ms: batch.calendar.0,
             ends_configuration: batch.header.boundary == Boundary::Configuration,
-            receipt: match (batch.events() + batch.reads.len(), batch.produced().len()) {
-                _ if planted!("a-backup-waits-for-no-receipt") => Expected::No,
-                (0, 0) => Expected::No,
-                (0, _) => Expected::Perhaps,
-                _ => Expected::Yes,
-            },
+            gets_receipt: batch.gets_receipt() && !planted!("a-backup-waits-for-no-receipt"),
         });
         Ok(())
     }
@@ -130,10 +117,8 @@ impl Assembler {
         let is_ready = move |lane: &Lane| {
             let Some(batch) = lane.batches.front() else { return false };
             let receipt = lane.receipts.get(&epoch);
-            let is_passed_over = receipt.is_none() && !lane.receipts.is_empty();
-            batch.receipt == Expected::No
+            !batch.gets_receipt
                 || receipt.is_some_and(|(it, _)| it.round.verdicts == verdicts)
-                || batch.receipt == Expected::Perhaps && is_passed_over
                 || epoch <= lane.settled
                 || lane.batches.len() > WIDEST_WINDOW
         };

@@ -36,7 +36,7 @@ pub(crate) struct Outcomes {
 pub(crate) struct Answers {
     /// How many events there were, and the bytes of their rows and outcomes.
     pub ran: (usize, usize),
-    /// Of the outcomes and the writes. `None` if the batch has no event and no read.
+    /// Of the outcomes and the writes. `None` if the batch gets no receipt.
     pub digest: Option<Digest>,
     pub results: Vec<Results>,
     /// The answers to posted requests, in the order of their pieces.
@@ -161,7 +161,7 @@ pub(crate) fn answer(
     opened.iter().flatten().for_each(|body| body.check_again());
     answers.parcels = parcels.finish();
     let digest = Digest { values: digest, names: Some(names) };
-    answers.digest = (declared.events() + declared.reads.len() > 0).then_some(digest);
+    answers.digest = declared.gets_receipt.then_some(digest);
     Ok(answers)
 }
 

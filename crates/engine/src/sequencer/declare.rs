@@ -39,6 +39,7 @@ pub(crate) struct Declared {
     pub batch_bytes: usize,
     /// Whether its results go to topics, in Kafka or in the ledger itself.
     pub(crate) publishes: bool,
+    pub(crate) gets_receipt: bool,
     pub(crate) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event.
     pub(crate) envelopes: Vec<u8>,
@@ -185,6 +186,7 @@ pub(crate) fn declare(
         event_keys: out.event_keys,
         event_bytes: out.event_bytes,
         batch_bytes: batch.bytes,
+        gets_receipt: batch.gets_receipt(),
         publishes: settings.publishes || batch.topics.is_some(),
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,

@@ -178,6 +178,11 @@ impl Batch {
         self.topics.as_ref().map_or(&[], |section| &section.produced)
     }
 
+    /// Whether it gets a receipt. That shows in its record alone, also if all its events are repeats.
+    pub fn gets_receipt(&self) -> bool {
+        self.events() + self.reads.len() + self.produced().len() > 0
+    }
+
     /// How many events it holds.
     pub fn events(&self) -> usize {
         self.runs.iter().map(|run| run.count as usize).sum()

@@ -13,13 +13,12 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Backups, source};
+use super::{Backups, RETRY_AFTER, source};
 use crate::checkpoint::Retire;
 use crate::log::Log;
 
 /// The log grows meanwhile, so after this long it is trimmed anyway.
 const PATIENCE: Duration = Duration::from_secs(15);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Archiver {
     pub config: Config,

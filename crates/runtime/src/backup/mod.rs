@@ -7,13 +7,14 @@ mod source;
 mod successor;
 mod watch;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
 use ledgerline_backup::{Follower, Settings, Totals};
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError};
 use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
 
@@ -25,6 +26,7 @@ pub(crate) use self::watch::Backups;
 use crate::status::addressed_to;
 
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Keeps the backup at `location` current until `shutdown`. It needs no application.
 pub async fn follow(
@@ -34,8 +36,11 @@ pub async fn follow(
     shutdown: impl Future<Output = ()>,
 ) -> Result<Totals> {
     let store = CheckpointStore::open(&config.checkpoints)?;
-    let log = source::open(config, store.identity_in(0).await?.ledger, &store).await?;
-    let follower = Follower::new((store.clone(), Arc::from(log)), location, settings).await?;
+    let mut shutdown = pin!(shutdown);
+    let follower = tokio::select! {
+        follower = start((config, &store), location, settings) => follower?,
+        () = &mut shutdown => return Ok(Totals::default()),
+    };
     let announce = async {
         follower.until_reported().await;
         if let Err(error) = prompt_nodes(config, &store).await {
@@ -46,6 +51,33 @@ pub async fn follow(
     tokio::select! {
         totals = follower.run(shutdown) => totals,
         never = announce => never,
+    }
+}
+
+/// It may be started before the ledger, or in an outage of either store. So it waits, as a node does.
+async fn start(
+    (config, store): (&Config, &CheckpointStore),
+    location: &CheckpointsConfig,
+    settings: Settings,
+) -> Result<Arc<Follower>> {
+    loop {
+        let attempt = async {
+            let ledger = store.identity_in(0).await?.ledger;
+            if config.is_cluster() && store.log_servers().await?.is_none() {
+                return Ok(None);
+            }
+            let log = Arc::from(source::open(config, ledger, store).await?);
+            Follower::new((store.clone(), log), location, settings).await.map(Some)
+        };
+        match attempt.await {
+            Ok(Some(follower)) => return Ok(follower),
+            Ok(None) => tracing::info!("the backup waits for the nodes to create the order log"),
+            Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_retryable) => {
+                tracing::warn!("the backup waits: {error:#}")
+            }
+            Err(error) => return Err(error),
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
     }
 }
 

@@ -140,11 +140,11 @@ impl Bucket {
 
     /// A reader's pins are accepted, and dropped.
     fn read_past(&self, request: &Request) -> Response {
-        let number = request.bucket.strip_prefix(PAST).and_then(|it| it.parse::<usize>().ok());
+        let number = |name| request.bucket.strip_prefix(name)?.parse::<usize>().ok();
+        let copy = number(PAST).map(|it| &self.past[it]);
+        let copy = copy.or(number(DISASTER).map(|it| &self.disasters[it]));
         match request.method {
-            Method::GET | Method::HEAD => {
-                read(number.map_or(&self.ever, |it| &self.past[it]), request)
-            }
+            Method::GET | Method::HEAD => read(copy.unwrap_or(&self.ever), request),
             _ => ([TAG], "<DeleteResult><Deleted><Key>pin</Key></Deleted></DeleteResult>")
                 .into_response(),
         }

@@ -4,7 +4,8 @@ A ledger kept about 30 s of its past, and a copy of the live store lacked acknow
 
 **Whole epochs with their receipts, not raw lanes.** A copy of each lane would need the engine's rules to find the last whole epoch, and lanes would lag apart.
 The follower applies the chain's rules once, and writes an epoch only with each lane's receipt. So any chunk's end is a moment that can be restored and checked.
-The price is one epoch more of lag, as a receipt travels in a later record.
+The price is one epoch more of lag, as a receipt travels in a later record. A batch in which a producer only repeats itself now gets a receipt too: only
+the engine knows that it runs nothing, so a follower would have waited for one until the next checkpoint.
 
 **A chunk is named by its first epoch, and created conditionally.** Two followers then cannot fork the chain, and need no lease: the one that loses a name stands by.
 Writes are pipelined, so a chunk may land while its predecessor does not. It holds true epochs all the same. Readers follow the chain of names, and so never see a hole.

@@ -6,7 +6,7 @@ use ledgerline_protocol::topics::Histories;
 use super::{CheckpointStore, Result, document};
 
 const ACCEPTED: &str = "answers/accepted.json";
-const RERUNS: &str = "answers/reruns.json";
+pub(super) const RERUNS: &str = "answers/reruns.json";
 
 impl CheckpointStore {
     /// How often [`CheckpointStore::accept_changed_results`] has been called.

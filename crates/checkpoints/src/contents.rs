@@ -13,6 +13,7 @@ use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::answers::RERUNS;
 use super::layer::{LayerName, overlap};
 use super::losses::LOSSES;
 use super::manifest::manifest_path;
@@ -21,6 +22,7 @@ use super::part::PartRecord;
 use super::pin::Pin;
 use super::plan::{Layer, cheapest, cut};
 use super::row_file::RowFile;
+use super::topics::copies_of;
 use super::{
     CONFIGURATIONS, CheckpointStore, Files, IDENTITY, LAYERS, MANIFESTS, Manifest, PARTS, Result,
     cases, document,
@@ -74,9 +76,24 @@ impl DataFile {
         DataFile { path, rows: None }
     }
 
+    /// Where a ledger's own store has a second copy of it, if any.
+    pub fn spare(&self) -> Option<String> {
+        let [_, spare] = copies_of(&self.path);
+        self.path.ends_with(".topics").then_some(spare)
+    }
+
     /// Reads all of it, and checks every byte.
     pub async fn read(&self, from: &Files) -> Result<Bytes> {
-        let (file, bytes) = (self.clone(), from.get(&self.path).await?);
+        match (self.read_at(&self.path, from).await, self.spare()) {
+            (Err(error), Some(spare)) if error.is_damage() => {
+                self.read_at(&spare, from).await.or(Err(error))
+            }
+            (read, _) => read,
+        }
+    }
+
+    async fn read_at(&self, path: &str, from: &Files) -> Result<Bytes> {
+        let (file, bytes) = (self.clone(), from.get(path).await?);
         let checked = spawn_blocking(move || file.check(&bytes).map(|()| bytes)).await;
         checked.map_err(|problem| from.corrupt(&self.path, problem))
     }
@@ -184,7 +201,7 @@ impl CheckpointStore {
 
     /// The identity, the configurations and the verdicts that the epochs so far have run under.
     pub async fn documents(&self) -> Result<Documents> {
-        let mut paths = vec![IDENTITY.to_owned(), LOSSES.to_owned()];
+        let mut paths = Vec::from([IDENTITY, LOSSES, RERUNS].map(String::from));
         for folder in [CONFIGURATIONS, "forms"] {
             paths.extend(self.objects.list(folder).await?.into_iter().map(|object| object.path));
         }

@@ -29,8 +29,8 @@ struct Copier<'a> {
     /// The paths of the backup's files and indexes, once they have been listed.
     held: Option<HashSet<String>>,
     indexes: KnownIndexes,
-    /// The last bundle that was copied, and the configuration that it was copied for.
-    documents: Option<(u32, u64)>,
+    /// The last bundle that was copied, after the configuration and the waivers that it was copied for.
+    documents: Option<((u32, u64), u64)>,
     swept_at: Option<Instant>,
 }
 
@@ -87,10 +87,10 @@ impl Copier<'_> {
         let time_ms = manifest.checkpoint.calendar().0.max(start.time_ms);
         let name = PointName { stretch: *stretch, epoch, time_ms, is_first };
         let documents = match self.documents {
-            Some((number, documents)) if number == manifest.configuration => documents,
+            Some((rules, documents)) if rules == (manifest.configuration, waivers) => documents,
             _ => follower.copy_documents().await?,
         };
-        self.documents = Some((manifest.configuration, documents));
+        self.documents = Some(((manifest.configuration, waivers), documents));
 
         let own = points.iter().filter(|point| point.stretch == *stretch);
         let copied = own.rev().take(POINTS_WITH_LATE_SEGMENTS).last().map(|point| point.epoch);

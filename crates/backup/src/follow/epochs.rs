@@ -46,6 +46,8 @@ struct Copier<'a> {
     /// The next chunk. It lacks its last cursor.
     draft: Chunk,
     draft_bytes: usize,
+    /// The most that a receipt has had since the documents were first copied.
+    waivers: u64,
     sent_at: Instant,
     /// Each gives the cursor after its chunk, or `None` if another follower has taken its name.
     under_way: FuturesOrdered<AbortOnDropHandle<Option<Cursor>>>,
@@ -69,6 +71,7 @@ pub(super) async fn copy(
             epochs: Vec::new(),
         },
         draft_bytes: 0,
+        waivers: 0,
         sent_at: Instant::now(),
         under_way: FuturesOrdered::new(),
     };
@@ -142,7 +145,10 @@ impl Copier<'_> {
             && let Some(epoch) = self.assembler.next_epoch()
         {
             let before = std::mem::replace(&mut verdicts, self.assembler.cursor.verdicts);
-            if (epoch.ends_configuration || before != verdicts)
+            let waivers = epoch.batches.iter().filter_map(|it| Some(it.receipt?.0.round.waivers));
+            let waivers = waivers.fold(self.waivers, u64::max);
+            let is_waived = std::mem::replace(&mut self.waivers, waivers) < waivers;
+            if (epoch.ends_configuration || before != verdicts || is_waived)
                 && !planted!("a-backup-keeps-old-documents")
             {
                 self.draft.head.documents = self.session.follower.copy_documents().await?;

@@ -39,7 +39,7 @@ pub use self::linked::FollowedLinks;
 pub use self::log::TopicLog;
 pub use self::retention::TopicRetention;
 pub use self::saved::TopicsFile;
-pub(crate) use self::saved::{TopicNotes, digest_topics};
+pub(crate) use self::saved::{TopicNotes, copies_of, digest_topics};
 use self::segment::SegmentWriter;
 use crate::objects::{Objects, REQUESTS_AT_ONCE, spawn_blocking};
 use crate::uploads::Uploads;

@@ -243,7 +243,7 @@ impl CheckpointStore {
     }
 }
 
-fn copies_of(path: &str) -> [String; 2] {
+pub(crate) fn copies_of(path: &str) -> [String; 2] {
     [path.into(), format!("{path}.copy")]
 }
 

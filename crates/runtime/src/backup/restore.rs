@@ -213,7 +213,12 @@ pub(super) async fn copy(
     let (data, topics) = tokio::try_join!(to.list("data"), to.list("topics"))?;
     let held = HashSet::<String>::from_iter(data.into_iter().chain(topics).map(|it| it.path));
     files.retain(|file| !held.contains(&file.path));
-    let copies = stream::iter(files)
-        .map(|file| async move { to.upload(&file.path, file.read(from).await?).await });
+    let copies = stream::iter(files).map(|file| async move {
+        let bytes = file.read(from).await?;
+        if let Some(spare) = file.spare() {
+            to.upload(&spare, bytes.clone()).await?;
+        }
+        to.upload(&file.path, bytes).await
+    });
     Ok(copies.buffer_unordered(2 * FILES_AT_ONCE).try_collect().await?)
 }

@@ -50,9 +50,8 @@ impl Restore {
 
         let manifest = &mut contents.manifest;
         let histories = manifest.checkpoint.lanes.iter().filter_map(|lane| lane.topics_history);
-        let history = histories.map(u64::from).max().unwrap_or(0);
         // The original may have given later offsets to other records. Consumers can tell by this.
-        let losses = history.max(store.log_losses().await?.accepted) + 1;
+        let losses = u64::from(histories.fold(store.histories().await?.current, u32::max)) + 1;
         start_afresh(&mut manifest.checkpoint, (&old.layout, &layout));
         (manifest.configuration, manifest.layout) = (CONFIGURATION, layout.clone());
         if let Some(starts) = starts {

@@ -60,6 +60,18 @@ fn a_restore_goes_back_to_an_earlier_checkpoint_if_the_nearest_is_damaged() {
 }
 
 #[test]
+fn a_restore_finds_the_epochs_that_a_follower_had_no_time_to_note() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let (ledger, follower) = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    let reach = files_in(&site.path("backup/reach")).remove(0);
+    let (early, last) = (fs::read(&reach).unwrap(), traffic.send(&site.url("old"), 5));
+    site.await_epoch("backup", last);
+    drop((follower, ledger));
+    fs::write(reach, early).unwrap();
+    assert!(site.export("--from-backup backup").0 >= last);
+}
+
+#[test]
 fn mistakes_are_refused_and_change_nothing() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let last = small_backup(&site, &traffic);

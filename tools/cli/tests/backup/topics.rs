@@ -6,7 +6,7 @@ use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
-use crate::site::{PATIENCE, SMALL, Site, assert_holds, eventually, json};
+use crate::site::{PATIENCE, SMALL, Site, assert_holds, eventually, files_in, json};
 use crate::traffic::event;
 
 const RESULTS: &str = "transfers.results";
@@ -83,6 +83,9 @@ fn records_offsets_and_sequences_of_native_topics_come_along() {
     let _restored = site.start("new", &format!("{words} --from-backup backup"));
     // A ledger that did not know this producer would take only a batch with the sequence 0.
     produce(&producer, 20..25);
+    let files = files_in(&site.path("new/checkpoints/data"));
+    let oldest = files.iter().find(|it| it.extension().unwrap() == "topics").unwrap();
+    assert!(files.contains(&oldest.with_extension("topics.copy")), "{files:?}");
     let [all_events, all_results] =
         ["transfers", RESULTS].map(|topic| consume(&brokers, topic, 25));
     assert_eq!((&all_events[..20], &all_results[..20]), (&events[..], &results[..]));

@@ -27,9 +27,6 @@ pub async fn check(scenario: &'static Scenario) {
     let results = take_saved_results(scenario).await;
     results.unwrap_or_else(|error: anyhow::Error| fail(Promise::ExactlyOnce, error));
     reach("publishing what the last checkpoint holds", work_left).await;
-    if scenario.has_backup {
-        backup::finish(scenario).await;
-    }
 
     os::set_weather(Weather { window_bytes: 1 << 20, ..Weather::default() });
     let moments = world(|world| {

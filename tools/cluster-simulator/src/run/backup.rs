@@ -29,6 +29,7 @@ const OTHER_REGION: MachineId = MOST_MACHINES - 3;
 /// The name of each process that restores.
 pub const RESTORER: &str = "restore";
 const DISASTERS: usize = 3;
+const FOLLOWER_STARTS_WITHIN: Duration = millis(5_000);
 
 #[derive(Default)]
 pub struct Followers {
@@ -130,23 +131,42 @@ impl World {
     }
 }
 
-/// Waits until the backup has every epoch that any client has heard of, and ends the followers.
-pub async fn finish(scenario: &'static Scenario) {
-    let wanted = world(|world| world.history.newest_epoch().0 + 1);
-    let left = async || {
-        let spans = async { Backup::open(&location(scenario, BACKUP)).await?.spans().await };
-        let last = spans.await.ok().and_then(|spans| Some(spans.last()?.epochs.end().0 + 1));
-        wanted.saturating_sub(last.unwrap_or(0))
-    };
-    reach("the backup's catching up", left).await;
-    world(|world| {
-        world.followers.processes.iter_mut().flat_map(Option::take).for_each(os::kill);
-        world.note_disaster();
+/// How many of the epochs up to `wanted` the backup in this bucket lacks at its end.
+async fn epochs_left(scenario: &Scenario, bucket: &str, wanted: Epoch) -> u64 {
+    let spans = async { Backup::open(&location(scenario, bucket)).await?.spans().await };
+    let next = spans.await.ok().and_then(|spans| Some(spans.last()?.epochs.end().next()));
+    wanted.next().0.saturating_sub(next.unwrap_or_default().0)
+}
+
+/// Leaves one healthy follower, and waits until it has caught up.
+pub async fn calm_down(scenario: &'static Scenario) {
+    let wanted = world(|world| {
+        world.kill_follower(1);
+        world.restart_follower(0);
+        world.history.newest_epoch()
     });
+    sleep(FOLLOWER_STARTS_WITHIN).await;
+    reach("the backup's catching up", async || epochs_left(scenario, BACKUP, wanted).await).await;
+}
+
+/// A disaster in a second from now must cost no epoch that any client has heard of.
+pub async fn expect_little_lag(scenario: &'static Scenario) {
+    let wanted = world(|world| world.history.newest_epoch());
+    sleep(millis(1_000)).await;
+    let number = world(|world| world.bucket.disasters.len());
+    world(World::note_disaster);
+    if let left @ 1.. = epochs_left(scenario, &format!("{DISASTER}{number}"), wanted).await {
+        let evidence = format!("after a second, the backup lacks {left} epochs up to {wanted}");
+        world(|world| world.fail(Promise::Durable, evidence));
+    }
 }
 
 /// The tables of new ledgers in any layout: after each disaster, of the latest epoch and of any other.
 pub async fn restore_all(scenario: &'static Scenario) -> Vec<(Epoch, Tables)> {
+    world(|world| {
+        world.followers.processes.iter_mut().flat_map(Option::take).for_each(os::kill);
+        world.note_disaster();
+    });
     let mut restored = Vec::new();
     for number in 0..world(|world| world.bucket.disasters.len()) {
         let has_point = |key: &String| key.starts_with("points/");

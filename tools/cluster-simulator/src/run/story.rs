@@ -21,7 +21,7 @@ use super::machines::{self, Role};
 use super::operator::{self, status_of};
 use super::posting::{MOST_SKEW, outwait_listeners};
 use super::scenario::Scenario;
-use super::{World, audit, kafka, liveness, object_store, proofs, world};
+use super::{World, audit, backup, kafka, liveness, object_store, proofs, world};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(100);
@@ -125,8 +125,14 @@ async fn do_without_replicas(scenario: &'static Scenario) {
 
 async fn finish(scenario: &'static Scenario) {
     reach("catching up", async || catching_up_left().await + log_servers_left(&[]).await).await;
+    if scenario.has_backup {
+        backup::calm_down(scenario).await;
+    }
     world(|world| world.plan_traffic(scenario.storm_events / 10, millis(100)));
     reach("the last traffic", work_left).await;
+    if scenario.has_backup {
+        backup::expect_little_lag(scenario).await;
+    }
     if scenario.lifetime.is_none() {
         expect_rest().await;
         let is_alone = scenario.brokers == 0 && !scenario.has_backup;

@@ -34,7 +34,7 @@ const FOLLOWER_STARTS_WITHIN: Duration = millis(5_000);
 #[derive(Default)]
 pub struct Followers {
     processes: [Option<ProcessId>; 2],
-    keep: Duration,
+    keep: Option<Duration>,
 }
 
 /// Runs a command as a process of its own. It holds the outcome once it has ended.
@@ -73,20 +73,20 @@ impl World {
     /// The backup begins before the storm or in it. Its followers are killed, paused and doubled.
     pub(super) fn plan_backup(&mut self) {
         let Scenario { storm, storm_faults, .. } = *self.scenario;
-        self.followers.keep = millis(self.dice.pick(&[8_000, 1 << 30, 1 << 30]));
-        let begins = if self.dice.one_in(3) { self.dice.up_to(storm / 2) } else { Duration::ZERO };
-        after(begins, |world| world.restart_follower(0));
+        after(self.dice.up_to(storm / 2), World::keep_a_follower);
         for _ in 0..DISASTERS {
             after(self.dice.up_to(storm * 5 / 4), World::note_disaster);
         }
         for _ in 0..if self.scenario.faults.is_empty() { 0 } else { storm_faults / 2 } {
             after(self.dice.up_to(storm), World::strike_follower);
         }
-        after(storm + millis(1), |world| {
-            if world.followers.processes == [None; 2] {
-                world.restart_follower(0);
-            }
-        });
+        after(storm + millis(1), World::keep_a_follower);
+    }
+
+    fn keep_a_follower(&mut self) {
+        if self.followers.processes == [None; 2] {
+            self.restart_follower(0);
+        }
     }
 
     fn note_disaster(&mut self) {
@@ -120,7 +120,9 @@ impl World {
 
     fn restart_follower(&mut self, index: usize) {
         self.kill_follower(index);
-        let (scenario, disk, keep) = (self.scenario, self.machines[0].disk(), self.followers.keep);
+        let (scenario, disk) = (self.scenario, self.machines[0].disk());
+        let keep =
+            *self.followers.keep.get_or_insert(millis(self.dice.pick(&[8_000, 1 << 30, 1 << 30])));
         let settings = Settings { keep, archive_for: millis(1 << 30), archive_bytes: 1 << 30 };
         let main = async move || {
             let config = scenario.config(scenario.shapes[0], 0, &disk);

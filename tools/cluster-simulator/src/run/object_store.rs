@@ -105,6 +105,8 @@ impl World {
                 if key.starts_with(MANIFESTS) {
                     bucket.past.push(objects.clone());
                     self.witness.note("checkpoints");
+                } else if key.starts_with("backups/log/") {
+                    self.witness.note("pieces archived for backups");
                 }
                 // A copy, so that the connection's buffer can be freed.
                 let object = (Bytes::copy_from_slice(body), os::now());

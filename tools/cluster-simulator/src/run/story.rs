@@ -76,6 +76,9 @@ pub fn say(line: &str) {
 }
 
 pub async fn weather_storm(scenario: &'static Scenario) {
+    if scenario.has_backup && !world(|world| world.dice.one_in(4)) {
+        backup::calm_down(scenario).await;
+    }
     say("the storm begins");
     os::set_weather(scenario.weather);
     world(|world| {

@@ -67,7 +67,7 @@ impl Archiver {
         }));
         let is_due =
             |all: &[Report]| ends.iter().any(|&(lane, end)| archive::is_due(all, lane, end));
-        let (files, mut reports) = (&self.store.files(), self.backups.reports());
+        let (files, mut reports) = (&self.store.files(), self.backups.reports(&self.store).await?);
         if is_due(&reports) {
             let paths = Vec::from_iter(reports.iter().map(Report::path));
             reports = Report::read(&self.store, &paths).await?;

@@ -14,9 +14,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use ledgerline_backup::{Follower, Settings, Totals};
-use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
+use tokio::time::{sleep, timeout};
 
 pub use self::log::BackedUp;
 pub use self::restore::Restore;
@@ -43,7 +44,7 @@ pub async fn follow(
     };
     let announce = async {
         follower.until_reported().await;
-        if let Err(error) = prompt_nodes(config, &store).await {
+        if let Ok(Err(error)) = timeout(watch::LIST_EVERY, prompt_nodes(config, &store)).await {
             tracing::info!("the nodes will notice this backup within minutes: {error:#}");
         }
         std::future::pending().await
@@ -77,17 +78,22 @@ async fn start(
             }
             Err(error) => return Err(error),
         }
-        tokio::time::sleep(RETRY_AFTER).await;
+        sleep(RETRY_AFTER).await;
     }
 }
 
-/// A node that is down looks when it starts.
+/// Until a node knows of the backup, it would trim the order log and archive nothing.
 async fn prompt_nodes(config: &Config, store: &CheckpointStore) -> Result<()> {
-    let identity = store.current_identity().await?;
+    let identity = patiently(|| store.current_identity()).await?;
     let client =
         config.security.client(Role::Admin)?.default_headers(addressed_to(identity.ledger));
-    let client = client.timeout(NODE_PATIENCE).build()?;
+    let client = &client.timeout(NODE_PATIENCE).build()?;
     let urls = identity.configure(config).nodes.into_iter().map(|it| config.security.url(&it.http));
-    join_all(urls.map(|url| client.post(format!("{url}/v1/changes/look")).send())).await;
+    let prompt = async |url| {
+        while client.post(format!("{url}/v1/changes/look")).send().await.is_err() {
+            sleep(RETRY_AFTER).await;
+        }
+    };
+    join_all(urls.map(prompt)).await;
     Ok(())
 }

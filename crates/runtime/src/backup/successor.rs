@@ -27,8 +27,11 @@ impl Restore {
         let version = old.version_in(&self.application)?;
         config.check_stream_names(&self.application)?;
         config.change_feed.check_tables(version)?;
-        let layout = config.layout(version).after(&old.layout);
+        let mut layout = config.layout(version).after(&old.layout);
         check_topics((version, &layout), None)?;
+        if !config.schemas.is_empty() {
+            ledgerline_registry::settle_schemas(config, version, &mut layout).await?;
+        }
         Ok(layout)
     }
 

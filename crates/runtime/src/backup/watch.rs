@@ -18,7 +18,7 @@ use crate::status::Status;
 
 const LEAST_REST: Duration = Duration::from_secs(1);
 const READ_EVERY: Duration = Duration::from_secs(3);
-const LIST_EVERY: Duration = Duration::from_secs(300);
+pub(super) const LIST_EVERY: Duration = Duration::from_secs(300);
 /// A follower that makes progress reports every second.
 const REPORT_LASTS_MS: u64 = 2_500;
 const ALERT_FROM_LAG_MS: u64 = 10_000;
@@ -36,7 +36,8 @@ pub struct BackupStatus {
 
 #[derive(Default)]
 pub(crate) struct Backups {
-    seen: Mutex<Vec<Seen>>,
+    /// `None` until the first look has succeeded.
+    seen: Mutex<Option<Vec<Seen>>>,
     prompt: Notify,
 }
 
@@ -53,8 +54,11 @@ impl Backups {
         self.prompt.notify_one();
     }
 
-    pub fn reports(&self) -> Vec<Report> {
-        self.seen.lock().iter().map(|seen| seen.report.clone()).collect()
+    pub async fn reports(&self, store: &CheckpointStore) -> Result<Vec<Report>> {
+        if self.seen.lock().is_none() {
+            self.read(store, &Report::list(store).await?).await?;
+        }
+        Ok(self.seen.lock().iter().flatten().map(|seen| seen.report.clone()).collect())
     }
 
     pub async fn watch(&self, store: &CheckpointStore) -> Infallible {
@@ -84,19 +88,19 @@ impl Backups {
         let mut seen = self.seen.lock();
         let see = |report: Report| {
             // A report that has changed is fresh, whatever the two machines' clocks say.
-            let is_live = match seen.iter().find(|it| it.report.url == report.url) {
+            let is_live = match seen.iter().flatten().find(|it| it.report.url == report.url) {
                 Some(before) if before.report.written_ms != report.written_ms => true,
                 _ => now_ms().abs_diff(report.written_ms) < REPORT_LASTS_MS,
             };
             let live_until = is_live.then(|| Instant::now() + 2 * READ_EVERY);
             Seen { object: store.files().locate(&report.path()), report, live_until }
         };
-        *seen = reports.into_iter().map(see).collect();
+        *seen = Some(reports.into_iter().map(see).collect());
         Ok(())
     }
 
     pub fn describe(&self, status: &mut Status) {
-        for Seen { report, object, live_until } in self.seen.lock().iter() {
+        for Seen { report, object, live_until } in self.seen.lock().iter().flatten() {
             let Report { url, epoch, current_to_ms, written_ms, problem, .. } = report;
             let as_of_ms = if *live_until > Some(Instant::now()) { *written_ms } else { now_ms() };
             let lag_ms = as_of_ms.saturating_sub(*current_to_ms);

@@ -28,6 +28,7 @@ const FOLLOWERS: [MachineId; 2] = [MOST_MACHINES - 1, MOST_MACHINES - 2];
 const OTHER_REGION: MachineId = MOST_MACHINES - 3;
 /// The name of each process that restores.
 pub const RESTORER: &str = "restore";
+pub const ARCHIVE_GIVEN_UP: &str = "archives given up";
 const DISASTERS: usize = 3;
 const FOLLOWER_STARTS_WITHIN: Duration = millis(5_000);
 
@@ -35,6 +36,7 @@ const FOLLOWER_STARTS_WITHIN: Duration = millis(5_000);
 pub struct Followers {
     processes: [Option<ProcessId>; 2],
     keep: Option<Duration>,
+    began_in_calm: bool,
 }
 
 /// Runs a command as a process of its own. It holds the outcome once it has ended.
@@ -73,6 +75,7 @@ impl World {
     /// The backup begins before the storm or in it. Its followers are killed, paused and doubled.
     pub(super) fn plan_backup(&mut self) {
         let Scenario { storm, storm_faults, .. } = *self.scenario;
+        self.followers.began_in_calm = self.followers.processes[0].is_some();
         after(self.dice.up_to(storm / 2), World::keep_a_follower);
         for _ in 0..DISASTERS {
             after(self.dice.up_to(storm * 5 / 4), World::note_disaster);
@@ -86,6 +89,18 @@ impl World {
     fn keep_a_follower(&mut self) {
         if self.followers.processes == [None; 2] {
             self.restart_follower(0);
+        }
+    }
+
+    /// A backup that the nodes knew before the storm gets no gap, unless one said that it might.
+    fn check_gaps(&self) {
+        let mut stretches = self.bucket.backup.iter().filter(|it| it.0.starts_with("stretches/"));
+        let Some((_, (second, _))) = stretches.nth(1) else { return };
+        self.note("gaps in backups");
+        if self.followers.began_in_calm && !self.witness.has_noted(ARCHIVE_GIVEN_UP) {
+            let text = String::from_utf8_lossy(second).replace('\n', "");
+            let cause = text.rsplit("\"cause\"").next().unwrap_or_default();
+            self.fail(Promise::Durable, format!("the backup has a gap{cause}"));
         }
     }
 
@@ -168,6 +183,7 @@ pub async fn restore_all(scenario: &'static Scenario) -> Vec<(Epoch, Tables)> {
     world(|world| {
         world.followers.processes.iter_mut().flat_map(Option::take).for_each(os::kill);
         world.note_disaster();
+        world.check_gaps();
     });
     let mut restored = Vec::new();
     for number in 0..world(|world| world.bucket.disasters.len()) {
@@ -179,7 +195,6 @@ pub async fn restore_all(scenario: &'static Scenario) -> Vec<(Epoch, Tables)> {
         let spans = in_other_region(async move || verify(&left()).await).await;
         say(&format!("after disaster {number}: {}", Span::describe(&spans)));
         let any = world(|world| {
-            spans[1..].iter().for_each(|_| world.note("gaps in backups"));
             let epochs = &spans[world.dice.index(spans.len())].epochs;
             Epoch(world.dice.within(epochs.start().0..=epochs.end().0))
         });

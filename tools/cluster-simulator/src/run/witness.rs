@@ -37,7 +37,7 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("restored the tables", "restores"),
     ("restoring the tables is delayed", "restores delayed"),
     ("another follower is at work", "followers overtaken"),
-    ("a backup may get a gap", "archives given up"),
+    ("a backup may get a gap", super::backup::ARCHIVE_GIVEN_UP),
     ("merged layers", "layers merged"),
     ("waiting to learn of a newer checkpoint", "reads of a trimmed order log"),
     ("opening the state store again", "state stores reopened"),

@@ -71,7 +71,8 @@ impl Reader {
     /// `None` if there is nothing new. It blocks.
     fn read(&mut self) -> Result<Option<Records>> {
         let synced = SyncedEnd::new(&self.log.folder, self.log.ledger).read()?;
-        if (1..self.next).contains(&synced) {
+        // After a power cut, only the note may be behind.
+        if (1..self.next).contains(&synced) && !self.reaches_next()? {
             let (wanted, end) = (self.next.cast_signed(), synced.cast_signed());
             return Err(ReadError::Lost { lane: 0, wanted, end }.into());
         }
@@ -96,6 +97,12 @@ impl Reader {
             at_end,
             ..Records::default()
         }))
+    }
+
+    fn reaches_next(&mut self) -> Result<bool> {
+        self.open_segment()?;
+        self.read_segment(self.next)?;
+        Ok(self.segment.as_ref().is_some_and(|segment| segment.offset == self.next))
     }
 
     fn open_segment(&mut self) -> Result<()> {

@@ -9,7 +9,6 @@ the engine knows that it runs nothing, so a follower would have waited for one u
 
 **A chunk is named by its first epoch, and created conditionally.** Two followers then cannot fork the chain, and need no lease: the one that loses a name stands by.
 Writes are pipelined, so a chunk may land while its predecessor does not. It holds true epochs all the same. Readers follow the chain of names, and so never see a hole.
-A name can also be taken on purpose, which fences the backup.
 
 **A restore is the usual recovery.** Real nodes restore a checkpoint and replay, with the backup as their order log. Their checkpoint store is a temporary folder
 through which the backup's files show, so nothing is copied twice and the backup is never written. We rejected replaying on the new cluster's own nodes: they

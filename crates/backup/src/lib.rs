@@ -12,6 +12,8 @@
 //! indexes/      their parts' and layers' documents
 //! data/ topics/ their files, under the names that they have in the ledger's store
 //! documents/    the identity, configurations and verdicts, in bundles that chunks and points name
+//! lease.json    the lease that binds the ledger's nodes, if any
+//! fence*.json   that it is fenced, and where it ends
 //! ```
 //!
 //! Whatever is named is written before what names it. Only `reach/` is ever overwritten, and it only
@@ -22,8 +24,10 @@ extern crate ledgerline_planted;
 
 pub mod archive;
 mod chunk;
+mod fence;
 mod follow;
 mod log;
+mod lost;
 mod moments;
 mod points;
 mod report;
@@ -32,6 +36,7 @@ mod stretches;
 mod verify;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -45,8 +50,10 @@ use ledgerline_protocol::LaneId;
 use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{LoggedBatch, LoggedEpoch};
+pub use self::fence::Fence;
 pub use self::follow::{Follower, Settings, Totals};
 pub use self::log::LogReader;
+pub use self::lost::LostEvent;
 pub use self::moments::{Moment, Route, Span};
 pub use self::points::Point;
 pub use self::report::Report;
@@ -82,6 +89,7 @@ pub struct Backup {
     store: CheckpointStore,
     files: Files,
     root: Root,
+    fence: Option<Arc<Fence>>,
 }
 
 impl Backup {
@@ -92,7 +100,10 @@ impl Backup {
         ensure!(url.contains("://") || Path::new(url).is_dir(), lacking());
         let store = CheckpointStore::open(location)?.for_a_long_command();
         let root = store.files().find(ROOT).await.map_err(of_backup)?;
-        Backup::of(store, root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?)
+        let backup =
+            Backup::of(store, root.with_context(|| format!("{}. It has no {ROOT}", lacking()))?)?;
+        let fence = backup.files.find(fence::FENCE).await.map_err(of_backup)?;
+        Ok(Backup { fence: fence.map(Arc::new), ..backup })
     }
 
     /// Opens this ledger's backup, or begins one in an empty location.
@@ -135,7 +146,7 @@ impl Backup {
             store.url(),
             root.format
         );
-        Ok(Backup { files: store.files(), store, root })
+        Ok(Backup { files: store.files(), store, root, fence: None })
     }
 
     /// Where it is, for messages.

@@ -100,6 +100,11 @@ pub struct Route {
 }
 
 impl Route {
+    /// Whether the moment lies beyond its nearest point.
+    pub fn needs_replay(&self) -> bool {
+        self.points.last().is_some_and(|point| point.epoch < self.epoch)
+    }
+
     /// Gives up the nearest `count` points, or all but the oldest. `false` if there is no other.
     pub fn go_back(&mut self, count: usize) -> bool {
         let before = self.points.len();

@@ -82,7 +82,7 @@ impl Backup {
         let names = listed.iter().filter_map(|object| {
             PointName::parse(object.stem()).filter(|name| name.path() == object.path)
         });
-        Ok(names.collect())
+        Ok(names.filter(|name| self.fence().is_none_or(|fence| *name <= fence.point)).collect())
     }
 
     /// A point's document. Its indexes lack their bytes.

@@ -48,7 +48,10 @@ impl Backup {
     /// Their numbers, oldest first.
     pub(crate) async fn stretches(&self) -> Result<Vec<u32>> {
         let listed = self.files.list(STRETCHES).await?;
-        Ok(listed.iter().filter_map(|object| object.stem().parse().ok()).collect())
+        let numbers = listed.iter().filter_map(|object| object.stem().parse::<u32>().ok());
+        Ok(numbers
+            .filter(|&it| self.fence().is_none_or(|fence| it <= fence.point.stretch))
+            .collect())
     }
 
     pub(crate) async fn stretch(&self, number: u32) -> Result<Stretch> {
@@ -65,6 +68,9 @@ impl Backup {
     /// Follows a stretch's chain of chunks to its end. The error beside that is of a damaged chunk
     /// that hides the rest.
     pub(crate) async fn end_of(&self, number: u32) -> Result<(Reach, Option<anyhow::Error>)> {
+        if let Some(fence) = self.fence().filter(|fence| fence.point.stretch == number) {
+            return Ok((fence.reach.clone(), None));
+        }
         let mut reach = match self.files.read(&reach_path(number)).await {
             Err(error) if error.is_damage() => {
                 Reach { cursor: self.near_end_of(number).await?, current_to_ms: 0, point: None }

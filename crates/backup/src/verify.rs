@@ -78,6 +78,7 @@ impl Check<'_> {
             let reach = backup.files.read::<Reach>(&reach_path(number)).await;
             if used.contains(&number) || reach.is_ok() {
                 let named = self.note(reach.map_err(Into::into))?.and_then(|reach| reach.point);
+                let named = backup.fence().map(|fence| fence.point).or(named);
                 expected.extend(named.filter(|name| Some(name) > points.last()));
             }
         }

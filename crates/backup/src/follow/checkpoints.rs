@@ -106,7 +106,10 @@ impl Copier<'_> {
         kept.pop();
         let document = Files::encode(&PointDocument { contents, documents, waivers, kept });
         follower.totals.lock().checkpoints.add(document.len());
+        follower.clearance().await;
         backup.files.create(&name.path(), document).await?;
+        // A fence includes this point if it comes after here, and only then may others go.
+        follower.clearance().await;
         self.session.reach.send_modify(|reach| reach.point = Some(name));
         if copied.is_none() {
             tracing::info!(
@@ -138,6 +141,7 @@ impl Copier<'_> {
                 }
             }
             reach.send_modify(|reach| reach.point = None);
+            follower.clearance().await;
             follower.backup.files.delete(vec![name.path()]).await?;
             points.pop();
         }
@@ -191,6 +195,7 @@ impl Copier<'_> {
         if self.swept_at.is_some_and(|at| at.elapsed() < interval) {
             return;
         }
+        follower.clearance().await;
         if let Err(error) = follower.backup.sweep(interval).await {
             tracing::warn!("the backup's old files stay for now: {error:#}");
         }

@@ -248,6 +248,7 @@ impl Copier<'_> {
 /// Writes a chunk through any outage, and says whether the name holds this one.
 async fn write(follower: &Follower, path: &str, bytes: Bytes) -> bool {
     loop {
+        follower.clearance().await;
         match follower.backup.files.create(path, bytes.clone()).await {
             Ok(stored) => {
                 follower.totals.lock().log.add(bytes.len());

@@ -7,6 +7,7 @@
 mod assembler;
 mod checkpoints;
 mod epochs;
+mod fenced;
 mod totals;
 
 use std::convert::Infallible;
@@ -62,6 +63,8 @@ pub struct Follower {
     publishes: bool,
     totals: Mutex<Totals>,
     has_reported: CancellationToken,
+    /// When the last look began that found no fence.
+    unfenced_at: watch::Sender<Option<Instant>>,
 }
 
 /// Why a follower stops adding to a stretch.
@@ -98,7 +101,17 @@ impl Follower {
         let identity = store.identity_in(0).await?;
         let backup = Backup::open_or_begin(location, &identity).await?;
         let (publishes, (totals, has_reported)) = (identity.kafka.is_some(), Default::default());
-        Ok(Arc::new(Follower { store, log, backup, settings, publishes, totals, has_reported }))
+        let unfenced_at = watch::Sender::new(None);
+        Ok(Arc::new(Follower {
+            store,
+            log,
+            backup,
+            settings,
+            publishes,
+            totals,
+            has_reported,
+            unfenced_at,
+        }))
     }
 
     /// Returns once the ledger's store holds a [`Report`] of this backup.
@@ -106,10 +119,15 @@ impl Follower {
         self.has_reported.cancelled().await;
     }
 
-    /// Runs until `shutdown`, or an error that waiting does not cure.
+    /// Runs until `shutdown`, a fence, or an error that waiting does not cure.
     pub async fn run(self: &Arc<Self>, shutdown: impl Future<Output = ()>) -> Result<Totals> {
         let (stopping, began) = (CancellationToken::new(), Instant::now());
-        let mut work = pin!(self.work(&stopping));
+        let mut work = pin!(async {
+            tokio::select! {
+                ended = self.work(&stopping) => ended,
+                () = self.until_fenced() => self.give_way().await,
+            }
+        });
         tokio::select! {
             ended = &mut work => ended?,
             () = shutdown => {
@@ -189,6 +207,7 @@ impl Follower {
                 "the backup may lack some moments before epoch {epoch}, at {time}: {cause}"
             );
         }
+        self.clearance().await;
         let stretch = self.backup.begin_stretch(&Stretch { number, start, cause }).await?;
         let cursor = stretch.start.clone();
         self.session(stretch, Reach { current_to_ms: cursor.time_ms, cursor, point: None }).await
@@ -208,6 +227,7 @@ impl Follower {
             self.backup.url(),
             reach.cursor.epoch()
         );
+        self.clearance().await;
         // A point is written only once this exists, so that its loss shows.
         self.backup.files.create(&reach_path(stretch.number), Files::encode(&reach)).await?;
         Ok(Arc::new(Session {
@@ -241,12 +261,14 @@ impl Follower {
         let bytes = Files::encode(&self.store.documents().await?);
         let checksum = xxh3_64(&bytes);
         self.totals.lock().others.add(bytes.len());
+        self.clearance().await;
         self.backup.files.put(&documents_path(checksum), bytes).await?;
         Ok(checksum)
     }
 
     async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.totals.lock().checkpoints.add(bytes.len());
+        self.clearance().await;
         Ok(self.backup.files.upload(path, bytes).await?)
     }
 }
@@ -328,6 +350,7 @@ impl Session {
     async fn note_reach(&self) -> Result<()> {
         let bytes = Files::encode(&*self.reach.borrow());
         self.follower.totals.lock().others.add(bytes.len());
+        self.follower.clearance().await;
         Ok(self.follower.backup.files.put(&reach_path(self.stretch), bytes).await?)
     }
 
@@ -351,6 +374,8 @@ impl Session {
             archive_seconds: settings.archive_for.as_secs(),
             archive_bytes: settings.archive_bytes,
         };
+        // The ledger must go on archiving whatever lies beyond a fence.
+        self.follower.clearance().await;
         store.files().put(&report.path(), Files::encode(&report)).await?;
         has_reported.cancel();
         Ok(())

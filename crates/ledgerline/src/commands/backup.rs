@@ -1,4 +1,4 @@
-//! `backup follow`, `backup list` and `backup verify`.
+//! The `backup` commands.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -6,14 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_backup::{Backup, Findings, Moment, Settings, Span};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
-use ledgerline_runtime::backup::{Restore, follow};
+use ledgerline_runtime::backup::{Positions, Restore, follow, grant_lease};
 
+use super::failover::{self, Consent};
 use crate::{Application, shutdown_signal};
 
 const ARCHIVE_MIB_IN_A_BUCKET: u64 = 1 << 20;
 /// A folder may share its disk with the ledger, which stalls once that is full.
 const ARCHIVE_MIB_IN_A_FOLDER: u64 = 2048;
+/// A renewal can take about half of this while a node is down.
+const SHORTEST_LEASE: Duration = Duration::from_secs(10);
 
 /// What to do with a backup.
 #[derive(Debug, clap::Subcommand)]
@@ -37,6 +41,10 @@ pub enum BackupCommand {
         /// How large that archive may get [default: 1048576, or 2048 if the ledger's store is a folder]
         #[arg(long, value_name = "MIB")]
         archive_mib: Option<u64>,
+        /// Has the ledger answer only while a follower has reached this backup within this time, so that a
+        /// failover can wait that out. It is at least 10s, and stays with the backup.
+        #[arg(long, value_name = "TIME", value_parser = duration)]
+        lease: Option<Duration>,
     },
     /// Says which moments a backup has, and which it lacks.
     List(Named),
@@ -49,9 +57,36 @@ pub enum BackupCommand {
         #[arg(long)]
         files_only: bool,
     },
+    /// Ends a backup for good, so that a ledger that is restored from it can take its ledger's place. It
+    /// needs no flag if that ledger was ended by `snapshot export --final`. It is safe to repeat.
+    Fence {
+        #[command(flatten)]
+        named: Named,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Says at which epoch and offsets a restored ledger took over.
+    Positions {
+        /// The restored ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Prints JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Prints the events that a ledger has beyond the fence of its backup, as lines of JSON. It needs that
+    /// ledger's store and log servers, and no node.
+    LostEvents {
+        /// The old ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Its backup, as `backup follow --to` names it.
+        #[arg(long, value_name = "URL")]
+        from: String,
+    },
 }
 
-/// A backup that is only read.
+/// A backup that exists.
 #[derive(Debug, clap::Args)]
 pub struct Named {
     /// The backup, as `backup follow --to` names it.
@@ -65,7 +100,11 @@ pub struct Named {
 impl BackupCommand {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
-            Self::Follow { config, to, keep, archive_for, archive_mib } => {
+            Self::Follow { config, to, keep, archive_for, archive_mib, lease } => {
+                ensure!(
+                    lease.is_none_or(|it| it >= SHORTEST_LEASE),
+                    "--lease must be at least 10s"
+                );
                 ensure!(!keep.is_zero(), "--keep must be at least 1s");
                 let config = Config::load(&config)?;
                 let is_bucket = config.checkpoints.url.contains("://");
@@ -74,13 +113,36 @@ impl BackupCommand {
                 let archive_bytes = archive_mib.unwrap_or(usual).saturating_mul(1 << 20);
                 let settings = Settings { keep, archive_for, archive_bytes };
                 let to = location(&to, Some(&config.checkpoints))?;
-                println!("{}", follow(&config, &to, settings, shutdown_signal()).await?);
+                tokio::select! {
+                    totals = follow(&config, &to, settings, shutdown_signal()) => println!("{}", totals?),
+                    refused = grant_lease(&config, &to, lease) => match refused? {},
+                }
                 Ok(())
             }
             Self::List(named) => {
                 let backup = named.open().await?;
                 print_spans(&backup, &backup.spans().await?);
+                if let Some(lease) = backup.lease().await? {
+                    println!("Its ledger is bound by a lease of {} s.", lease.as_secs());
+                }
                 Ok(())
+            }
+            Self::Fence { named, consent } => {
+                failover::fence(&application, named.open().await?, consent).await
+            }
+            Self::Positions { config, json } => {
+                let store = CheckpointStore::open(&CheckpointsConfig::load(&config)?)?;
+                let positions = Positions::load(&store).await?;
+                match json {
+                    true => println!("{}", serde_json::to_string(&positions)?),
+                    false => println!("{positions}"),
+                }
+                Ok(())
+            }
+            Self::LostEvents { config, from } => {
+                let config = Config::load(&config)?;
+                let backup = Backup::open(&location(&from, Some(&config.checkpoints))?).await?;
+                failover::list_lost_events(&application, &config, &backup).await
             }
             Self::Verify { named, files_only } => {
                 verify(&application, named.open().await?, files_only).await
@@ -102,6 +164,9 @@ fn print_spans(backup: &Backup, spans: &[Span]) {
     match spans {
         [] => println!("It has no moment yet."),
         spans => println!("{}", Span::describe(spans)),
+    }
+    if let Some(fence) = backup.fence() {
+        println!("It is fenced after epoch {}.", fence.epoch());
     }
 }
 

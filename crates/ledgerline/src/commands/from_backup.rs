@@ -9,7 +9,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_kafka_connector::{self as kafka, Prepared, Start};
 use ledgerline_protocol::Epoch;
-use ledgerline_runtime::backup::Restore;
+use ledgerline_runtime::backup::{Positions, Restore};
 use ledgerline_tables::source_positions;
 
 use super::backup::location;
@@ -63,7 +63,9 @@ pub(super) async fn init(
     start: Option<Start>,
 ) -> Result<()> {
     target.check_vacant().await?;
-    let mut restore = Restore::find(application, Backup::open(location).await?, *moment).await?;
+    let backup = Backup::open(location).await?;
+    let is_fenced = backup.fence().is_some();
+    let mut restore = Restore::find(application, backup, *moment).await?;
     let (old, layout) = (restore.identity().await?, restore.layout(config).await?);
     let version = old.version_in(application)?;
     target.claim().await?;
@@ -88,5 +90,9 @@ pub(super) async fn init(
     }
     restore.create_ledger((config, target), rand::random(), topics).await?;
     println!("Restored {}.\nCreated the ledger in {}.", restore.describe(), target.url());
+    println!("{}", Positions::load(target).await?);
+    if !is_fenced {
+        println!("It is a copy: the backup is not fenced, so the original may still answer.");
+    }
     Ok(())
 }

@@ -4,6 +4,7 @@ mod backup;
 mod certificates;
 mod checkpoints;
 mod doctor;
+mod failover;
 mod from_backup;
 mod init;
 mod kafka;

@@ -1,7 +1,9 @@
 //! A ledger's side of its [backups](ledgerline_backup): feeding one, watching them, and restoring.
 
 pub(crate) mod archiver;
+mod lease;
 pub(crate) mod log;
+mod positions;
 mod restore;
 mod source;
 mod successor;
@@ -19,8 +21,11 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
 use tokio::time::{sleep, timeout};
 
+pub use self::lease::{LeaseRequest, grant_lease};
 pub use self::log::BackedUp;
+pub use self::positions::Positions;
 pub use self::restore::Restore;
+pub use self::source::open_whole_log;
 pub use self::successor::check_restored;
 pub use self::watch::BackupStatus;
 pub(crate) use self::watch::Backups;

@@ -27,7 +27,7 @@ use crate::replay::{lock, move_here, run_replicas, temporary_folder, until_saved
 /// One moment of a backup, on its way to being a checkpoint.
 pub struct Restore {
     pub(super) application: Arc<Application>,
-    backup: Backup,
+    pub(super) backup: Backup,
     route: Route,
     scratch: Scratch,
     /// How many points to go back by if this one is damaged too.
@@ -65,6 +65,11 @@ impl Restore {
     /// The moment's epoch.
     pub fn epoch(&self) -> Epoch {
         self.route.epoch
+    }
+
+    /// Whether any epoch must be replayed to get there.
+    pub fn needs_replay(&self) -> bool {
+        self.route.needs_replay()
     }
 
     /// The moment and the backup, for people.

@@ -1,5 +1,7 @@
 //! A running ledger's order log, for those who only copy it.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
@@ -20,7 +22,7 @@ pub(super) async fn open(
     store: &CheckpointStore,
 ) -> Result<Box<dyn LogSource>> {
     if !config.is_cluster() {
-        return Ok(Box::new(Tail { folder: config.nodes[0].dir.join(ORDER_LOG_FOLDER), ledger }));
+        return Ok(Box::new(tail(config, ledger)));
     }
     let client = connect(config, ledger, store).await?;
     let (own, listed, store) = (client.clone(), config.log_servers.clone(), store.clone());
@@ -29,6 +31,22 @@ pub(super) async fn open(
         match follow_servers(&listed, &store, configure).await {}
     });
     Ok(Box::new(LogServers { client, _following: AbortOnDropHandle::new(following) }))
+}
+
+/// The order log of a ledger that has stopped, with all that it may have acknowledged.
+pub async fn open_whole_log(
+    config: &Config,
+    ledger: u64,
+    store: &CheckpointStore,
+) -> Result<Arc<dyn LogSource>> {
+    match config.is_cluster() {
+        true => Ok(open(config, ledger, store).await?.into()),
+        false => Ok(Arc::new(Tail { ignores_note: true, ..tail(config, ledger) })),
+    }
+}
+
+fn tail(config: &Config, ledger: u64) -> Tail {
+    Tail { folder: config.nodes[0].dir.join(ORDER_LOG_FOLDER), ledger, ignores_note: false }
 }
 
 struct LogServers {

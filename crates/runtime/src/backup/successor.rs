@@ -14,15 +14,17 @@ use ledgerline_protocol::{
     Checkpoint, LaneState, Layout, Mark, Partition, Position, Replacement, StreamTopic,
 };
 
-use super::Restore;
 use super::restore::copy;
+use super::{Positions, Restore};
 
 /// That of every restored ledger's first epochs.
 const CONFIGURATION: u32 = 1;
 
 impl Restore {
     /// The layout that `config` gives the new ledger. It keeps all lanes and outputs that there were.
+    /// It refuses whatever would keep that ledger from starting.
     pub async fn layout(&self, config: &Config) -> Result<Layout> {
+        self.backup.check_not_half_fenced().await?;
         let old = self.identity().await?;
         let version = old.version_in(&self.application)?;
         config.check_stream_names(&self.application)?;
@@ -48,6 +50,8 @@ impl Restore {
         let (topics, starts) = kafka.unzip();
         let republishes = old.kafka.is_some() && topics.is_some();
         let manifest = store.manifest(self.epoch()).await?;
+        let version = old.version_in(&self.application)?;
+        Positions::at(&manifest.checkpoint, &old, version).save(target).await?;
         let (mut contents, _hold) =
             store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;
 
@@ -74,7 +78,7 @@ impl Restore {
         files.extend(store.segments_of(contents.manifest.segment_epochs()).await?);
         copy(files, store, target).await?;
 
-        let drawn = Identity::draw(old.version_in(&self.application)?, config, topics);
+        let drawn = Identity::draw(version, config, topics);
         let mut identity = Identity { ledger, layout, ..drawn };
         identity.configuration.number = CONFIGURATION;
         identity.configuration.ancestry =

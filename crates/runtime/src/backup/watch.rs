@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::ToSchema;
 
+use super::lease::{Lease, RENEW_EVERY};
 use crate::status::Status;
 
 const LEAST_REST: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ pub(crate) struct Backups {
     /// `None` until the first look has succeeded.
     seen: Mutex<Option<Vec<Seen>>>,
     prompt: Notify,
+    pub lease: Lease,
 }
 
 struct Seen {
@@ -61,6 +63,15 @@ impl Backups {
         Ok(self.seen.lock().iter().flatten().map(|seen| seen.report.clone()).collect())
     }
 
+    /// A replica must know of a lease before it appends anything.
+    pub async fn look_for_lease(&self, store: &CheckpointStore) -> Result<()> {
+        self.lease.look(store).await?;
+        if self.lease.is_required() {
+            self.prompt();
+        }
+        Ok(())
+    }
+
     pub async fn watch(&self, store: &CheckpointStore) -> Infallible {
         let (mut paths, mut listed_at) = (Vec::new(), None::<Instant>);
         loop {
@@ -69,6 +80,9 @@ impl Backups {
                     listed_at = None;
                     (paths, listed_at) = (Report::list(store).await?, Some(Instant::now()));
                 }
+                if !paths.is_empty() || self.lease.is_required() {
+                    self.lease.look(store).await?;
+                }
                 self.read(store, &paths).await
             };
             if let Err(error) = look.await {
@@ -76,6 +90,7 @@ impl Backups {
             }
             let rest =
                 if paths.is_empty() && listed_at.is_some() { LIST_EVERY } else { READ_EVERY };
+            let rest = if self.lease.is_required() { RENEW_EVERY } else { rest };
             if timeout(rest, self.prompt.notified()).await.is_ok() {
                 // Commands that reconfigure the ledger prompt its nodes many times a second.
                 sleep_until(listed_at.take().map_or(Instant::now(), |at| at + LEAST_REST)).await;
@@ -100,6 +115,7 @@ impl Backups {
     }
 
     pub fn describe(&self, status: &mut Status) {
+        self.lease.describe(status);
         for Seen { report, object, live_until } in self.seen.lock().iter().flatten() {
             let Report { url, epoch, current_to_ms, written_ms, problem, .. } = report;
             let as_of_ms = if *live_until > Some(Instant::now()) { *written_ms } else { now_ms() };

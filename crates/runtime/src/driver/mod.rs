@@ -342,6 +342,7 @@ impl Shell {
         stored: Epoch,
     ) -> ControlFlow<Ending> {
         match output {
+            Output::Log(command) if self.gateway.backups.lease.forbids(&command) => {}
             Output::Log(command) => self.log.handle(command),
             Output::Mesh(command) => {
                 if let Some(mesh) = &self.mesh {

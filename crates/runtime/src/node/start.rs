@@ -98,6 +98,9 @@ impl Node {
             }
         }
 
+        if !self.only_replays {
+            patiently(|| self.gateway.backups.look_for_lease(checkpoint_store)).await?;
+        }
         let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
         let (place, history) = ((checkpoint.epoch, node.shard), issuer.histories.current);

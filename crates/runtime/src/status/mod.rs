@@ -74,6 +74,9 @@ pub struct Status {
     /// How far the ledger's backups reach.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backups: Vec<crate::backup::BackupStatus>,
+    /// What a backup's follower needs to renew this node's lease, if the ledger has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease: Option<crate::backup::LeaseRequest>,
     /// How far it is behind each source that its shard reads, on a cluster.
     pub sources: Vec<SourceLag>,
     /// The brokers' probes, and where the time of the events that it reads from Kafka goes.
@@ -120,6 +123,7 @@ impl Status {
             admission: WindowReport::default(),
             listener: None,
             backups: Vec::new(),
+            lease: None,
             sources: Vec::new(),
             kafka: KafkaTimes::default(),
             problems: Vec::new(),

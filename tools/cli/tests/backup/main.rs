@@ -3,6 +3,7 @@
 mod damage;
 mod disasters;
 mod followers;
+mod regions;
 mod site;
 mod topics;
 mod traffic;

@@ -142,7 +142,7 @@ impl Site {
         text
     }
 
-    fn next_ports(&self) -> u16 {
+    pub fn next_ports(&self) -> u16 {
         self.ports.port(self.ledgers.fetch_add(1, Relaxed) * PORTS_PER_LEDGER)
     }
 

@@ -9,19 +9,19 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use crate::site::{PATIENCE, SMALL, Site, assert_holds, eventually, files_in, json};
 use crate::traffic::event;
 
-const RESULTS: &str = "transfers.results";
+pub const RESULTS: &str = "transfers.results";
 
-fn settings(brokers: &str) -> ClientConfig {
+pub fn settings(brokers: &str) -> ClientConfig {
     let mut settings = ClientConfig::new();
     settings.set("bootstrap.servers", brokers).set("reconnect.backoff.max.ms", "200");
     settings
 }
 
-fn producer(brokers: &str) -> BaseProducer {
+pub fn producer(brokers: &str) -> BaseProducer {
     settings(brokers).set("enable.idempotence", "true").create().unwrap()
 }
 
-fn produce(producer: &BaseProducer, numbers: std::ops::Range<usize>) {
+pub fn produce(producer: &BaseProducer, numbers: std::ops::Range<usize>) {
     for number in numbers {
         let value = event(number);
         producer.send(BaseRecord::<(), _>::to("transfers").partition(0).payload(&value)).unwrap();
@@ -37,14 +37,14 @@ fn consumer(brokers: &str) -> BaseConsumer {
         .unwrap()
 }
 
-fn at(topic: &str, offset: Offset) -> TopicPartitionList {
+pub fn at(topic: &str, offset: Offset) -> TopicPartitionList {
     let mut list = TopicPartitionList::new();
     list.add_partition_offset(topic, 0, offset).unwrap();
     list
 }
 
 /// The first records of partition 0, with their offsets.
-fn consume(brokers: &str, topic: &str, count: usize) -> Vec<(i64, String)> {
+pub fn consume(brokers: &str, topic: &str, count: usize) -> Vec<(i64, String)> {
     let consumer = consumer(brokers);
     consumer.assign(&at(topic, Offset::Beginning)).unwrap();
     let next = || {
@@ -54,7 +54,7 @@ fn consume(brokers: &str, topic: &str, count: usize) -> Vec<(i64, String)> {
     (0..count).map(|_| eventually("a record comes", next)).collect()
 }
 
-fn last_epoch(results: &[(i64, String)]) -> u64 {
+pub fn last_epoch(results: &[(i64, String)]) -> u64 {
     json(&results.last().unwrap().1)["epoch"].as_u64().unwrap()
 }
 

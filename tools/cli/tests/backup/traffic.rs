@@ -119,6 +119,16 @@ impl Traffic {
         self.answers.lock().iter().flatten().map(|answer| place_of(answer).0).max().unwrap_or(0)
     }
 
+    /// The events that were answered in a later epoch, sorted.
+    pub fn answered_after(&self, epoch: u64) -> Vec<String> {
+        let answers = self.answers.lock();
+        let is_later =
+            |&number: &usize| answers[number].as_ref().is_some_and(|it| place_of(it).0 > epoch);
+        let mut events = Vec::from_iter((0..answers.len()).filter(is_later).map(event));
+        events.sort();
+        events
+    }
+
     /// Sends every request again, to a ledger that was restored as of `epoch`. One that was answered
     /// by then must get that very answer, and one that was answered later must run anew.
     pub fn retry_all(&self, url: &str, epoch: u64) {

@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) struct Tail {
     pub folder: PathBuf,
     pub ledger: u64,
+    /// Whether to read beyond the note of the synced end, which a power cut may have left behind.
+    pub ignores_note: bool,
 }
 
 struct Reader {
@@ -70,6 +72,11 @@ impl LogSource for Tail {
 impl Reader {
     /// `None` if there is nothing new. It blocks.
     fn read(&mut self) -> Result<Option<Records>> {
+        if self.log.ignores_note {
+            self.open_segment()?;
+            let records = self.read_segment(u64::MAX)?;
+            return Ok(Some(Records { at_end: records.is_empty(), records, ..Records::default() }));
+        }
         let synced = SyncedEnd::new(&self.log.folder, self.log.ledger).read()?;
         // After a power cut, only the note may be behind.
         if (1..self.next).contains(&synced) && !self.reaches_next()? {

@@ -1,0 +1,115 @@
+//! A *fence* ends a backup for good, so that another ledger can take the place of its own.
+//!
+//! It is written in two steps. The first document tells followers to stop. A follower writes only
+//! while its last look for that document is younger than [`CLEARANCE`]. So after that long the end
+//! can be found, and the second document records it. Readers ignore whatever lands beyond that end,
+//! as a request of a paused follower may.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_checkpoints::Files;
+use ledgerline_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Cursor;
+use crate::points::PointName;
+use crate::stretches::Reach;
+use crate::{Backup, now_ms, of_backup};
+
+const BEGUN: &str = "fence-begun.json";
+pub(crate) const FENCE: &str = "fence.json";
+const LEASE: &str = "lease.json";
+/// For how long a follower may write after it began a look that found no fence.
+pub(crate) const CLEARANCE: Duration = Duration::from_secs(5);
+/// No two clocks are compared, but one may run faster than another.
+const CLOCK_MARGIN: f64 = 1.1;
+
+#[derive(Serialize, Deserialize)]
+struct Begun {
+    time_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lease {
+    seconds: u64,
+}
+
+/// Where a fenced backup ends.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fence {
+    pub(crate) point: PointName,
+    /// That of the point's stretch.
+    pub(crate) reach: Reach,
+    /// After the last moment, which is the point itself if the order log does not lead up to it.
+    pub(crate) after: Cursor,
+}
+
+impl Fence {
+    /// The backup's last epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.after.epoch()
+    }
+
+    /// The backup holds all that its ledger had answered by this time.
+    pub fn current_to_ms(&self) -> u64 {
+        self.reach.current_to_ms.max(self.after.time_ms)
+    }
+}
+
+impl Backup {
+    /// Its fence, if it had one when it was opened.
+    pub fn fence(&self) -> Option<&Fence> {
+        self.fence.as_deref()
+    }
+
+    /// Whether anybody has begun to fence it by now.
+    pub async fn is_fence_begun(&self) -> Result<bool> {
+        Ok(self.files.find::<Begun>(BEGUN).await.map_err(of_backup)?.is_some())
+    }
+
+    /// Refuses a backup whose fence is half made. Its end may yet move, and its ledger yet answer.
+    pub async fn check_not_half_fenced(&self) -> Result<()> {
+        ensure!(
+            self.fence.is_some() || !self.is_fence_begun().await?,
+            "`backup fence` has not finished on {}. Let it finish or run it again, and then repeat \
+             this command",
+            self.url()
+        );
+        Ok(())
+    }
+
+    /// Fences it, and meanwhile waits out a `lease` that was renewed just before. It can be repeated.
+    pub async fn raise_fence(&mut self, lease: Duration) -> Result<()> {
+        self.files.create(BEGUN, Files::encode(&Begun { time_ms: now_ms() })).await?;
+        tokio::time::sleep(lease.max(CLEARANCE).mul_f64(CLOCK_MARGIN)).await;
+
+        let point = self.points().await?.pop().context("the backup has no moment")?;
+        let (mut reach, damage) = self.end_of(point.stretch).await?;
+        if let Some(damage) = damage {
+            tracing::warn!("the backup's last epochs cannot be read, and are left out: {damage}");
+        }
+        reach.point = Some(point);
+        let after = match reach.cursor.epoch() < point.epoch {
+            true => Cursor::at(&self.point(point).await?.contents.manifest, point.time_ms),
+            false => reach.cursor.clone(),
+        };
+        let stored =
+            self.files.create(FENCE, Files::encode(&Fence { point, reach, after })).await?;
+        self.fence = Some(Arc::new(self.files.decode(FENCE, &stored).map_err(of_backup)?));
+        Ok(())
+    }
+
+    /// The lease without which its ledger answers nothing, if it has one.
+    pub async fn lease(&self) -> Result<Option<Duration>> {
+        let lease = self.files.find::<Lease>(LEASE).await.map_err(of_backup)?;
+        Ok(lease.map(|lease| Duration::from_secs(lease.seconds)))
+    }
+
+    /// Records that every node of its ledger is bound by such a lease.
+    pub async fn record_lease(&self, lease: Duration) -> Result<()> {
+        self.files.create(LEASE, Files::encode(&Lease { seconds: lease.as_secs() })).await?;
+        Ok(())
+    }
+}

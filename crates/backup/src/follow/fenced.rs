@@ -1,0 +1,44 @@
+//! A follower's side of the [fence](crate::Fence).
+
+use anyhow::{Result, bail};
+use ledgerline_checkpoints::patiently;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{Follower, NOTE_EVERY};
+use crate::fence::CLEARANCE;
+
+impl Follower {
+    /// Comes before each change to the backup. In a fenced one it never returns.
+    pub(super) async fn clearance(&self) {
+        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < CLEARANCE);
+        _ = self.unfenced_at.subscribe().wait_for(is_recent).await;
+    }
+
+    pub(super) async fn until_fenced(&self) {
+        loop {
+            let began = Instant::now();
+            match timeout(CLEARANCE, self.backup.is_fence_begun()).await {
+                Ok(Ok(true)) => return,
+                Ok(Ok(false)) => _ = self.unfenced_at.send_replace(Some(began)),
+                Ok(Err(error)) => tracing::warn!("waiting for the backup's store: {error:#}"),
+                Err(_) => tracing::warn!("waiting for the backup's store: it does not answer"),
+            }
+            sleep_until(began + NOTE_EVERY).await;
+        }
+    }
+
+    /// Halts a ledger that has been replaced, as a supervisor may start it when its region returns.
+    pub(super) async fn give_way(&self) -> Result<()> {
+        let url = self.backup.url();
+        if patiently(|| self.store.current_identity()).await?.configuration.has_ended {
+            tracing::info!("the ledger has ended, and its backup {url} is fenced");
+            return Ok(());
+        }
+        let reason = format!(
+            "its backup {url} is fenced, so another ledger has taken its place. It must not run \
+             beside that one. `backup lost-events` lists the events that only this one has"
+        );
+        patiently(|| self.store.halt(&reason)).await?;
+        bail!("the ledger is halted: {reason}")
+    }
+}

@@ -1,0 +1,147 @@
+//! `backup fence` and `backup lost-events`, by which a restored ledger takes the place of its original.
+
+use std::io::{BufWriter, Write, stdout};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ledgerline_api::erased::EventPayload;
+use ledgerline_backup::{Backup, LostEvent, Moment, shown};
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::Config;
+use ledgerline_runtime::backup::{Restore, open_whole_log};
+use serde_json::{Value, json};
+
+use crate::Application;
+
+/// For a follower to copy the last epoch of a ledger that has just ended.
+const END_PATIENCE: Duration = Duration::from_secs(10);
+/// For it to copy the last checkpoint too, which spares the restore its replay.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What it takes to fence the backup of a ledger that has not ended.
+#[derive(Debug, clap::Args)]
+pub struct Consent {
+    /// Fails over from a ledger that has not ended. Its last acknowledged events may be lost.
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Confirms that every node of that ledger is stopped, and will stay so. Without it, the backup
+    /// must have a lease, which this command then waits out.
+    #[arg(long)]
+    old_ledger_stopped: bool,
+}
+
+pub(super) async fn fence(
+    application: &Arc<Application>,
+    mut backup: Backup,
+    consent: Consent,
+) -> Result<()> {
+    let is_fenced = backup.fence().is_some();
+    let has_ended =
+        holds_the_end(application, &backup, !is_fenced && !consent.accept_data_loss).await?;
+    if !is_fenced {
+        ensure!(
+            has_ended || consent.accept_data_loss,
+            "the backup does not hold its ledger's end, so it may lack acknowledged events. Nothing \
+             was fenced. To lose none, end that ledger with `snapshot export --final` while `backup \
+             follow` runs. If it is out of reach, pass --accept-data-loss. See docs/regions.md"
+        );
+        let mut lease = Duration::ZERO;
+        if !has_ended && !consent.old_ledger_stopped {
+            lease = backup.lease().await?.context(
+                "the old ledger has no lease, so it goes on answering if it is only cut off. Nothing \
+                 was fenced. See to it that its nodes are stopped and stay so, and pass \
+                 --old-ledger-stopped",
+            )?;
+            eprintln!("Waiting out the old ledger's lease of {} s.", lease.as_secs());
+        }
+        backup.raise_fence(lease).await?;
+    }
+    let fence = backup.fence().expect("it was raised");
+    println!("{} is fenced for good, after epoch {}.", backup.url(), fence.epoch());
+    match has_ended {
+        true => println!("Its ledger ended there, so nothing is lost."),
+        false => {
+            println!("It may lack what its ledger answered after {}.", shown(fence.current_to_ms()))
+        }
+    }
+    Ok(())
+}
+
+/// It also refuses a backup that this binary could not restore, before that is fenced.
+async fn holds_the_end(
+    application: &Arc<Application>,
+    backup: &Backup,
+    waits: bool,
+) -> Result<bool> {
+    let began = Instant::now();
+    loop {
+        let last = backup.spans().await?.pop().map(|span| Moment::Epoch(*span.epochs.end()));
+        let restore =
+            Restore::find(application, backup.clone(), last.unwrap_or(Moment::Latest)).await?;
+        let has_ended = restore.identity().await?.configuration.has_ended;
+        let patience = if has_ended { CHECKPOINT_PATIENCE } else { END_PATIENCE };
+        if !waits || (has_ended && !restore.needs_replay()) || began.elapsed() >= patience {
+            return Ok(has_ended);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(super) async fn list_lost_events(
+    application: &Arc<Application>,
+    config: &Config,
+    backup: &Backup,
+) -> Result<()> {
+    let (store, url) =
+        (CheckpointStore::open(&config.checkpoints)?.for_a_long_command(), backup.url());
+    let identity = store.current_identity().await?;
+    ensure!(
+        identity.ledger == backup.ledger(),
+        "{url} is the backup of another ledger than that in {}; name the old ledger's file",
+        store.url()
+    );
+    let fence = backup.fence().with_context(|| {
+        format!(
+            "{url} is not fenced, so it has lost nothing: `backup follow` can bring it up to date"
+        )
+    })?;
+    let streams = identity.version_in(application)?.streams();
+    let log = open_whole_log(config, identity.ledger, &store).await?;
+    let (mut out, mut count) = (BufWriter::new(stdout()), 0u64);
+    let print = |event: LostEvent| {
+        // Timers fire again by themselves, and a record without a value was no event.
+        let EventPayload::Value(value) = event.record.payload else { return Ok(()) };
+        let stream = streams.get(usize::from(event.partition.stream.0));
+        let stream = stream.context("an event is of a stream that this version lacks")?;
+        count += 1;
+        Ok(writeln!(out, "{}", line(&stream.name, value, &event))?)
+    };
+    backup.lost_events(fence, (&store, log), print).await?;
+    out.flush()?;
+    eprintln!("The old ledger has {count} events after epoch {}.", fence.epoch());
+    Ok(())
+}
+
+fn line(stream: &str, value: &[u8], event: &LostEvent) -> Value {
+    let mut line = json!({"epoch": event.epoch, "stream": stream, "value": text(value)});
+    if !event.partition.is_posted() {
+        let metadata = event.record.metadata;
+        line["partition"] = event.partition.index.into();
+        line["key"] = metadata.key.map(text).into();
+        line["headers"] =
+            metadata.headers().map(|(name, value)| json!([text(name), value.map(text)])).collect();
+        match event.offset {
+            Some(offset) => line["offset"] = offset.into(),
+            None => line["retry"] = event.is_retry.into(),
+        }
+    }
+    line
+}
+
+fn text(bytes: &[u8]) -> Value {
+    str::from_utf8(bytes)
+        .map_or_else(|_| json!({"base64": BASE64_STANDARD.encode(bytes)}), Value::from)
+}

@@ -1,0 +1,211 @@
+//! The *lease*, without which a ledger that has chosen one appends no batch, and so answers nothing new.
+//!
+//! The follower asks each node for a reading of its own clock, then sees that the backup has no fence,
+//! and then writes those readings to the ledger's store. A node's lease runs from its reading. So each
+//! lease began before any fence did, whatever was delayed or paused, and no two clocks are compared.
+//!
+//! A fence relies on the lease only once the backup records it. The follower writes that record when
+//! every node has shown that it knows the terms. A replica that starts later reads them first.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use ledgerline_backup::Backup;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
+use ledgerline_config::security::Role;
+use ledgerline_config::{CheckpointsConfig, Config};
+use ledgerline_engine::LogCommand;
+use ledgerline_protocol::Receipts;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use utoipa::ToSchema;
+
+use super::RETRY_AFTER;
+use crate::status::{Status, addressed_to};
+
+const TERMS: &str = "backups/lease.json";
+const RENEWAL: &str = "backups/renewal.json";
+pub(super) const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// A dead node delays the others' renewals by this much.
+const NODE_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Terms {
+    backup: String,
+    seconds: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Renewal {
+    terms: Terms,
+    requests: Vec<LeaseRequest>,
+}
+
+/// A node's request to have its lease renewed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LeaseRequest {
+    /// Tells this process's clock from all others.
+    pub clock: u64,
+    /// What that clock reads.
+    pub reading_ms: u64,
+}
+
+/// A node's side.
+#[derive(Default)]
+pub(crate) struct Lease(Mutex<Option<Held>>);
+
+struct Held {
+    terms: Terms,
+    /// The full address of the terms.
+    object: String,
+    clock: u64,
+    since: Instant,
+    until: Instant,
+}
+
+impl Held {
+    fn has_lapsed(&self) -> bool {
+        Instant::now() >= self.until
+    }
+}
+
+impl Lease {
+    pub fn is_required(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// Whether a replica's command must be dropped. The replica appends such a batch again later.
+    pub fn forbids(&self, command: &LogCommand) -> bool {
+        matches!(command, LogCommand::Append { batch, .. }
+            if self.0.lock().as_ref().is_some_and(Held::has_lapsed) && !Receipts::are_in(batch))
+    }
+
+    /// Reads the terms, if the ledger has any, and the last renewal.
+    pub async fn look(&self, store: &CheckpointStore) -> Result<(), CheckpointStoreError> {
+        let (files, began) = (store.files(), Instant::now());
+        let Some(terms) = files.find::<Terms>(TERMS).await? else {
+            // Another look may have found terms that were written since this one began.
+            self.0.lock().take_if(|held| held.since < began);
+            return Ok(());
+        };
+        let renewal = match files.find::<Renewal>(RENEWAL).await {
+            Err(error) if error.is_damage() => None,
+            renewal => renewal?.filter(|renewal| renewal.terms == terms),
+        };
+        let (mut held, now) = (self.0.lock(), Instant::now());
+        held.take_if(|held| held.terms != terms);
+        let held = held.get_or_insert_with(|| Held {
+            terms,
+            object: files.locate(TERMS),
+            clock: rand::random(),
+            since: now,
+            until: now,
+        });
+        let mut requests = renewal.into_iter().flat_map(|renewal| renewal.requests);
+        if let Some(own) = requests.find(|request| request.clock == held.clock) {
+            let asked = held.since + Duration::from_millis(own.reading_ms);
+            held.until = held.until.max(asked + Duration::from_secs(held.terms.seconds));
+        }
+        Ok(())
+    }
+
+    pub fn describe(&self, status: &mut Status) {
+        let Some(held) = &*self.0.lock() else { return };
+        let reading_ms = held.since.elapsed().as_millis() as u64;
+        status.lease = Some(LeaseRequest { clock: held.clock, reading_ms });
+        if held.has_lapsed() {
+            status.problems.push(format!(
+                "it has no lease from the backup {}, and answers nothing. Start `backup follow`, or \
+                 see its log. If that backup is lost, and nobody will fail over to it, stop its \
+                 follower and delete {}",
+                held.terms.backup, held.object
+            ));
+        }
+    }
+}
+
+/// Runs beside a follower, and renews the lease that is `asked` for, or that the backup has already.
+pub async fn grant_lease(
+    config: &Config,
+    location: &CheckpointsConfig,
+    asked: Option<Duration>,
+) -> Result<Infallible> {
+    let store = CheckpointStore::open(&config.checkpoints)?;
+    let settled = loop {
+        match settle(&store, location, asked).await {
+            Ok(settled) => break settled,
+            Err(error) if error.is::<OtherTerms>() => return Err(error),
+            // The follower begins the backup, and reports whatever is wrong with either store.
+            Err(error) => tracing::debug!("the lease waits: {error:#}"),
+        }
+        sleep(RETRY_AFTER).await;
+    };
+    let Some((backup, terms)) = settled else { return std::future::pending().await };
+    let (patience, mut is_recorded) = (Duration::from_secs(terms.seconds) / 2, false);
+    loop {
+        let renewal = renew((config, &store), &backup, &terms, &mut is_recorded);
+        let (renewed, ()) = tokio::join!(timeout(patience, renewal), sleep(RENEW_EVERY));
+        if let Err(error) = renewed.unwrap_or_else(|late| Err(late.into())) {
+            tracing::warn!("cannot renew the ledger's lease: {error:#}");
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the ledger has a lease of {0} s from the backup {1}, and can have no other. See \"The lease\" in \
+     docs/regions.md"
+)]
+struct OtherTerms(u64, String);
+
+/// Puts the terms into the ledger's store, if there are to be any.
+async fn settle(
+    store: &CheckpointStore,
+    location: &CheckpointsConfig,
+    asked: Option<Duration>,
+) -> Result<Option<(Backup, Terms)>> {
+    let backup = Backup::open(location).await?;
+    ensure!(store.identity_in(0).await?.ledger == backup.ledger(), "it is another ledger's backup");
+    let Some(lease) = backup.lease().await?.or(asked) else { return Ok(None) };
+    let terms = Terms { backup: backup.url().into(), seconds: lease.as_secs() };
+    ensure!(asked.is_none_or(|asked| asked == lease), OtherTerms(terms.seconds, terms.backup));
+    let files = store.files();
+    let found: Terms = files.decode(TERMS, &files.create(TERMS, Files::encode(&terms)).await?)?;
+    ensure!(found == terms, OtherTerms(found.seconds, found.backup));
+    Ok(Some((backup, terms)))
+}
+
+async fn renew(
+    (config, store): (&Config, &CheckpointStore),
+    backup: &Backup,
+    terms: &Terms,
+    is_recorded: &mut bool,
+) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Answer {
+        lease: Option<LeaseRequest>,
+    }
+    let identity = store.current_identity().await?;
+    let client =
+        config.security.client(Role::Admin)?.default_headers(addressed_to(identity.ledger));
+    let client = client.timeout(NODE_PATIENCE).build()?;
+    let asks = identity.configure(config).nodes.into_iter().map(|node| {
+        let sent = client.get(format!("{}/v1/status", config.security.url(&node.http))).send();
+        async move { sent.await.ok()?.json::<Answer>().await.ok()?.lease }
+    });
+    let answers = join_all(asks).await;
+    ensure!(!backup.is_fence_begun().await?, "the backup is fenced");
+    let requests = Vec::from_iter(answers.iter().flatten().copied());
+    ensure!(!requests.is_empty(), "no node has asked for it at its HTTP address yet");
+    let are_all_bound = requests.len() == answers.len();
+    store.files().put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests })).await?;
+    if !*is_recorded && are_all_bound {
+        backup.record_lease(Duration::from_secs(terms.seconds)).await?;
+        tracing::info!("every node is bound by the lease of {} s", terms.seconds);
+        *is_recorded = true;
+    }
+    Ok(())
+}

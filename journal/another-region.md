@@ -1,0 +1,25 @@
+# Another region: the fence, the lease and the lost events
+
+A restored ledger knew nothing of its original. A region that is only cut off goes on answering, and its follower would go on adding to the backup.
+"Starting over" was the only runbook, and after a region's loss it had run 24,799 answered events again, of which 1,767 got another balance.
+
+**The fence is a command, and no flag of the restore.** `init`, `serve` and `local up` all restore, and supervisors repeat their command lines.
+A step that cannot be undone does not belong there. So a restore still only reads, and a drill is the runbook without one step. The price: nothing stops an
+operator from restoring one fenced backup twice.
+
+**The fence records the end, and takes no chunk's name.** The first plan was an empty chunk under the next name. But a follower has 24 chunks under way, and may
+also begin a stretch, add a point or delete old ones. Each would have needed a seal of its own. Now a follower writes only within 5 s of a look that found no fence,
+and readers stop at the recorded end, whatever a paused follower lands later. That costs one read a second, and 5.5 s in a failover.
+
+**The lease is checked where a batch is appended.** Every answer, to a read too, needs a new batch, and the engine already lets an append be dropped.
+So one condition covers HTTP, native topics, Kafka and timers, and a paused node cannot slip past it, as it could past a timer that stops the replica.
+
+**A lease runs from a reading of the node's own clock.** An expiry by the follower's clock would need clocks that agree. A counter in its report fails if the follower
+is paused between its look and its write. So the follower collects readings first, looks second, and hands them back third. They travel through the ledger's
+store, which needs no new route, but makes an outage of that store stall a leased ledger. Posting them to the nodes would cure that.
+
+**Lost events are read from the log, without a replay.** That needs no tables, and works on a halted ledger. But only the lane's table of sequences knows which
+producers' batches counted, and at which offsets. So the list gives no native offsets, may hold a batch that was refused, and marks a batch that the backup has also seen.
+An embedded log is read beyond its note of the synced end, which a power cut can leave behind what was acknowledged.
+
+"Starting over" stays for what a backup cannot do: a ledger that has none, and one whose calendar time must go back.

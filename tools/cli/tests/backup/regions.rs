@@ -8,7 +8,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode;
 use rustix::process::Signal;
 
-use crate::site::{Process, Site, assert_holds, eventually, files_in, json};
+use crate::site::{Process, SMALL, Site, assert_holds, eventually, files_in, json};
 use crate::topics::{RESULTS, at, consume, last_epoch, produce, producer, settings};
 use crate::traffic::{Traffic, event};
 
@@ -133,8 +133,7 @@ fn lost_values(listing: &str) -> Vec<String> {
 #[test]
 fn failing_over_from_a_region_that_was_cut_off_loses_only_the_events_that_are_listed() {
     let (site, traffic) = (Site::new(), Traffic::new());
-    let kafka_port = site.next_ports();
-    let [old, new] = ["old", "new"].map(|name| Region::new(&site, name, kafka_port));
+    let [old, new] = ["old", "new"].map(|name| Region::new(&site, name, site.next_ports()));
     let ([fence, init, positions], [lost]) = (commands("Failing over"), commands("When the old"));
     let running = old.create();
     let mut follower = site.start("follower", "backup follow --config old.toml --to backup");
@@ -197,6 +196,7 @@ fn kafka_clients_learn_which_offsets_a_failover_took_back() {
     let rest = PRODUCED + 10..PRODUCED + 15;
     produce(&first, rest.clone());
     let mut strict = settings(&old.brokers);
+    strict.set("enable.auto.commit", "false");
     let ahead: BaseConsumer =
         strict.set("group.id", "ahead").set("auto.offset.reset", "error").create().unwrap();
     ahead.assign(&at(RESULTS, Offset::Beginning)).unwrap();
@@ -219,6 +219,7 @@ fn kafka_clients_learn_which_offsets_a_failover_took_back() {
     eventually("the consumer is told", || {
         poll()?.err()?.rdkafka_error_code().filter(is_truncation)
     });
+    drop(ahead);
     assert_eq!(consume(&new.brokers, RESULTS, 20)[..10], kept);
 
     let _returned = old.log_servers();
@@ -288,6 +289,32 @@ fn a_leased_ledger_that_is_cut_off_answers_nothing_once_the_fence_is_done() {
     let runs = |it: &String| it.contains(NO_LEASE) && json(it)["configuration"].is_number();
     eventually("the node runs", || status().filter(runs));
     assert!(is_silent());
+}
+
+#[test]
+fn a_ledger_that_was_resized_after_the_fence_lists_its_events_and_stops_when_it_learns_of_it() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    site.up(
+        "old",
+        &format!("--brokers 0 --no-s3 --replicas 1 --log-servers 1 --from tables {SMALL}"),
+    );
+    let (follower, url) = (site.follow("old", "backup"), site.url("old"));
+    site.await_epoch("backup", traffic.send(&url, 10));
+    eventually("the nodes know of it", || site.status("old").contains("/backup").then_some(()));
+    drop(follower);
+    site.succeeds(&commands::<3>("Failing over")[0]);
+    traffic.during(&url, || {
+        site.succeeds("local resize --dir old --shards 3 --lanes 5");
+        traffic.await_more(50);
+    });
+    let lost = site.succeeds("backup lost-events --config old/ledgerline.toml --from backup");
+    let last = *site.spans("backup").last().unwrap().end();
+    assert_eq!(lost_values(&lost), traffic.answered_after(last));
+
+    site.refuses("backup follow --config old/ledgerline.toml --to backup", "is fenced");
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let post = || client.post(format!("{url}/v1/streams/transfers/events")).body(event(0)).send();
+    eventually("the node exits", || post().err().filter(reqwest::Error::is_connect));
 }
 
 #[test]

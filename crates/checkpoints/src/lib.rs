@@ -19,7 +19,7 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
-//! configurations/ each proposed reconfiguration and its verdict, and each change of the log servers
+//! configurations/ each proposed reconfiguration, its verdict and its indexing, and each change of the log servers
 //! creator.json   a random mark, with which the ledger claims its results topics
 //! created/       the topics that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
@@ -72,6 +72,7 @@ mod folder;
 mod forms;
 mod garbage;
 mod genesis;
+mod indexes;
 mod joining;
 mod keys;
 mod layer;
@@ -131,7 +132,9 @@ pub use self::error::{CheckpointStoreError, Result};
 pub use self::files::Files;
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
+pub use self::indexes::{IndexBase, Indexer, Indexing};
 use self::layer::LayerName;
+pub use self::layer::LayerWriter;
 pub use self::lineage::{Lineage, Stamp};
 use self::losses::ORDER_LOG_IN_DOUBT;
 pub use self::losses::{LogLosses, Lost};
@@ -199,6 +202,7 @@ pub struct CheckpointStore {
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     topic_notes: Arc<Mutex<topics::TopicNotes>>,
+    indexer: Option<Arc<Indexer>>,
     /// For uploading parts, and for merging.
     threads: usize,
 }
@@ -232,6 +236,7 @@ impl CheckpointStore {
             damage,
             spares,
             topic_notes: Arc::default(),
+            indexer: None,
             threads: 1,
         }
     }

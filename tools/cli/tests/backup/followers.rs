@@ -181,6 +181,14 @@ fn a_backup_keeps_every_moment_of_its_stated_time_and_drops_what_is_older() {
     let (from, to) = times.trim_end_matches('.').split_once(" to ").unwrap();
     let [from, to] = [from, to].map(|it| it.parse::<ledgerline::Timestamp>().unwrap());
     assert!(to.since(from).as_secs() >= 4, "{verified}");
+    // The log after the newest checkpoint must not make up for one that went too soon.
+    let points = files_in(&site.path("backup/points"));
+    let times_ms = Vec::from_iter(
+        points
+            .iter()
+            .filter_map(|it| it.file_stem()?.to_str()?.split('-').nth(2)?.parse::<u64>().ok()),
+    );
+    assert!(times_ms[times_ms.len() - 1] - times_ms[0] >= 4_000, "{points:?}");
     let first = *site.spans("backup")[0].start();
     assert_holds(&site.try_export("--from-backup backup --epoch 0").unwrap_err(), "lacks epoch 0");
     let export = site.export(&format!("--from-backup backup --epoch {}", first + 1));

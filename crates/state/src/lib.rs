@@ -17,6 +17,7 @@ mod filter;
 mod folder;
 mod manifest;
 mod resident;
+mod scratch;
 mod sorted_file;
 mod tables;
 mod worker;
@@ -44,6 +45,7 @@ use self::expiry::Expiry;
 use self::filter::{Filters, SavedFilter};
 use self::folder::{Folder, Mark, Owner};
 pub use self::resident::Image;
+pub use self::scratch::ScratchStore;
 use self::tables::Tables;
 use self::worker::Worker;
 pub use self::writer::{Load, Writer};
@@ -158,6 +160,13 @@ impl StateStore {
             && self.epoch().is_some()
         {
             self.mover.wake();
+        }
+    }
+
+    /// Builds the filters that are not in memory yet, which the first change would wait for. This blocks.
+    pub fn load_filters(&self) {
+        if self.epoch().is_some() {
+            self.tables.fit_filters();
         }
     }
 

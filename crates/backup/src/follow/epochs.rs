@@ -23,6 +23,7 @@ use crate::chunk::{Chunk, Cursor, Head, MOST_EPOCHS};
 use crate::log::chunk_path;
 use crate::{LoggedEpoch, archive, now_ms};
 
+const INDEX_POLL: Duration = Duration::from_millis(200);
 /// An epoch waits this long for others to share its request.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 /// One connection carries this much across a continent in a few round trips.
@@ -144,6 +145,11 @@ impl Copier<'_> {
         while !self.is_full()
             && let Some(epoch) = self.assembler.next_epoch()
         {
+            let (store, ending) =
+                (&self.session.follower.store, self.assembler.cursor.configuration);
+            while epoch.ends_configuration && store.awaits_indexes(ending).await? {
+                tokio::time::sleep(INDEX_POLL).await;
+            }
             let before = std::mem::replace(&mut verdicts, self.assembler.cursor.verdicts);
             let waivers = epoch.batches.iter().filter_map(|it| Some(it.receipt?.0.round.waivers));
             let waivers = waivers.fold(self.waivers, u64::max);
@@ -166,7 +172,7 @@ impl Copier<'_> {
     async fn begin_next_configuration(&mut self) -> Result<()> {
         let (follower, mut cursor) = (&self.session.follower, self.assembler.cursor.clone());
         let before = follower.store.identity_in(cursor.configuration).await?.layout;
-        let next = follower.store.proposal_after(cursor.configuration).await?;
+        let next = follower.store.successor_of(cursor.configuration).await?;
         let next = next.context("the checkpoint store lacks the ledger's next configuration")?;
         cursor.configuration = next.configuration();
         cursor.checkpoint.deal_lanes(&before, &next.identity.layout, cursor.configuration);

@@ -141,6 +141,7 @@ pub(crate) fn declare(
     out.keys.put_list(&Vec::from_iter(batch.scans()), |out, (_, scan)| scan.write(out));
     out.keys.push(false.into());
     let keys_start = out.keys.len();
+    out.declaration.digests_rejections = batch.digests_rejections;
     let (mut scratch, mut records) = (Scratch::default(), Vec::new());
     let mut decoder = EventDecoder::new(batch);
     for run in &batch.runs {
@@ -305,6 +306,7 @@ impl Buffers {
             } else {
                 self.keys.truncate(start);
                 self.keys.put_count(0);
+                self.parcel.push(declaration.digests_rejections.into());
                 self.parcel.put_number(declaration.serial.epoch);
                 self.parcel.put_number(declaration.serial.position.into());
                 let firing =

@@ -280,7 +280,7 @@ impl Lending {
             let mut reader = Reader(body);
             let request = Request::read(&mut reader)?;
             if let Some((keys, changes)) = Unlent::read(&mut reader)? {
-                unlent.push((loan.range, shard.rows.range(loan.range).addresses(keys)?, changes));
+                unlent.push((loan.range, shard.rows.range(loan.range).unlent(keys)?, changes));
             }
             if request.as_ref().is_none_or(|request| request.round.is_none()) {
                 returns.push((loan.range, &*loan.rows, reader.0));

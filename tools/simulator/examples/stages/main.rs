@@ -6,6 +6,7 @@
 
 mod bank;
 mod floors;
+mod statements;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -51,6 +52,9 @@ struct Arguments {
     /// Has that bank parse its events ahead.
     #[arg(long, requires = "bank")]
     parse_ahead: bool,
+    /// Runs a bank that appends to statements and looks rows up.
+    #[arg(long, conflicts_with = "bank")]
+    statements: bool,
 }
 
 struct Rig {
@@ -79,6 +83,9 @@ fn main() {
     let mut number = 0;
     let mut next_event = || {
         number += 1;
+        if arguments.statements {
+            return ("transfers", statements::order(number));
+        }
         let Some(members) = arguments.bank else {
             let draft = generator.next(1_798_761_600_000);
             return (draft.stream.name(), draft.json());
@@ -91,7 +98,7 @@ fn main() {
         // The first batches are small, and each may be twice the one before.
         rig.post(&mut next_event, arguments.events.min(128 << epoch.min(16)), epoch);
         let earlier = std::mem::take(&mut rig.executors);
-        rig.settle(now, earlier.is_empty());
+        rig.settle(now, earlier.is_empty() && !arguments.statements);
         earlier.into_iter().for_each(|job| rig.carry_out(Output::Job(job)));
         rig.settle(now, true);
         for (stage, times) in std::mem::take(&mut rig.spent) {
@@ -121,6 +128,7 @@ impl Rig {
     fn new(arguments: &Arguments) -> Rig {
         let application = Arc::new(match arguments.bank {
             Some(_) => bank::application(arguments.parse_ahead),
+            None if arguments.statements => statements::application(),
             None => tallyway::application(),
         });
         let layout = Layout::new(&application, 1, 1, 1);
@@ -294,7 +302,7 @@ impl Rig {
 
 fn made_up_row(table: &TableSchema) -> Option<Vec<u8>> {
     let line = match table.name() {
-        "entries" | "transfers_outcomes" => return None,
+        "entries" | "holders" | "transfers" | "transfers_outcomes" => return None,
         "limits" => "0,7000000000,0,0",
         "fx_positions" => "USD,100000000000000,0",
         _ => "0,USD,1000000000",

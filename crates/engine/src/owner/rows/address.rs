@@ -34,6 +34,8 @@ pub(crate) struct Addresses {
     /// As byte strings.
     keys: Bytes,
     places: Vec<KeySpan>,
+    /// Whether they were written in scopes, so that nothing has looked for their cells yet.
+    pub(super) are_unlent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +58,7 @@ impl Addresses {
             let (hash, start) = (key_hash(&key[KEY_PREFIX_BYTES..]), end - key.len() as u32);
             places.push(KeySpan { hash, start, end, cell: NO_CELL });
         }
-        Ok(Addresses { keys, places })
+        Ok(Addresses { keys, places, are_unlent: false })
     }
 
     #[inline]

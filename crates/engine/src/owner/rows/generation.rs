@@ -4,19 +4,17 @@
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
-use std::ops::Bound::{Excluded, Included};
 
 use ledgerline_protocol::{Scan, Spillable};
 
 use super::index::{CellId, Index};
 use super::scan::{Write, in_order_of, merge};
+use super::sort_key::SortKey;
 use super::write_log::WriteLog;
 use crate::Spill;
 
 /// With its share of the index.
 const CELL_BYTES: usize = size_of::<Cell>() + 16;
-/// What a key that is kept in order takes beside its bytes, in a tree whose nodes are half full.
-const ORDERED_KEY_BYTES: usize = 56;
 const CELLS_PER_BLOCK: usize = 8192;
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;
@@ -43,7 +41,7 @@ struct Ordered {
     bytes: usize,
 }
 
-type ByKey = BTreeMap<Box<[u8]>, CellId>;
+type ByKey = BTreeMap<SortKey, CellId>;
 
 #[derive(Clone, Copy)]
 struct Cell {
@@ -190,10 +188,11 @@ impl Generation {
         let Ordered { rows, deletes, bytes } = &mut self.ordered;
         let (to, from) = if gets_row { (rows, deletes) } else { (deletes, rows) };
         if !cell.written {
-            *bytes += key.len() + ORDERED_KEY_BYTES;
-            to.insert(key.into(), id);
+            let key = SortKey::new(key);
+            *bytes += key.bytes();
+            to.insert(key, id);
         } else if gets_row != (cell.state == State::Present) {
-            to.extend(from.remove_entry(key));
+            to.extend(from.remove_entry(&SortKey::new(key)));
         }
     }
 
@@ -209,8 +208,9 @@ impl Generation {
     }
 
     fn within<'a>(&'a self, cells: &'a ByKey, scan: &'a Scan) -> impl Iterator<Item = Write<'a>> {
-        let cells = cells.range::<[u8], _>((Included(&scan.start[..]), Excluded(&scan.end[..])));
-        in_order_of(scan, cells).map(|(key, &cell)| (&key[..], self.row(self.cell(cell))))
+        let cells = cells.range(SortKey::new(&scan.start)..SortKey::new(&scan.end));
+        let cells = in_order_of(scan, cells).map(|(_, &cell)| self.cell(cell));
+        cells.map(|cell| (self.key(cell), self.row(cell)))
     }
 
     /// Moves the writes to some keys from their cells to the log, where later ones will follow them.

@@ -136,6 +136,12 @@ impl Generations {
         Reserved { cell, is_unfilled: rows.is_unfilled(cell) }
     }
 
+    /// Loads the places where some keys that have no cells are about to be written.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let hashes = Vec::from_iter(keys.map(|key| xxh3_64_with_seed(key, self.seed)));
+        self.lending().warm(&hashes, &mut Vec::new());
+    }
+
     /// The cell of a row that is about to be written, though it may never have been reserved.
     fn find_for_write(&mut self, key: &[u8]) -> CellId {
         let hash = xxh3_64_with_seed(key, self.seed);

@@ -28,6 +28,7 @@ pub mod packed;
 mod range;
 mod resident;
 mod scan;
+mod sort_key;
 mod write_log;
 
 use std::collections::BTreeMap;

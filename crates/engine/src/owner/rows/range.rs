@@ -64,6 +64,13 @@ impl SlotRange {
         Addresses::read(keys, &self.slots)
     }
 
+    /// The same for rows that come back without having been lent.
+    pub fn unlent(&self, keys: Bytes) -> Result<Addresses, Malformed> {
+        let mut addresses = self.addresses(keys)?;
+        addresses.are_unlent = true;
+        Ok(addresses)
+    }
+
     /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
     /// A scope gets none, and is lent as an absent row.
     /// Also returns the places of the rows that must be [fetched](super::Rows::prefetch).
@@ -185,6 +192,12 @@ impl SlotRange {
         for rows in rows.chunks(WARMED_TOGETHER) {
             let mut lookups = Vec::with_capacity(rows.len());
             self.aim(addresses, rows.iter().map(|&(place, _)| place), &mut lookups);
+            let all = rows.iter().map(|&(place, _)| addresses.get(place));
+            let is_new =
+                |it: &Address| it.cell.is_none() && self.resident(table_of(it.key)).is_none();
+            if addresses.are_unlent {
+                self.generations.warm(all.filter(is_new).map(|address| address.key));
+            }
             aims.extend(lookups.into_iter().rev().map(|(_, aim)| aim));
             for &(place, mut row) in rows {
                 let address @ Address { key, .. } = addresses.get(place);

@@ -151,6 +151,11 @@ impl KeySet {
             self.keys[index].access = self.access(index).with(access);
             return index;
         }
+        self.push_stored(key, access)
+    }
+
+    /// The same for one that is not here yet.
+    pub fn push_stored(&mut self, key: &[u8], access: Access) -> usize {
         let copy = |bytes: &mut Vec<u8>| {
             bytes.extend_from_slice(key);
             Ok(())

@@ -246,7 +246,7 @@ impl Transaction<'_> {
         rows.into_iter().take(span.most_rows).for_each(|(key, row)| each(key, row));
     }
 
-    /// The position of a key that only a scope can let the event use, or else notes a fault.
+    /// The position of a key in a table where the event has a scope, or else notes a fault.
     #[inline(never)]
     pub(crate) fn find_in_scopes<K: Record, R: Record>(
         &mut self,
@@ -255,21 +255,19 @@ impl Transaction<'_> {
         wanted: Use,
     ) -> Option<usize> {
         let found = self.declared.with_scratch(|declared, stored| {
-            let appended = match declared.has_scope_in(schema) {
-                true => schema.append_key::<K, R>(key, stored),
-                false => Err(undeclared(wanted, schema.name(), key)),
-            };
-            match (wanted, appended.map(|()| declared.access_in_scopes(schema, stored))?) {
-                (Use::Read, Access { reads: true, .. })
-                | (Use::Write, Access { writes: true, .. }) => {
-                    Ok(declared.add_stored(stored, Access::NONE))
+            schema.append_key::<K, R>(key, stored)?;
+            match declared.position(stored) {
+                Some(index) if wanted.is_allowed_on(index, declared, self.writes) => Ok(index),
+                known if wanted.is_allowed_by(declared.access_in_scopes(schema, stored)) => {
+                    Ok(known.unwrap_or_else(|| declared.push_stored(stored, Access::NONE)))
                 }
                 _ => Err(undeclared(wanted, schema.name(), key)),
             }
         });
         let index = found.map_err(|fault| fault.note_in(self.fault)).ok()?;
         self.take_in_new_keys();
-        if matches!(wanted, Use::Read) && index >= self.reach.declared {
+        let is_own = index < self.reach.declared || self.writes.has_changed(index);
+        if matches!(wanted, Use::Read) && !is_own {
             self.count_look_up(self.stored_row(index).map_or(0, <[u8]>::len));
         }
         Some(index)

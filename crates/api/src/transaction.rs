@@ -10,7 +10,7 @@ use crate::erased::{
     CalendarTime, DecodedRows, Emits, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Rows, TableSchema,
     Written,
 };
-use crate::key_set::KeySet;
+use crate::key_set::{Access, KeySet};
 use crate::scopes::Reach;
 use crate::{Output, Record, Rejection, Table, columns, decoded};
 
@@ -215,12 +215,19 @@ impl<'a> Transaction<'a> {
     ) -> Option<(&'a TableSchema, usize)> {
         let schema =
             TableSchema::of(self.tables, table).map_err(|it| it.note_in(self.fault)).ok()?;
-        let index = self.declared.find(schema, key).filter(|&index| match wanted {
-            Use::Read if !matches!(self.writes.changes[index], Change::Untouched) => true,
-            Use::Read => self.declared.access(index).reads,
-            Use::Write => self.declared.access(index).writes,
-        });
-        Some((schema, index.or_else(|| self.find_in_scopes::<K, R>(schema, key, wanted))?))
+        // The key of an ordered table is encoded to be found, which need not be done twice.
+        if !(schema.is_ordered() && self.declared.has_scope_in(schema)) {
+            if let Some(index) = self.declared.find(schema, key)
+                && wanted.is_allowed_on(index, self.declared, self.writes)
+            {
+                return Some((schema, index));
+            }
+            if !self.declared.has_scope_in(schema) {
+                undeclared(wanted, table.name, key).note_in(self.fault);
+                return None;
+            }
+        }
+        Some((schema, self.find_in_scopes::<K, R>(schema, key, wanted)?))
     }
 }
 
@@ -228,6 +235,23 @@ impl<'a> Transaction<'a> {
 pub(crate) enum Use {
     Read,
     Write,
+}
+
+impl Use {
+    #[inline(always)]
+    pub fn is_allowed_by(self, access: Access) -> bool {
+        match self {
+            Use::Read => access.reads,
+            Use::Write => access.writes,
+        }
+    }
+
+    /// Whether one of a transaction's keys allows it by itself.
+    #[inline(always)]
+    pub fn is_allowed_on(self, index: usize, keys: &KeySet, writes: &Writes) -> bool {
+        self.is_allowed_by(keys.access(index))
+            || matches!(self, Use::Read) && writes.has_changed(index)
+    }
 }
 
 /// Reads a row with fewer or more columns than `R` has, or else notes a fault.

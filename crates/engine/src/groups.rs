@@ -21,7 +21,7 @@ use crate::exchange::Gather;
 use crate::executor::borrower::Borrower;
 use crate::executor::holder::Holder;
 use crate::executor::run::Run;
-use crate::executor::slices::Executed;
+use crate::executor::slices::{Executed, Slices};
 use crate::jobs::Product;
 use crate::owner::Owner;
 use crate::owner::rows::Asker;
@@ -166,10 +166,25 @@ impl Groups {
         run: Box<Run>,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
-        let borrower = duties.borrowers.iter_mut().find(|it| it.executor == run.executor());
-        borrower.expect("it waits for that job").handle_loaded(run);
+        self.borrower(epoch, run.executor()).handle_loaded(run);
         self.handle_payloads(epoch, shard)
+    }
+
+    /// A job has prepared an executor's slice, while that waits for its loans.
+    pub fn handle_prepared(
+        &mut self,
+        epoch: Epoch,
+        slices: Box<Slices>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.borrower(epoch, slices.executor).handle_prepared(slices);
+        self.handle_payloads(epoch, shard)
+    }
+
+    fn borrower(&mut self, epoch: Epoch, executor: ExecutorId) -> &mut Borrower {
+        let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
+        let borrower = duties.borrowers.iter_mut().find(|it| it.executor == executor);
+        borrower.expect("it waits for that job")
     }
 
     /// An executor has applied its events, and has these rows for the next epoch.

@@ -9,7 +9,7 @@ use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Malformed, Payload};
 
 use crate::Setup;
 use crate::executor::run::Run;
-use crate::executor::slices::Executed;
+use crate::executor::slices::{Executed, Slices};
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::outputs::Merged;
 use crate::planner::Planned;
@@ -37,6 +37,7 @@ pub(crate) enum Product {
     Declared(LaneId, Declared),
     Planned(Planned),
     Split(LaneId, Split),
+    Prepared(Box<Slices>),
     Loaded(Box<Run>),
     /// An executor has applied its events. Its run goes on as the job's [sequel](Finished::take_sequel).
     Forwarded(ExecutorId, Vec<Payload>, Option<Box<Run>>),
@@ -58,7 +59,7 @@ impl Finished {
             Ok(Product::Declared(..)) => "declare",
             Ok(Product::Planned(_)) => "plan",
             Ok(Product::Split(..)) => "split",
-            Ok(Product::Loaded(_)) => "load",
+            Ok(Product::Prepared(_) | Product::Loaded(_)) => "load",
             Ok(Product::Forwarded(..)) => "apply",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",

@@ -27,6 +27,10 @@ pub(crate) struct Borrower {
 /// What is awaited.
 enum Stage {
     EventsAndLoans(Work),
+    /// A large slice with scopes is prepared while these loans are on their way.
+    Events(Work, Gather),
+    /// A job has the slices until they are prepared.
+    FirstLoans(Option<Box<Slices>>),
     Loans(Box<Slices>),
     /// From these executors. A job may have the rows meanwhile, to load them.
     Forwards(Vec<ExecutorId>, Option<Rows>),
@@ -43,6 +47,10 @@ impl Borrower {
         let name = |step, from| Name { epoch, slice: 0, step, from, to: executor.0 };
         let events = work.lanes.iter().map(|(lane, _)| name(Step::Events, lane.0));
         let rows = work.lenders.iter().map(|(owner, _)| name(Step::Lend, owner.0));
+        if work.has_scopes && is_large(&work, shard) {
+            let (awaited, loans) = (Some(shard.gather(events)), shard.gather(rows));
+            return Borrower { executor, awaited, stage: Stage::Events(work, loans), requests };
+        }
         let awaited = Some(shard.gather(events.chain(rows)));
         Borrower { executor, awaited, stage: Stage::EventsAndLoans(work), requests }
     }
@@ -60,6 +68,10 @@ impl Borrower {
         matches!(&self.stage, Stage::EventsAndLoans(work) if work.lenders.is_empty())
     }
 
+    pub fn handle_prepared(&mut self, slices: Box<Slices>) {
+        self.stage = Stage::FirstLoans(Some(slices));
+    }
+
     pub fn handle_loaded(&mut self, run: Box<Run>) {
         let Stage::Forwards(_, rows) = &mut self.stage else { panic!("it waits for that job") };
         *rows = Some(Rows::Loaded(run));
@@ -67,18 +79,30 @@ impl Borrower {
 
     /// Starts to run if everything is here, and otherwise goes on waiting.
     pub fn advance(mut self, epoch: Epoch, shard: &mut Shard) -> Result<Option<Borrower>, Stop> {
-        if matches!(self.stage, Stage::Forwards(_, None)) {
+        if matches!(self.stage, Stage::FirstLoans(None) | Stage::Forwards(_, None)) {
             return Ok(Some(self));
         }
         let Some(mut bodies) = collect(&mut self.awaited, shard) else { return Ok(Some(self)) };
         let (rows, forwards) = match self.stage {
-            Stage::EventsAndLoans(work) => {
-                let loans = bodies.split_off(work.lanes.len());
+            Stage::Events(work, loans) => {
+                let mut slices = Box::new(Slices::new(epoch, work, &bodies)?);
+                shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                    slices.prepare(setup).map(|()| Product::Prepared(slices))
+                });
+                (self.awaited, self.stage) = (Some(loans), Stage::FirstLoans(None));
+                return Ok(Some(self));
+            }
+            stage @ (Stage::EventsAndLoans(_) | Stage::FirstLoans(_)) => {
+                let (is_large, loans, slices) = match stage {
+                    Stage::EventsAndLoans(work) => (
+                        is_large(&work, shard),
+                        bodies.split_off(work.lanes.len()),
+                        Box::new(Slices::new(epoch, work, &bodies)?),
+                    ),
+                    Stage::FirstLoans(Some(slices)) => (true, bodies, slices),
+                    _ => unreachable!("no job has the slices"),
+                };
                 let holders = forwarding::holders_of(&loans, shard.context.layout().executors())?;
-                // A few rows are loaded in less time than it takes to wake a thread for that.
-                let count: u64 = work.lanes.iter().map(|&(_, count)| u64::from(count)).sum();
-                let is_large = count > shard.context.layout().events_per_executor.into();
-                let slices = Box::new(Slices::new(epoch, work, &bodies)?);
                 let loans = slices.lenders.iter().copied().zip(loans).collect();
                 let (step, to) = (Step::Forward, self.executor.0);
                 let name = |from: &ExecutorId| Name { epoch, slice: 0, step, from: from.0, to };
@@ -118,6 +142,12 @@ impl Borrower {
         });
         Ok(None)
     }
+}
+
+/// A few rows are loaded in less time than it takes to wake a thread for that.
+fn is_large(work: &Work, shard: &Shard) -> bool {
+    let count: u64 = work.lanes.iter().map(|&(_, count)| u64::from(count)).sum();
+    count > shard.context.layout().events_per_executor.into()
 }
 
 /// Whoever reads these bodies checks them again afterwards.

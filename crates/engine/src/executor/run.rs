@@ -34,7 +34,9 @@ impl Run {
 
     /// Uses the time until the forwarded rows come.
     pub fn parse_ahead(mut self: Box<Self>, setup: &Setup) -> Result<Box<Run>, Malformed> {
-        self.parsed = parse_ahead(self.slices.next_stretches(), setup)?;
+        if self.loaded.scoped.is_none() {
+            self.parsed = parse_ahead(self.slices.next_stretches(), setup)?;
+        }
         Ok(self)
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct Slices {
     pub(crate) number: u32,
     next: Slice,
     stage: Stage,
+    /// What is known of the next slice before its loans, if it has scopes.
+    prepared: Option<Box<Scoped>>,
     /// During a [round](crate::executor::scoped), the slice's rows, and what it has come to so far.
     paused: Option<Loaded>,
     ran: Vec<Ran>,
@@ -118,6 +120,7 @@ impl Slices {
             number: 0,
             next: planned.unwrap_or_default(),
             stage: Stage::Shares,
+            prepared: None,
             paused: None,
             ran: Vec::new(),
             is_oversized: false,
@@ -132,6 +135,15 @@ impl Slices {
 
     pub(crate) fn caller<'a>(&self, setup: &'a Setup, guard: &'a dyn Guard) -> Caller<'a> {
         Caller { setup, guard, epoch: self.epoch, calendar: self.calendar }
+    }
+
+    /// Learns the keys of the next slice if it has scopes, unless that is done.
+    pub(crate) fn prepare(&mut self, setup: &Setup) -> Result<(), Malformed> {
+        let Slice { stretches, uses, has_scopes } = &self.next;
+        if *has_scopes && self.prepared.is_none() {
+            self.prepared = Some(Scoped::new(setup, (stretches, uses), &self.lenders)?.into());
+        }
+        Ok(())
     }
 
     /// Reads what the lenders have sent for the next slice.
@@ -149,9 +161,9 @@ impl Slices {
         let mut loaded = paused.map_or_else(|| Loaded::new(loans, &self.next.uses, limits), Ok)?;
         if let Some(scoped) = &mut loaded.scoped {
             scoped.receive(loans, &mut loaded.rows, setup)?;
-        } else if self.next.has_scopes {
-            let scoped = Scoped::new(setup, (&self.next.stretches, &loaded.uses), &self.lenders)?;
-            loaded.scoped.insert(scoped.into()).check(&loaded.rows)?;
+        } else {
+            self.prepare(setup)?;
+            loaded.scoped = self.prepared.take();
         }
         loaded.scoped.iter_mut().for_each(|scoped| scoped.round = self.number);
         Ok(loaded)
@@ -233,12 +245,12 @@ impl Slices {
         &self,
         setup: &Setup,
         requests: &[Request],
-        (unlent, worked): (&[Unlent], &Worked),
+        (unlent, worked): (&[Vec<Unlent>], &Worked),
     ) -> Vec<Payload> {
         let payload = |(index, owner): (usize, &RangeId)| {
             let mut body = Vec::new();
             Request::write(requests.get(index), &mut body);
-            Unlent::write(unlent.get(index), &mut body);
+            body.put_list(unlent.get(index).map_or(&[], Vec::as_slice), |body, it| it.write(body));
             worked.put_changes(index, &mut body);
             setup.payload(self.name(Step::Return, owner.0, self.number), body)
         };

@@ -50,7 +50,8 @@ impl Request {
     }
 }
 
-/// Rows that events have written in their scopes, and that no loan names. They follow the request.
+/// One table's rows that events have written in their scopes, and that no loan names. A list of these
+/// follows the request.
 #[derive(Default)]
 pub(crate) struct Unlent {
     /// As byte strings.
@@ -60,16 +61,14 @@ pub(crate) struct Unlent {
 }
 
 impl Unlent {
-    pub fn write(unlent: Option<&Unlent>, out: &mut Vec<u8>) {
-        let unlent = unlent.filter(|it| !it.keys.is_empty());
-        out.put_optional(unlent.map(|it| &it.keys[..]));
-        unlent.into_iter().for_each(|it| out.put_bytes(&it.changes));
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_bytes(&self.keys);
+        out.put_bytes(&self.changes);
     }
 
-    /// Reads the keys and the changes, if there are any.
-    pub fn read<'a>(reader: &mut Reader<'a>) -> Result<Option<(Bytes, &'a [u8])>, Malformed> {
-        let Some(keys) = reader.optional()? else { return Ok(None) };
-        Ok(Some((Bytes::copy_from_slice(keys), reader.bytes()?)))
+    /// Reads the keys and the changes.
+    pub fn read<'a>(reader: &mut Reader<'a>) -> Result<(Bytes, &'a [u8]), Malformed> {
+        Ok((Bytes::copy_from_slice(reader.bytes()?), reader.bytes()?))
     }
 }
 

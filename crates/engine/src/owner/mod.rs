@@ -8,6 +8,7 @@
 
 pub(crate) mod lending;
 pub(crate) mod loan;
+pub(crate) mod postponed;
 pub(crate) mod rounds;
 pub(crate) mod rows;
 pub(crate) mod scans;
@@ -24,6 +25,7 @@ use crate::executor::forwarding;
 use crate::executor::forwarding::Away;
 use crate::owner::lending::{Request, Unlent};
 use crate::owner::loan::Loan;
+use crate::owner::postponed::Postponed;
 use crate::owner::rows::Asker;
 use crate::owner::scans::Scans;
 use crate::planner::plan::Plan;
@@ -35,6 +37,8 @@ const USUAL_KEY_BYTES: usize = 12;
 pub(crate) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
+    /// Some of those rows, until the next step but a loan.
+    postponed: Option<Postponed>,
     pub scans: Scans,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
@@ -76,7 +80,15 @@ enum Stage {
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
         let (planned, reserved, away, away_since) = Default::default();
-        Owner { returned, scans: Scans::default(), planned, reserved, away, away_since }
+        Owner {
+            returned,
+            postponed: None,
+            scans: Scans::default(),
+            planned,
+            reserved,
+            away,
+            away_since,
+        }
     }
 
     /// Takes a plan's loans.
@@ -108,9 +120,10 @@ impl Owner {
         }
     }
 
-    /// Takes the most pressing of the four steps, and says whether there was one to take.
+    /// Takes the most pressing of the five steps, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         Ok(self.lend(shard)?
+            || self.postponed.take().map(|it| it.write(shard)).transpose()?.is_some()
             || self.scan(shard)
             || self.take_back(shard)?
             || self.reserve(shard)?)
@@ -135,6 +148,7 @@ impl Owner {
         });
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
         let ready = next.stage == Stage::Fetching
+            && !(is_ahead && self.postponed.is_some())
             && shard.rows.are_fetched(next.epoch)
             && next.loans.iter().all(|loan| loan.pages.are_here());
         if ready {
@@ -151,11 +165,13 @@ impl Owner {
 
     /// Takes a slice of the oldest epoch's rows back, and says whether it could.
     fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let mut reserved = self.reserved.iter_mut();
+        let oldest = reserved.next().filter(|oldest| oldest.stage == Stage::Lent);
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
-        Spillable::read_all(&bodies, |bodies| oldest.take_back(bodies, shard))?;
+        let next = reserved.next().filter(|_| !oldest.checkpoint).map(|next| &next.loans[..]);
+        self.postponed = Spillable::read_all(&bodies, |it| oldest.take_back(it, next, shard))?;
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             // The rows of a slice that has only paused must keep their cells.
@@ -273,13 +289,19 @@ impl Lending {
     }
 
     /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
-    fn take_back(&mut self, bodies: &[&[u8]], shard: &mut Shard) -> Result<(), Stop> {
+    /// Returns the rows that can wait for the `next` epoch's loans.
+    fn take_back(
+        &mut self,
+        bodies: &[&[u8]],
+        next: Option<&[Loan]>,
+        shard: &mut Shard,
+    ) -> Result<Option<Postponed>, Stop> {
         let (mut requests, mut returns, mut unlent) = (Vec::new(), Vec::new(), Vec::new());
         self.loans.iter_mut().for_each(Loan::end_round);
         for (loan, body) in self.loans.iter().zip(bodies) {
             let mut reader = Reader(body);
             let request = Request::read(&mut reader)?;
-            if let Some((keys, changes)) = Unlent::read(&mut reader)? {
+            for (keys, changes) in reader.list(Unlent::read)? {
                 unlent.push((loan.range, shard.rows.range(loan.range).unlent(keys)?, changes));
             }
             if request.as_ref().is_none_or(|request| request.round.is_none()) {
@@ -287,6 +309,12 @@ impl Lending {
             }
             requests.push(request);
         }
+        let setup = &shard.context.setup;
+        let bytes: usize = unlent.iter().map(|(.., changes)| changes.len()).sum();
+        let can_copy = (1..=setup.layout.limits.slice_bytes).contains(&bytes);
+        let next = next.filter(|_| can_copy && requests.iter().all(Option::is_none));
+        let written = (&mut unlent, (self.epoch, self.time));
+        let postponed = next.and_then(|it| Postponed::take_from(written, it, &setup.application));
         returns.extend(unlent.iter().map(|(range, rows, changes)| (*range, rows, *changes)));
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         if let Some(timers) = &mut shard.timers {
@@ -308,7 +336,7 @@ impl Lending {
             );
             self.reserve_round(shard)?;
         }
-        Ok(())
+        Ok(postponed)
     }
 
     /// Finds the cells of a round's rows, and sends for those that are in the state store.

@@ -203,6 +203,7 @@ impl Replica {
                 shard.exchange.spread(epoch, planned.parts, &mut shard.context)
             }
             Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
+            Product::Prepared(slices) => self.groups.handle_prepared(epoch, slices, shard),
             Product::Loaded(run) => self.groups.handle_loaded(epoch, run, shard),
             Product::Forwarded(holder, forwards, _) => {
                 self.groups.handle_forwarded(epoch, holder, forwards, shard)

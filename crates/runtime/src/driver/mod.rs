@@ -348,7 +348,12 @@ impl Shell {
             }
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
-            Output::Fetch(fetch) => self.workers.reads.run(StoreRead::Fetch(fetch)),
+            Output::Fetch(fetch) => {
+                // An executor that waits for a round must not wait for later epochs' prefetches too.
+                let epoch = fetch.epoch();
+                let is_later = |it: &_| matches!(it, StoreRead::Fetch(it) if it.epoch() > epoch);
+                self.workers.reads.run_before(StoreRead::Fetch(fetch), is_later);
+            }
             Output::FindTimers(search) => self.workers.reads.run(StoreRead::Timers(search)),
             Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),

@@ -48,8 +48,14 @@ impl<Task: Send + 'static> Pool<Task> {
     }
 
     pub fn run(&self, task: Task) {
+        self.run_before(task, |_| false);
+    }
+
+    /// The same, ahead of the last tasks in the queue that `can_wait`.
+    pub fn run_before(&self, task: Task, can_wait: impl Fn(&Task) -> bool) {
         let mut queue = self.0.lock();
-        queue.tasks.push_back(task);
+        let place = queue.tasks.iter().rposition(|it| !can_wait(it)).map_or(0, |last| last + 1);
+        queue.tasks.insert(place, task);
         let sleeper = queue.sleepers.pop();
         drop(queue);
         sleeper.inspect(Thread::unpark);

@@ -138,7 +138,9 @@ impl Coding {
         match self {
             Self::U8 => take(compact, |it: u8| put_number(it.into(), 0, out)),
             Self::I8 => take(compact, |it: i8| put_signed(it.into(), out)),
-            Self::Unsigned => take(compact, |it| put_number(it, 0, out)),
+            // Both read the same bytes, and the narrower one much faster.
+            Self::Unsigned => take(compact, |it: u64| put_number(it.into(), 0, out))
+                .or_else(|| take(compact, |it| put_number(it, 0, out))),
             Self::Signed => take(compact, |it| put_signed(it, out)),
             Self::Uuid => take(compact, |it| out.extend_from_slice(it)),
             Self::Bytes => take(compact, |bytes| put_escaped(bytes, out)),

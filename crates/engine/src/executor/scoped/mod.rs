@@ -33,11 +33,11 @@ use self::round::{Asked, Missed};
 use self::scouts::{Scouts, Turn};
 use crate::Setup;
 use crate::executor::call::{Caller, Event};
-use crate::executor::loading::next_rows;
 use crate::executor::run_loop::Stretch;
 use crate::executor::worked::{NOT_LENT, Worked};
 use crate::guard::{Attempt, Origin, Unfinished};
 use crate::owner::lending::Unlent;
+use crate::planner::plan::Use;
 use crate::transaction::{Key, Transaction};
 
 /// What such a slice knows beside its [`Worked`] rows.
@@ -63,28 +63,32 @@ pub(crate) struct Scoped {
 }
 
 impl Scoped {
-    /// Learns the keys of the rows that have been lent, from the transactions that use them.
+    /// Learns the keys of the rows that are to be lent, from the transactions that use them.
     pub fn new(
         setup @ Setup { application, layout, .. }: &Setup,
-        (stretches, all_uses): (&[Stretch], &[u32]),
+        (stretches, all_uses): (&[Stretch], &[u8]),
         ranges: &[RangeId],
     ) -> Result<Scoped, Malformed> {
-        let (mut keys, mut scouts) = (RowKeys::new(setup, all_uses.len()), Scouts::default());
-        let (mut uses, mut has_scope) = (all_uses, [false; 256]);
+        let (mut keys, mut scouts) = (RowKeys::new(setup, all_uses.len() / 2), Scouts::default());
+        let (mut uses, mut first_use, mut has_scope) = (Reader(all_uses), 0, [false; 256]);
         for (index, stretch) in stretches.iter().enumerate() {
             let mut transactions = Reader(&stretch.transactions);
             for _ in 0..stretch.count {
                 let offset = stretch.transactions.len() - transactions.0.len();
-                let turn = Turn::new((index, offset), all_uses.len() - uses.len());
-                let (mut numbers, mut may_miss) = (next_rows(&mut uses)?.iter(), false);
+                let turn = Turn::new((index, offset), first_use);
+                let (mut count, mut may_miss) = (uses.count()?, false);
+                first_use += 1 + count;
                 each_key(Transaction::read(&mut transactions)?, |key, reads| {
                     let (table, is_scope) = (table_of(key), application.is_scope(key));
                     has_scope[usize::from(table.0)] |= is_scope;
                     may_miss |= is_scope && (reads || layout.feed_of(table).is_some());
-                    if numbers.next().is_some_and(|&number| number as usize == keys.len()) {
+                    count = count.checked_sub(1).ok_or(NOT_LENT)?;
+                    if matches!(Use::read(&mut uses)?, Use::NextFrom(_)) {
                         keys.push(if is_scope { &[] } else { key });
                     }
+                    Ok(())
                 })?;
+                (count == 0).then_some(()).ok_or(NOT_LENT)?;
                 scouts.add(turn, may_miss);
             }
         }
@@ -105,11 +109,6 @@ impl Scoped {
             numbers: Vec::new(),
             written: Vec::new(),
         })
-    }
-
-    /// Fails unless these are the rows whose keys it has learned.
-    pub fn check(&self, rows: &Worked) -> Result<(), Malformed> {
-        (self.keys.len() == rows.len()).then_some(()).ok_or(NOT_LENT)
     }
 
     /// Replaces `effects` with an event's, and says whether they count. They don't after a miss.
@@ -173,16 +172,21 @@ impl Scoped {
     }
 
     /// For each lender, the rows that have been written though it has not lent them.
-    pub fn unlent_writes(&self, rows: &Worked, setup: &Setup) -> Result<Vec<Unlent>, Malformed> {
-        let mut all = Vec::from_iter(self.asked.iter().map(|_| Unlent::default()));
+    pub fn unlent_writes(
+        &self,
+        rows: &Worked,
+        setup: &Setup,
+    ) -> Result<Vec<Vec<Unlent>>, Malformed> {
+        let mut all = Vec::from_iter(self.asked.iter().map(|_| BTreeMap::new()));
         for number in (self.lent..rows.len()).filter(|&number| rows.is_changed(number)) {
             let key = self.keys.get(number);
-            let Unlent { keys, changes } = &mut all[self.lender_of(key, setup)?];
+            let Unlent { keys, changes } =
+                all[self.lender_of(key, setup)?].entry(table_of(key)).or_default();
             keys.put_bytes(key);
             changes.put_count(0);
             changes.put_optional(rows.get(number));
         }
-        Ok(all)
+        Ok(all.into_iter().map(|tables| tables.into_values().collect()).collect())
     }
 
     fn lender_of(&self, key: &[u8], setup: &Setup) -> Result<usize, Malformed> {
@@ -192,15 +196,18 @@ impl Scoped {
 }
 
 /// Gives `each` a transaction's keys, with whether an event may read them.
-fn each_key(transaction: Transaction, mut each: impl FnMut(&[u8], bool)) -> Result<(), Malformed> {
+fn each_key(
+    transaction: Transaction,
+    mut each: impl FnMut(&[u8], bool) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
     match transaction {
         Transaction::Event(stream, parcel) => {
             let mut parcel = Reader(parcel);
             Origin::read(stream, &mut parcel)?;
-            PackedKeys(parcel.0).with_reads().for_each(|(key, reads)| each(key, reads));
+            PackedKeys(parcel.0).with_reads().try_for_each(|(key, reads)| each(key, reads))?;
         }
         Transaction::Read(keys) => {
-            Reader(keys).list(|it| Key::read(it).map(|key| each(key.bytes, false)))?;
+            Reader(keys).list(|it| each(Key::read(it)?.bytes, false))?;
         }
         Transaction::Undeclared(..) | Transaction::DeferredRead => {}
     }

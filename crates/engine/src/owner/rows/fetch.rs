@@ -33,6 +33,11 @@ impl Fetch {
         self.keys.put_bytes(key);
     }
 
+    /// The epoch that needs it. Earlier ones are more pressing.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// The scan that it asks for in place of any keys. Its [merge](PinnedScan::merge) makes the answer.
     pub fn scan(&self) -> Option<&PinnedScan> {
         self.scan.as_deref()

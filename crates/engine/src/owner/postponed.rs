@@ -1,0 +1,47 @@
+//! Appends that the next epoch need not wait for.
+//!
+//! Putting new rows in order is most of the work of taking them back. If the next epoch names no row
+//! of their table, it is lent its rows first, and they are written while its executors load those.
+//! No other step of the owner comes between.
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
+use ledgerline_protocol::codec::Malformed;
+use ledgerline_protocol::{Epoch, RangeId};
+
+use crate::owner::loan::Loan;
+use crate::owner::rows::Addresses;
+use crate::shard::Shard;
+
+/// What has been written in the scopes of one table and range: the keys, and their changes.
+pub(crate) type Writes<Changes> = (RangeId, Addresses, Changes);
+
+pub(crate) struct Postponed {
+    written_at: (Epoch, LedgerTime),
+    all: Vec<Writes<Bytes>>,
+}
+
+impl Postponed {
+    /// Takes those of an epoch's last writes that can wait until `next` is lent, if any can.
+    pub fn take_from(
+        (writes, written_at): (&mut Vec<Writes<&[u8]>>, (Epoch, LedgerTime)),
+        next: &[Loan],
+        application: &Application,
+    ) -> Option<Postponed> {
+        let mut can_wait = Vec::from_iter(application.tables().iter().map(TableSchema::is_ordered));
+        can_wait.resize(256, false);
+        let table = |key: &[u8]| usize::from(table_of(key).0);
+        // In an ordered table, only a scope has no cell.
+        let named = next.iter().flat_map(|loan| loan.rows.iter()).filter(|it| it.cell.is_some());
+        named.for_each(|it| can_wait[table(it.key)] &= planted!("a-loan-overtakes-an-append"));
+        let taken = writes.extract_if(.., |it| it.1.iter().all(|it| can_wait[table(it.key)]));
+        let all = Vec::from_iter(taken.map(|it| (it.0, it.1, Bytes::copy_from_slice(it.2))));
+        (!all.is_empty()).then_some(Postponed { written_at, all })
+    }
+
+    pub fn write(self, shard: &mut Shard) -> Result<(), Malformed> {
+        let all = Vec::from_iter(self.all.iter().map(|(range, rows, it)| (*range, rows, &it[..])));
+        shard.rows.set_all(&all, self.written_at, &mut shard.context)
+    }
+}

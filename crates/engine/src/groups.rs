@@ -258,7 +258,8 @@ impl Groups {
 
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        self.owner.step(shard)
+        let borrowers = |epoch| self.epochs.get(&epoch).into_iter().flat_map(|it| &it.borrowers);
+        self.owner.step(|epoch, slice| borrowers(epoch).any(|it| it.slice() == slice), shard)
     }
 
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.

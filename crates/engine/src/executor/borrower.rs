@@ -68,6 +68,11 @@ impl Borrower {
         matches!(&self.stage, Stage::EventsAndLoans(work) if work.lenders.is_empty())
     }
 
+    /// The number of the slice or round that it waits for.
+    pub fn slice(&self) -> u32 {
+        if let Stage::Loans(slices) = &self.stage { slices.number } else { 0 }
+    }
+
     pub fn handle_prepared(&mut self, slices: Box<Slices>) {
         self.stage = Stage::FirstLoans(Some(slices));
     }

@@ -37,7 +37,7 @@ const USUAL_KEY_BYTES: usize = 12;
 pub(crate) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
-    /// Some of those rows, until the next step but a loan.
+    /// Some of those rows, if they have yet to be written.
     postponed: Option<Postponed>,
     pub scans: Scans,
     /// Epochs whose loans have no cells yet.
@@ -67,6 +67,8 @@ struct Lending {
     redirects: Vec<Payload>,
     stage: Stage,
     returns: Option<Gather>,
+    /// Their bodies, once all are here.
+    collected: Option<Vec<Spillable>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,6 +108,7 @@ impl Owner {
             redirects: Vec::new(),
             stage: Stage::Fetching,
             returns: None,
+            collected: None,
         };
         self.planned.insert(epoch, lending);
     }
@@ -120,13 +123,42 @@ impl Owner {
         }
     }
 
-    /// Takes the most pressing of the five steps, and says whether there was one to take.
-    pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+    /// Takes the most pressing step, and says whether there was one to take. `is_awaited` says whether
+    /// one of this shard's executors has yet to get all its loans for a slice or round.
+    pub fn step(
+        &mut self,
+        is_awaited: impl Fn(Epoch, u32) -> bool,
+        shard: &mut Shard,
+    ) -> Result<bool, Stop> {
+        if self.postponed.is_some() {
+            return Ok(self.lend(shard)? || self.catch_up(is_awaited, shard)?);
+        }
         Ok(self.lend(shard)?
-            || self.postponed.take().map(|it| it.write(shard)).transpose()?.is_some()
             || self.scan(shard)
             || self.take_back(shard)?
             || self.reserve(shard)?)
+    }
+
+    /// Writes the postponed rows once that delays no executor, or they are needed. Until then it takes
+    /// the requests of rounds. Says whether it did either.
+    fn catch_up(
+        &mut self,
+        is_awaited: impl Fn(Epoch, u32) -> bool,
+        shard: &mut Shard,
+    ) -> Result<bool, Stop> {
+        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let Some((oldest, postponed)) = oldest.zip(self.postponed.as_ref()) else {
+            return Ok(false);
+        };
+        let is_due = oldest.slice >= postponed.rounds && !is_awaited(oldest.epoch, oldest.slice);
+        let can_pass = |body: &Spillable| body.read(|body| postponed.lets_pass(body));
+        match oldest.collect_returns(shard) {
+            Some(bodies) if !bodies.is_empty() && bodies.iter().all(can_pass) => {
+                self.take_back(shard)
+            }
+            None if !is_due => Ok(false),
+            _ => Ok(self.postponed.take().map(|it| it.write(shard)).transpose()?.is_some()),
+        }
     }
 
     /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
@@ -169,9 +201,10 @@ impl Owner {
         let oldest = reserved.next().filter(|oldest| oldest.stage == Stage::Lent);
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
-        let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
+        let Some(bodies) = oldest.collect_returns(shard).take() else { return Ok(false) };
         let next = reserved.next().filter(|_| !oldest.checkpoint).map(|next| &next.loans[..]);
-        self.postponed = Spillable::read_all(&bodies, |it| oldest.take_back(it, next, shard))?;
+        let postponed = Spillable::read_all(&bodies, |it| oldest.take_back(it, next, shard))?;
+        self.postponed = self.postponed.take().or(postponed);
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             // The rows of a slice that has only paused must keep their cells.
@@ -261,6 +294,12 @@ impl Lending {
         self.returns = Some(shard.gather(self.loans.iter().map(name)));
     }
 
+    fn collect_returns(&mut self, shard: &mut Shard) -> &mut Option<Vec<Spillable>> {
+        self.collected =
+            self.collected.take().or_else(|| shard.exchange.collect(&mut self.returns));
+        &mut self.collected
+    }
+
     /// Lends the current slice, or else gets as far as it can and asks the state store for rows.
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
         let Lending { epoch, slice, time, .. } = *self;
@@ -314,7 +353,8 @@ impl Lending {
         let can_copy = (1..=setup.layout.limits.slice_bytes).contains(&bytes);
         let next = next.filter(|_| can_copy && requests.iter().all(Option::is_none));
         let written = (&mut unlent, (self.epoch, self.time));
-        let postponed = next.and_then(|it| Postponed::take_from(written, it, &setup.application));
+        let postponed =
+            next.and_then(|it| Postponed::take_from(written, (self.slice, it), &setup.application));
         returns.extend(unlent.iter().map(|(range, rows, changes)| (*range, rows, *changes)));
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         if let Some(timers) = &mut shard.timers {

@@ -1,15 +1,18 @@
 //! Appends that the next epoch need not wait for.
 //!
 //! Putting new rows in order is most of the work of taking them back. If the next epoch names no row
-//! of their table, it is lent its rows first, and they are written while its executors load those.
-//! No other step of the owner comes between.
+//! of their table, it is lent its rows first, and they are written while its executors run.
+//! That is after as many rounds as the last epoch had. Only loans and rounds on other tables come between.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
-use ledgerline_protocol::codec::Malformed;
+use ledgerline_protocol::codec::{Malformed, Reader};
 use ledgerline_protocol::{Epoch, RangeId};
 
+use crate::owner::lending::Request;
 use crate::owner::loan::Loan;
 use crate::owner::rows::Addresses;
 use crate::shard::Shard;
@@ -20,13 +23,15 @@ pub(crate) type Writes<Changes> = (RangeId, Addresses, Changes);
 pub(crate) struct Postponed {
     written_at: (Epoch, LedgerTime),
     all: Vec<Writes<Bytes>>,
+    /// How many rounds or later slices their epoch had.
+    pub rounds: u32,
 }
 
 impl Postponed {
     /// Takes those of an epoch's last writes that can wait until `next` is lent, if any can.
     pub fn take_from(
         (writes, written_at): (&mut Vec<Writes<&[u8]>>, (Epoch, LedgerTime)),
-        next: &[Loan],
+        (rounds, next): (u32, &[Loan]),
         application: &Application,
     ) -> Option<Postponed> {
         let mut can_wait = Vec::from_iter(application.tables().iter().map(TableSchema::is_ordered));
@@ -37,7 +42,21 @@ impl Postponed {
         named.for_each(|it| can_wait[table(it.key)] &= planted!("a-loan-overtakes-an-append"));
         let taken = writes.extract_if(.., |it| it.1.iter().all(|it| can_wait[table(it.key)]));
         let all = Vec::from_iter(taken.map(|it| (it.0, it.1, Bytes::copy_from_slice(it.2))));
-        (!all.is_empty()).then_some(Postponed { written_at, all })
+        (!all.is_empty()).then_some(Postponed { written_at, all, rounds })
+    }
+
+    /// Whether a return only asks for a round, which none of the writes concerns.
+    pub fn lets_pass(&self, body: &[u8]) -> bool {
+        let Ok(Some(Request { keys, round: Some(scans), .. })) = Request::read(&mut Reader(body))
+        else {
+            return false;
+        };
+        let mut keys = Reader(&keys);
+        let keys = std::iter::from_fn(|| keys.stored_key().ok()).map(table_of);
+        let mut asked = keys.chain(scans.iter().map(|scan| table_of(&scan.start)));
+        let own = self.all.iter().filter_map(|(_, rows, _)| rows.iter().next());
+        let own = BTreeSet::from_iter(own.map(|first| table_of(first.key)));
+        !asked.any(|table| own.contains(&table)) || planted!("a-round-overtakes-an-append")
     }
 
     pub fn write(self, shard: &mut Shard) -> Result<(), Malformed> {

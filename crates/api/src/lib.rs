@@ -53,6 +53,7 @@ mod decimal;
 mod decoded;
 pub mod erased;
 mod event;
+mod fields;
 mod harness;
 mod index;
 mod key_range;
@@ -76,6 +77,7 @@ pub use application::{Application, ApplicationBuilder, BuildError, UncaughtOverf
 pub use captured::{Change, Emitted};
 pub use decimal::{Decimal, ParseDecimalError};
 pub use event::{Codec, Event};
+pub use fields::{Fields, Token};
 pub use harness::Harness;
 pub use index::Index;
 pub use key_range::{KeyRange, Prefix};

@@ -81,6 +81,29 @@ impl CheckpointStore {
         self.objects.find(&indexing_path(configuration)).await
     }
 
+    /// As [`Self::proposal_after`], but it passes over one whose indexes could not be built.
+    pub async fn successor_of(&self, configuration: u32) -> Result<Option<Proposal>> {
+        let Some(next) = self.proposal_after(configuration).await? else { return Ok(None) };
+        let number = next.configuration();
+        if !next.indexes.is_empty()
+            && let Some(Indexing::Refused(_)) = self.indexing(number).await?
+        {
+            return self.proposal_after(number).await;
+        }
+        Ok(Some(next))
+    }
+
+    /// Whether it is still open which configuration follows one that has ended.
+    pub async fn awaits_indexes(&self, configuration: u32) -> Result<bool> {
+        let next = self.proposal_after(configuration).await?.filter(|it| !it.indexes.is_empty());
+        let Some(number) = next.map(|it| it.configuration()) else { return Ok(false) };
+        Ok(match self.indexing(number).await? {
+            Some(Indexing::Built) => false,
+            Some(Indexing::Refused(_)) => self.verdict(number + 1).await?.is_none(),
+            None => true,
+        })
+    }
+
     /// Builds the indexes that `proposal` adds, as of the `last` checkpoint before it, unless somebody
     /// has.
     pub(super) async fn build_indexes(
@@ -110,7 +133,10 @@ impl CheckpointStore {
         match (self.objects.decode(&path, &first)?, own) {
             (Indexing::Built, Indexing::Built) => Ok(Indexing::Built),
             // The next try finds the other builder's bases.
-            (Indexing::Built, Indexing::Refused(_)) => Err(CheckpointStoreError::IndexAwaited),
+            (Indexing::Built, Indexing::Refused(reason)) => {
+                tracing::warn!("another node has built what this one could not: {reason}");
+                Err(CheckpointStoreError::IndexAwaited)
+            }
             (refusal, _) => self.objects.delete(paths).await.map(|()| refusal),
         }
     }

@@ -11,7 +11,7 @@ use std::{fs, thread};
 use ledgerline_local::sorted_rows;
 use serde_json::{Value, json};
 
-use self::site::{CONFIG, Site, eventually};
+use self::site::{CONFIG, Site, eventually, signal};
 
 const MEMBERS: u64 = 5000;
 const TEAMS: u64 = 7;
@@ -48,6 +48,9 @@ fn add_indexes(site: &Site) {
         "{refusal}"
     );
     site.start();
+    let mut follower = site.spawn(&format!("backup follow {CONFIG} --to backup"));
+    eventually("the backup has begun", || fs::read_dir(site.path("backup/points")).ok()?.next())
+        .unwrap();
 
     thread::scope(|scope| {
         let story = scope.spawn(|| activate_thrice(site));
@@ -65,11 +68,22 @@ fn add_indexes(site: &Site) {
     });
     check_indexes(site);
 
-    let copy = Site::new(false);
-    fs::rename(site.path("export"), copy.path("tables")).unwrap();
-    fs::write(copy.path("released"), "").unwrap();
-    copy.start();
-    check_indexes(&copy);
+    // It first copies all that the ledger has.
+    signal("TERM", follower.id().into());
+    assert!(follower.wait().unwrap().success());
+    // Without the later points, a restore must replay all switches, and build the indexes again.
+    let mut points = Vec::from_iter(
+        fs::read_dir(site.path("backup/points")).unwrap().map(|it| it.unwrap().path()),
+    );
+    points.sort();
+    points[1..].iter().try_for_each(fs::remove_file).unwrap();
+    let backup = format!("--from-backup {}", site.path("backup").display());
+    for origin in [format!("--from {}", site.path("export").display()), backup] {
+        let copy = Site::new(false);
+        fs::write(copy.path("released"), "").unwrap();
+        copy.serve(&origin);
+        check_indexes(&copy);
+    }
 }
 
 fn activate_thrice(site: &Site) {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -37,6 +37,10 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         assert!(Instant::now() < deadline, "it never came true that {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+pub fn signal(name: &str, pid: u64) {
+    Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap();
 }
 
 impl Site {
@@ -77,10 +81,17 @@ impl Site {
                 .run(&format!("local up --dir ledger --from tables {shape} --tune memory_mib=512"))
                 .unwrap();
         }
-        let serve =
-            format!("serve --dir ledger --from tables --memory-mib 512 --listen 127.0.0.1:{port}");
-        *self.embedded.lock().unwrap() =
-            Some(self.command(&serve).stderr(Stdio::null()).spawn().unwrap());
+        self.serve("--from tables");
+    }
+
+    pub fn spawn(&self, words: &str) -> Child {
+        self.command(words).env("LEDGERLINE_LOG", "error").spawn().unwrap()
+    }
+
+    pub fn serve(&self, origin: &str) {
+        let listen = format!("--listen 127.0.0.1:{}", self.ports.base());
+        let server = self.spawn(&format!("serve --dir ledger {origin} --memory-mib 512 {listen}"));
+        *self.embedded.lock().unwrap() = Some(server);
         self.ask(|url| self.http.get(format!("{url}/readyz")));
     }
 
@@ -93,7 +104,7 @@ impl Site {
         let nodes =
             listing["processes"].as_array().unwrap().iter().filter(|it| it["role"] == "node");
         for pid in nodes.filter_map(|node| node["pid"].as_u64()) {
-            Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]).status().unwrap();
+            signal("KILL", pid);
             let command_line = || fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
             eventually("it has ended", || command_line().is_empty().then_some(()));
         }

@@ -189,6 +189,13 @@ impl Loan {
         Ok(scans)
     }
 
+    pub fn give_up_cells(&mut self) {
+        let paused = self.paused.as_mut().filter(|_| !planted!("a-flush-leaves-a-round-its-cells"));
+        for rows in paused.into_iter().chain([&mut self.rows]) {
+            Arc::make_mut(rows).forget_cells();
+        }
+    }
+
     pub fn is_in_round(&self) -> bool {
         self.paused.is_some()
     }

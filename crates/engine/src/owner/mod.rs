@@ -39,6 +39,8 @@ pub(crate) struct Owner {
     pub returned: Epoch,
     /// Some of those rows, if they have yet to be written.
     postponed: Option<Postponed>,
+    /// Whether the reserved epochs have given up their cells. No other reserves until they are back.
+    has_lost_cells: bool,
     pub scans: Scans,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
@@ -58,6 +60,8 @@ struct Lending {
     forwards_rows: bool,
     /// Whether the plan names its rows. If not, they are reserved slice by slice.
     is_planned: bool,
+    /// Whether its events have used rows that they did not name.
+    has_used_scopes: bool,
     /// The loans whose executors have yet to return the last slice.
     loans: Vec<Loan>,
     slice: u32,
@@ -75,6 +79,10 @@ struct Lending {
 enum Stage {
     /// An epoch without a plan has had a slice returned, and reserves anew for the next.
     BetweenSlices,
+    /// The scopes of a planned epoch have filled the memory, and it waits for all fetches.
+    Full,
+    /// Then no loan has cells any more, so the rows can be flushed.
+    MakingRoom,
     Fetching,
     Lent,
 }
@@ -85,6 +93,7 @@ impl Owner {
         Owner {
             returned,
             postponed: None,
+            has_lost_cells: false,
             scans: Scans::default(),
             planned,
             reserved,
@@ -102,6 +111,7 @@ impl Owner {
             checkpoint: plan.boundary.is_checkpoint(),
             forwards_rows: plan.forwards_rows,
             is_planned: plan.is_planned,
+            has_used_scopes: false,
             loans: plan.loans.drain(..).map(|it| Loan::new(it, plan.forwards_rows)).collect(),
             slice: 0,
             written: Vec::new(),
@@ -163,6 +173,13 @@ impl Owner {
 
     /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
     fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        if self
+            .reserved
+            .front()
+            .is_some_and(|it| matches!(it.stage, Stage::Full | Stage::MakingRoom))
+        {
+            return Ok(self.make_room(shard));
+        }
         let between = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices);
         let Some(only) = between else { return self.reserve_next_epoch(shard) };
         if shard.rows.need_room(&shard.context) {
@@ -170,6 +187,23 @@ impl Owner {
         }
         only.stage = Stage::Fetching;
         reserve(only, (Vec::new(), self.away_since), shard).map(|()| true)
+    }
+
+    /// Makes room between two slices of a planned epoch, whose scopes may use any number of rows. The
+    /// reserved epochs then find their rows by key, and fetch them as they lend them.
+    fn make_room(&mut self, Shard { rows, context, .. }: &mut Shard) -> bool {
+        self.reserved[0].stage = match self.reserved[0].stage {
+            _ if !rows.need_room(context) => Stage::Fetching,
+            Stage::MakingRoom => return rows.make_room(context),
+            _ if !rows.give_up_cells() => return false,
+            _ => {
+                let loans = self.reserved.iter_mut().flat_map(|it| &mut it.loans);
+                loans.for_each(Loan::give_up_cells);
+                self.has_lost_cells = true;
+                Stage::MakingRoom
+            }
+        };
+        true
     }
 
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
@@ -202,15 +236,22 @@ impl Owner {
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = oldest.collect_returns(shard).take() else { return Ok(false) };
-        let next = reserved.next().filter(|_| !oldest.checkpoint).map(|next| &next.loans[..]);
+        let next = reserved
+            .next()
+            .filter(|_| !oldest.checkpoint && !self.has_lost_cells)
+            .map(|next| &next.loans[..]);
         let postponed = Spillable::read_all(&bodies, |it| oldest.take_back(it, next, shard))?;
         self.postponed = self.postponed.take().or(postponed);
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             // The rows of a slice that has only paused must keep their cells.
             let is_round = oldest.loans.iter().all(Loan::is_in_round);
-            let has_cells = oldest.is_planned || is_round;
-            oldest.stage = if has_cells { Stage::Fetching } else { Stage::BetweenSlices };
+            let is_full = oldest.has_used_scopes && shard.rows.fill_the_memory(&shard.context);
+            oldest.stage = match (is_round, oldest.is_planned) {
+                (false, false) => Stage::BetweenSlices,
+                (false, true) if is_full => Stage::Full,
+                _ => Stage::Fetching,
+            };
             let trace = shard.context.trace(epoch);
             *if is_round { &mut trace.rounds } else { &mut trace.later_slices } += 1;
             oldest.await_returns(shard);
@@ -231,7 +272,9 @@ impl Owner {
             return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
+        self.has_lost_cells &= !self.reserved.is_empty();
         if !self.planned.contains_key(&epoch)
+ || self.has_lost_cells
             || shard.context.is_beyond_configuration(epoch)
             || shard.context.builds.cut.is_some_and(|cut| epoch > cut)
             || shard.rows.must_await_store(&shard.context)
@@ -348,6 +391,7 @@ impl Lending {
             }
             requests.push(request);
         }
+        self.has_used_scopes |= !unlent.is_empty() || returns.len() < bodies.len();
         let setup = &shard.context.setup;
         let bytes: usize = unlent.iter().map(|(.., changes)| changes.len()).sum();
         let can_copy = (1..=setup.layout.limits.slice_bytes).contains(&bytes);

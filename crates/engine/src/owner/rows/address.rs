@@ -29,7 +29,7 @@ impl Address<'_> {
 }
 
 /// The addresses of a list of keys, by their places in it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Addresses {
     /// As byte strings.
     keys: Bytes,
@@ -67,6 +67,10 @@ impl Addresses {
     }
 
     #[inline]
+    pub fn forget_cells(&mut self) {
+        self.places.iter_mut().for_each(|place| place.cell = NO_CELL);
+    }
+
     pub fn len(&self) -> usize {
         self.places.len()
     }

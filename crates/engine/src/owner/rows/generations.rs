@@ -263,6 +263,11 @@ impl Generations {
         closing.checkpoint == checkpoint
     }
 
+    /// Undoes [`close`](Self::close). Nothing has been written to the open generation yet.
+    pub fn reopen(&mut self) {
+        self.closing.take().into_iter().for_each(|closing| self.open = closing.rows);
+    }
+
     pub fn freeze(&mut self, checkpoint: Epoch) {
         assert!(self.close(checkpoint));
         let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");

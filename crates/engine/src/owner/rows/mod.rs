@@ -304,10 +304,20 @@ impl Rows {
     /// While this holds, no further epoch may reserve, and one without a plan gets no further slice.
     /// Backpressure keeps steady traffic well below it.
     pub fn need_room(&self, context: &Context) -> bool {
+        self.is_flushing || self.moves.are_due() || self.fill_the_memory(context)
+    }
+
+    pub fn fill_the_memory(&self, context: &Context) -> bool {
         let memory_bytes: u64 = self.generations().map(Generations::memory_bytes).sum();
-        self.is_flushing
-            || self.moves.are_due()
-            || memory_bytes / 2 > context.settings().unsaved_bytes
+        memory_bytes / 2 > context.settings().unsaved_bytes
+    }
+
+    /// Goes on as if no epoch had reserved, unless a fetch is under way. Says whether it does.
+    pub fn give_up_cells(&mut self) -> bool {
+        if self.fetching.is_empty() {
+            self.generations_mut().for_each(Generations::reopen);
+        }
+        self.fetching.is_empty()
     }
 
     /// Moves tables or else flushes, and says whether it could. No loan may have cells.

@@ -31,6 +31,27 @@ A scout then misses the writes of those others. Three things make up for that:
 - Equal scans add up their rows, so that all who take from one queue share a round.
 - While unforeseen misses come close together, every event is scouted, over a distance that grows.
 
+## Speed
+
+Each refund of `examples/statements` declares whole tables, so an epoch is one group, and lending, running and taking back are all serial. At 250,000 events/s that leaves 4 µs an event.
+These figures are from builds at opt-level 1 on a busy machine, where plain Tallyway's executors take 1.3 µs. They rank the changes, and are no rates.
+
+| change | `stages --statements`, median ns an event: declare; executor; engine's thread |
+| --- | --- |
+| none | 1,750; 3,770; 4,410 |
+| short keys inside the generation's tree, and warming the places of appends | 1,390; 3,650; 3,990 |
+| encoding an ordered key once, and learning a slice's keys before its loans come | 1,010; 2,660 and 170 ahead; 3,000 |
+
+The first two rows overstate the gain, and by an unknown amount: the machine's load varied, and the rig then held executors back, so that a sample could cover two epochs.
+On 2 × 2 with 5,000 pages/s offered, one run each, the second finished 124,000 events/s and the third 133,000, all verified. Every full epoch had one round, and the executor took over half of its time.
+
+**A wrong guess.** Owners first put an epoch's appends in order right after lending the next epoch. But the same thread must then start the executor and answer its round. Now they wait until after the rounds.
+
+## Memory
+
+2,000 events that each put 9,000 rows declare 2,000 keys, so their epoch is planned, and a planned epoch was never flushed. A node of 512 MiB peaked at 1,059 MiB. Now all reserved epochs give up their cells, and it peaks at 406.
+At first they then fetched their rows one loan after another. `simulate 149 --scopes` and `231` took over a minute for one epoch that way, so each slice now reserves and prefetches as a round does.
+
 ## Traps
 
 - A later epoch may have reserved a row that a scope then writes. A fetch now fills only an empty cell, and such a write is carried from a closing generation into the open one.

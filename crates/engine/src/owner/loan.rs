@@ -38,6 +38,9 @@ pub(crate) struct Loan {
     /// During a round, those of its slice, and the pages that it owes.
     paused: Option<Arc<Addresses>>,
     pub pages: Pages,
+    /// Whether `keys` get [late cells](super::late_cells), and whether the plan's are gone.
+    pub reserves_late: bool,
+    has_lost_cells: bool,
     pub redirected: Redirected,
     /// Whether its executor may forward the current slice's rows, and so needs their deadlines.
     is_passed_on: bool,
@@ -75,6 +78,8 @@ impl Loan {
             unfilled,
             rows,
             paused: None,
+            reserves_late: false,
+            has_lost_cells: false,
             pages: Pages::default(),
             redirected,
             is_passed_on,
@@ -85,9 +90,10 @@ impl Loan {
 
     /// Finds the cells of its keys.
     pub fn reserve(&mut self, range: &mut SlotRange) -> Result<(), Malformed> {
-        let keys = std::mem::take(&mut self.keys);
-        let (addresses, unfilled) = range.reserve(keys, self.is_in_round())?;
-        if self.is_in_round() {
+        let (keys, is_late) =
+            (std::mem::take(&mut self.keys), std::mem::take(&mut self.reserves_late));
+        let (addresses, unfilled) = range.reserve(keys, is_late)?;
+        if is_late && self.ask.most_bytes() < usize::MAX {
             self.row_bytes = self.row_bytes.max(self.ask.most_bytes() / addresses.len().max(1));
         }
         (self.rows, self.unfilled) = (Arc::new(addresses), unfilled);
@@ -180,7 +186,8 @@ impl Loan {
             return Err(Malformed("a round has a scan that its range cannot answer"));
         }
         self.pages = Pages::of(&scans);
-        match is_planned && !self.is_in_round() {
+        self.reserves_late = self.is_in_round() || is_planned && self.has_lost_cells;
+        match is_planned && !self.reserves_late {
             true => self.rows = Arc::new(shard.rows.range(self.range).addresses(request.keys)?),
             false => (self.keys, self.row_bytes) = (request.keys, KEY_OVERHEAD_BYTES),
         }
@@ -194,6 +201,7 @@ impl Loan {
         for rows in paused.into_iter().chain([&mut self.rows]) {
             Arc::make_mut(rows).forget_cells();
         }
+        (self.keys, self.reserves_late, self.has_lost_cells) = (self.rows.keys(), true, true);
     }
 
     pub fn is_in_round(&self) -> bool {

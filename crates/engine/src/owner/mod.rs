@@ -6,6 +6,7 @@
 //! executor that needs several [slices](crate::executor::slices) gets the later ones only once its
 //! epoch is the oldest. So it does what it asks for in [rounds].
 
+mod late_cells;
 pub(crate) mod lending;
 pub(crate) mod loan;
 pub(crate) mod postponed;
@@ -149,28 +150,6 @@ impl Owner {
             || self.reserve(shard)?)
     }
 
-    /// Writes the postponed rows once that delays no executor, or they are needed. Until then it takes
-    /// the requests of rounds. Says whether it did either.
-    fn catch_up(
-        &mut self,
-        is_awaited: impl Fn(Epoch, u32) -> bool,
-        shard: &mut Shard,
-    ) -> Result<bool, Stop> {
-        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
-        let Some((oldest, postponed)) = oldest.zip(self.postponed.as_ref()) else {
-            return Ok(false);
-        };
-        let is_due = oldest.slice >= postponed.rounds && !is_awaited(oldest.epoch, oldest.slice);
-        let can_pass = |body: &Spillable| body.read(|body| postponed.lets_pass(body));
-        match oldest.collect_returns(shard) {
-            Some(bodies) if !bodies.is_empty() && bodies.iter().all(can_pass) => {
-                self.take_back(shard)
-            }
-            None if !is_due => Ok(false),
-            _ => Ok(self.postponed.take().map(|it| it.write(shard)).transpose()?.is_some()),
-        }
-    }
-
     /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
     fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         if self
@@ -189,23 +168,6 @@ impl Owner {
         reserve(only, (Vec::new(), self.away_since), shard).map(|()| true)
     }
 
-    /// Makes room between two slices of a planned epoch, whose scopes may use any number of rows. The
-    /// reserved epochs then find their rows by key, and fetch them as they lend them.
-    fn make_room(&mut self, Shard { rows, context, .. }: &mut Shard) -> bool {
-        self.reserved[0].stage = match self.reserved[0].stage {
-            _ if !rows.need_room(context) => Stage::Fetching,
-            Stage::MakingRoom => return rows.make_room(context),
-            _ if !rows.give_up_cells() => return false,
-            _ => {
-                let loans = self.reserved.iter_mut().flat_map(|it| &mut it.loans);
-                loans.for_each(Loan::give_up_cells);
-                self.has_lost_cells = true;
-                Stage::MakingRoom
-            }
-        };
-        true
-    }
-
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
     fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let is_ahead = self.reserved.front().is_some_and(|it| {
@@ -213,6 +175,13 @@ impl Owner {
             it.stage == Stage::Lent && if ignores_plan { !it.checkpoint } else { it.forwards_rows }
         });
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
+        if !is_ahead
+            && next.stage == Stage::Fetching
+            && next.loans.iter().any(|it| it.reserves_late)
+        {
+            next.reserve_late(shard)?;
+            return Ok(true);
+        }
         let ready = next.stage == Stage::Fetching
             && !(is_ahead && self.postponed.is_some())
             && shard.rows.are_fetched(next.epoch)
@@ -411,29 +380,14 @@ impl Lending {
                 self.loans.push(loan);
             }
         }
-        if self.loans.iter().any(Loan::is_in_round) {
+        if !scans.is_empty() {
             shard.rows.start_scans(
                 scans,
                 (self.epoch, self.time),
                 Asker::Round,
                 &mut shard.context,
             );
-            self.reserve_round(shard)?;
         }
         Ok(postponed)
-    }
-
-    /// Finds the cells of a round's rows, and sends for those that are in the state store.
-    fn reserve_round(&mut self, shard: &mut Shard) -> Result<(), Malformed> {
-        let mut loans = Vec::from_iter(self.loans.iter_mut().filter(|loan| loan.is_in_round()));
-        let keys = loans.iter().map(|loan| loan.keys.len() / USUAL_KEY_BYTES).sum();
-        let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
-        let reserved = shard.rows.in_each_range(by_range, keys, |_, range, loans| {
-            loans.into_iter().try_for_each(|loan| loan.reserve(range))
-        });
-        reserved.into_iter().collect::<Result<(), _>>()?;
-        loans.into_iter().for_each(|loan| loan.prefetch(self.epoch, shard));
-        shard.rows.fetch_reserved(self.epoch, &mut shard.context);
-        Ok(())
     }
 }

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
 use ledgerline_protocol::codec::{Malformed, Reader};
-use ledgerline_protocol::{Epoch, RangeId};
+use ledgerline_protocol::{Epoch, RangeId, Spillable};
 
+use super::{Owner, Stage};
+use crate::Stop;
 use crate::owner::lending::Request;
 use crate::owner::loan::Loan;
 use crate::owner::rows::Addresses;
@@ -62,5 +64,29 @@ impl Postponed {
     pub fn write(self, shard: &mut Shard) -> Result<(), Malformed> {
         let all = Vec::from_iter(self.all.iter().map(|(range, rows, it)| (*range, rows, &it[..])));
         shard.rows.set_all(&all, self.written_at, &mut shard.context)
+    }
+}
+
+impl Owner {
+    /// Writes the postponed rows once that delays no executor, or they are needed. Until then it takes
+    /// the requests of rounds. Says whether it did either.
+    pub(super) fn catch_up(
+        &mut self,
+        is_awaited: impl Fn(Epoch, u32) -> bool,
+        shard: &mut Shard,
+    ) -> Result<bool, Stop> {
+        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let Some((oldest, postponed)) = oldest.zip(self.postponed.as_ref()) else {
+            return Ok(false);
+        };
+        let is_due = oldest.slice >= postponed.rounds && !is_awaited(oldest.epoch, oldest.slice);
+        let can_pass = |body: &Spillable| body.read(|body| postponed.lets_pass(body));
+        match oldest.collect_returns(shard) {
+            Some(bodies) if !bodies.is_empty() && bodies.iter().all(can_pass) => {
+                self.take_back(shard)
+            }
+            None if !is_due => Ok(false),
+            _ => Ok(self.postponed.take().map(|it| it.write(shard)).transpose()?.is_some()),
+        }
     }
 }

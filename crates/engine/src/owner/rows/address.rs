@@ -67,6 +67,10 @@ impl Addresses {
     }
 
     #[inline]
+    pub fn keys(&self) -> Bytes {
+        self.keys.clone()
+    }
+
     pub fn forget_cells(&mut self) {
         self.places.iter_mut().for_each(|place| place.cell = NO_CELL);
     }

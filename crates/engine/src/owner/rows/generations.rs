@@ -80,8 +80,8 @@ impl Generations {
         }
     }
 
-    /// Finds or makes each key's cell: in the open generation, or for a round in the one that lends.
-    pub fn reserve(&mut self, keys: &[&[u8]], is_round: bool) -> Vec<Reserved> {
+    /// Finds or makes each key's cell: in the open generation, or if it is late in the one that lends.
+    pub fn reserve(&mut self, keys: &[&[u8]], is_late: bool) -> Vec<Reserved> {
         let mut reserved = Vec::with_capacity(keys.len());
         let (mut hashes, mut found) = (Vec::new(), Vec::new());
         for keys in keys.chunks(WARMED_TOGETHER) {
@@ -91,8 +91,8 @@ impl Generations {
             self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
             self.frozen.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
             let hashed = keys.iter().zip(&hashes);
-            match is_round {
-                true => reserved.extend(hashed.map(|(key, &it)| self.reserve_for_round(key, it))),
+            match is_late {
+                true => reserved.extend(hashed.map(|(key, &it)| self.reserve_late(key, it))),
                 false => reserved.extend(hashed.map(|(key, &it)| self.reserve_one(key, it))),
             }
         }
@@ -101,7 +101,7 @@ impl Generations {
         let are_absent = self.filter.rule_out(&unfilled.map(|(&key, _)| key).collect::<Vec<_>>());
         let unfilled = reserved.iter_mut().filter(|it| it.is_unfilled);
         for (reserved, _) in unfilled.zip(are_absent).filter(|&(_, is_absent)| is_absent) {
-            if is_round { self.lending_mut() } else { &mut self.open }.fill(reserved.cell, None);
+            if is_late { self.lending_mut() } else { &mut self.open }.fill(reserved.cell, None);
             reserved.is_unfilled = false;
         }
         reserved
@@ -126,8 +126,8 @@ impl Generations {
         Reserved { cell, is_unfilled: row.is_none() }
     }
 
-    /// A later epoch may have sent for the row already, but a round does not wait for its fetches.
-    fn reserve_for_round(&mut self, key: &[u8], hash: u64) -> Reserved {
+    /// A later epoch may have sent for the row already, but the oldest does not wait for its fetches.
+    fn reserve_late(&mut self, key: &[u8], hash: u64) -> Reserved {
         let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
         let cell = rows.find_or_add(hash, key);
         if rows.is_unfilled(cell) {

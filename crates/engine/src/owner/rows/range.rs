@@ -77,7 +77,7 @@ impl SlotRange {
     pub fn reserve(
         &mut self,
         keys: Bytes,
-        is_round: bool,
+        is_late: bool,
     ) -> Result<(Addresses, Vec<usize>), Malformed> {
         let mut addresses = self.addresses(keys)?;
         let has_cell = |key| {
@@ -87,7 +87,7 @@ impl SlotRange {
         let stored = addresses.iter().map(|address| address.key).enumerate();
         let (places, keys): (Vec<_>, Vec<_>) = stored.filter(|&(_, key)| has_cell(key)).unzip();
         let mut unfilled = Vec::new();
-        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys, is_round)) {
+        for (place, reserved) in places.into_iter().zip(self.generations.reserve(&keys, is_late)) {
             addresses.set_cell(place, reserved.cell);
             unfilled.extend(reserved.is_unfilled.then_some(place));
         }

@@ -34,16 +34,16 @@ A scout then misses the writes of those others. Three things make up for that:
 ## Speed
 
 Each refund of `examples/statements` declares whole tables, so an epoch is one group, and lending, running and taking back are all serial. At 250,000 events/s that leaves 4 µs an event.
-These figures are from builds at opt-level 1 on a busy machine, where plain Tallyway's executors take 1.3 µs. They rank the changes, and are no rates.
+These are single verified runs on 2 × 2, with 250,000 events/s and 5,000 pages/s offered for a million wallets. The builds had opt-level 1, and the machine's load was over 100, so they are no rates.
+The unchanged code gave 155,000 and 159,000 ten minutes before the first row, so the noise is larger than any difference in events/s.
 
-| change | `stages --statements`, median ns an event: declare; executor; engine's thread |
-| --- | --- |
-| none | 1,750; 3,770; 4,410 |
-| short keys inside the generation's tree, and warming the places of appends | 1,390; 3,650; 3,990 |
-| encoding an ordered key once, and learning a slice's keys before its loans come | 1,010; 2,660 and 170 ahead; 3,000 |
+| with | events/s | an owner's ms from having an epoch's returns to starting the next executor, for 14,000 events |
+| --- | --- | --- |
+| short keys inside the generation's tree, and warming the places of appends | 124,000 | 16 to 21 |
+| and keys learned before the loans come, keys encoded once, and appends written after the next loans | 133,000 | 15 to 20 |
+| and those appends written after the next rounds | 151,000 | 5 to 7 |
 
-The first two rows overstate the gain, and by an unknown amount: the machine's load varied, and the rig then held executors back, so that a sample could cover two epochs.
-On 2 × 2 with 5,000 pages/s offered, one run each, the second finished 124,000 events/s and the third 133,000, all verified. Every full epoch had one round, and the executor took over half of its time.
+Every full epoch had one round, and the executor took over half of its time. Only looking up before planning would split that group.
 
 **A wrong guess.** Owners first put an epoch's appends in order right after lending the next epoch. But the same thread must then start the executor and answer its round. Now they wait until after the rounds.
 

@@ -201,7 +201,10 @@ impl Loan {
         for rows in paused.into_iter().chain([&mut self.rows]) {
             Arc::make_mut(rows).forget_cells();
         }
-        (self.keys, self.reserves_late, self.has_lost_cells) = (self.rows.keys(), true, true);
+        if !self.reserves_late {
+            self.keys = self.rows.keys();
+        }
+        (self.reserves_late, self.has_lost_cells) = (true, true);
     }
 
     pub fn is_in_round(&self) -> bool {

@@ -114,6 +114,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
 - [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.
+- [tpcc](tpcc.md): why the standard mix runs on one thread, and what makes its events run again.
 - [indexes](indexes.md): entries that the API writes, and building one between two configurations.
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.

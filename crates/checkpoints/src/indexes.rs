@@ -23,6 +23,11 @@ use super::{
     CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Proposal, Result, document,
 };
 
+/// For each replica. Events wait meanwhile, so a build that kills its node must not be tried for ever.
+const TRIES: u32 = 3;
+const INTERRUPTED: &str = "building the new indexes was interrupted again and again; see the logs of \
+    shard 0, whose nodes may have run out of memory";
+
 /// Writes an index of the version that an identity names, from a checkpoint's rows. It blocks.
 pub type Indexer =
     dyn Fn(&CheckpointStore, &Identity, &Manifest, &IndexBase) -> Result<Indexing> + Send + Sync;
@@ -115,10 +120,12 @@ impl CheckpointStore {
         if proposal.indexes.is_empty() {
             return Ok(own);
         }
-        if let Some(refusal @ Indexing::Refused(_)) =
-            self.indexing(proposal.configuration()).await?
-        {
-            own = refusal;
+        match self.indexing(proposal.configuration()).await? {
+            Some(decided) => own = decided,
+            None if self.count_try(proposal).await? > TRIES * u32::from(last.layout.replicas) => {
+                own = Indexing::Refused(INTERRUPTED.into());
+            }
+            None => {}
         }
         for &table in &proposal.indexes {
             let path = first_base(table, last.epoch()).index_path();
@@ -139,6 +146,14 @@ impl CheckpointStore {
             }
             (refusal, _) => self.objects.delete(paths).await.map(|()| refusal),
         }
+    }
+
+    /// Counts roughly, as two builders may do so at once.
+    async fn count_try(&self, proposal: &Proposal) -> Result<u32> {
+        self.indexer.as_ref().ok_or(CheckpointStoreError::IndexAwaited)?;
+        let path = format!("{CONFIGURATIONS}/{:010}.indexing-tries.json", proposal.configuration());
+        let tries = self.objects.find::<u32>(&path).await?.unwrap_or(0).saturating_add(1);
+        self.objects.put(&path, document::encode(&tries)).await.map(|()| tries)
     }
 
     async fn build_index(

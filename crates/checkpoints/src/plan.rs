@@ -182,7 +182,10 @@ impl CheckpointStore {
     ) -> Result<(Vec<Chain>, Pin)> {
         let epoch = to.epoch();
         let lacks = |table, from| to.indexed.iter().any(|&(it, built)| it == table && from < built);
-        let from = |table| from(table).filter(|&from| !lacks(table, from));
+        let from = |table| {
+            from(table)
+                .filter(|&from| !lacks(table, from) || planted!("deltas-lead-to-an-added-index"))
+        };
         let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
         assert!(tables.clone().all(|it| from(it) <= Some(epoch)), "a plan cannot go back in time");
         // A reader that catches up may use deltas that longer layers hold too, while they are kept.

@@ -20,6 +20,8 @@ use super::{MAX_RESTARTS, cut_slots, is_missing, workers};
 
 /// Entries may take about this many times the room of their compressed table.
 const GROWTH: u64 = 8;
+/// About what one thread holds while it reads a piece, or sorts a range.
+const THREAD_BYTES: u64 = 2 * RANGE_BYTES;
 /// How many values, and how many keys of each, a refusal names.
 const NAMED: usize = 10;
 
@@ -45,15 +47,18 @@ struct Builder<'a> {
     table: &'a TableSchema,
     /// For temporary files.
     folder: &'a Path,
+    threads: usize,
 }
 
-/// What lets a node build the indexes that a version adds, with temporary files in `folder`.
-pub fn indexer(application: Arc<Application>, folder: PathBuf) -> Arc<Indexer> {
+/// What lets a node build the indexes that a version adds, with temporary files in `folder`, and in about
+/// so much memory.
+pub fn indexer(application: Arc<Application>, folder: PathBuf, memory_bytes: u64) -> Arc<Indexer> {
+    let threads = workers::cores().min((memory_bytes / THREAD_BYTES).max(1) as usize);
     Arc::new(move |store, next, last, base| {
         let build = || {
             let builder = Builder::new(next.version_in(&application)?, base.table, store, &folder);
             tracing::info!("events wait while index {} is built", builder.index.name());
-            builder.build_from(last, Target::Base(base))
+            Builder { threads, ..builder }.build_from(last, Target::Base(base))
         };
         match build().map_err(|error| (format!("{error:#}"), error.downcast())) {
             Ok(()) => Ok(Indexing::Built),
@@ -111,7 +116,7 @@ impl<'a> Builder<'a> {
     ) -> Self {
         let index = &version.tables()[usize::from(index.0)];
         let table = version.table_of_index(index).expect("it is given an index");
-        Builder { store, index, table, folder }
+        Builder { store, index, table, folder, threads: workers::cores() }
     }
 
     fn build_from(&self, manifest: &Manifest, target: Target) -> Result<()> {
@@ -134,10 +139,10 @@ impl<'a> Builder<'a> {
                 pieces.iter().flat_map(|it| ranges.iter().filter_map(|slots| it.within(slots)));
             let spill = Spill::new(ranges.clone(), self.folder)?;
             let deal = |buffer: &mut Buffer, piece| self.deal(&piece, &spill, buffer);
-            let mut buffers = workers::run(workers::cores(), shares, deal)?;
+            let mut buffers = workers::run(self.threads, shares, deal)?;
             buffers.drain(..).try_for_each(|mut buffer| spill.flush(&mut buffer))?;
             let sort = |state: &mut _, range| self.sort(range, target, state);
-            let states = workers::run(workers::cores(), spill.ranges.into_iter(), sort)?;
+            let states = workers::run(self.threads, spill.ranges.into_iter(), sort)?;
             self.check_unique(states.into_iter().map(|(_, repeats)| repeats))
         };
         build().with_context(|| format!("index {} cannot be built", self.index.name()))

@@ -50,12 +50,12 @@ impl Reconfiguration<'_> {
         let (pause, seconds) = (began.elapsed(), began.elapsed().as_secs_f64());
         ensure!(
             pause <= longest_pause,
-            "{REFUSED}: events would wait about {seconds:.1} s while the nodes build the new indexes. \
+            "{REFUSED}: events would wait {seconds:.1} s or more while the nodes build the new indexes. \
              To accept that, pass --max-index-pause-s {}",
             2 * pause.as_secs() + 2
         );
         progress(&format!(
-            "events will wait about {seconds:.1} s while the nodes build the indexes"
+            "events will wait {seconds:.1} s or more while the nodes build the indexes"
         ));
         Ok(())
     }

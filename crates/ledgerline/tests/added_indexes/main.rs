@@ -29,6 +29,7 @@ fn main() -> ExitCode {
         println!("test {kind}_indexes_are_added_whole_or_not_at_all ... {verdict}");
         code = if passed { code } else { ExitCode::FAILURE };
     }
+    println!("test result: {}", if code == ExitCode::SUCCESS { "ok. 2 passed" } else { "FAILED" });
     code
 }
 
@@ -53,7 +54,7 @@ fn add_indexes(site: &Site) {
         .unwrap();
 
     thread::scope(|scope| {
-        let story = scope.spawn(|| activate_thrice(site));
+        let story = scope.spawn(|| activate_in_the_end(site));
         // Some rounds always follow the activation.
         for round in (0..).take_while(|_| !story.is_finished()).chain(1 << 40..(1 << 40) + 3) {
             let change = |number: u64| match (number * 37 % MEMBERS, number % 11) {
@@ -86,7 +87,7 @@ fn add_indexes(site: &Site) {
     }
 }
 
-fn activate_thrice(site: &Site) {
+fn activate_in_the_end(site: &Site) {
     let activate = || site.run(&format!("version activate {CONFIG} --max-index-pause-s 1000"));
     let expect_refusal = |outcome: Result<(), String>, ids: [u64; 2]| {
         let refusal = outcome.unwrap_err();
@@ -117,6 +118,20 @@ fn activate_thrice(site: &Site) {
     assert!(too_slow.contains("To accept that, pass --max-index-pause-s"), "{too_slow}");
     let repeat_late = || drop(site.send([json!({"put": [9004, "twice", null]})]));
     expect_refusal(interrupt("command", &repeat_late, &|| ()), [9001, 9004]);
+    if !site.is_cluster {
+        let crash_thrice = || {
+            for tries in 1..=3 {
+                eventually("it is at the gate", || {
+                    site.path("node.reached").exists().then_some(())
+                });
+                site.kill_nodes();
+                fs::remove_file(site.path("node.reached")).unwrap();
+                if tries < 3 { site.launch("") } else { site.start() }
+            }
+        };
+        let refusal = interrupt("node", &crash_thrice, &|| ()).unwrap_err();
+        assert!(refusal.contains("interrupted again and again"), "{refusal}");
+    }
     interrupt("node", &|| site.kill_nodes(), &|| site.start()).unwrap();
 }
 

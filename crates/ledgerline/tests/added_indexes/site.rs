@@ -17,7 +17,7 @@ use crate::application::FOLDER_VARIABLE;
 pub const CONFIG: &str = "--config ledger/ledgerline.toml";
 
 pub struct Site {
-    is_cluster: bool,
+    pub is_cluster: bool,
     http: Client,
     embedded: Mutex<Option<Child>>,
     turn: AtomicUsize,
@@ -89,10 +89,15 @@ impl Site {
     }
 
     pub fn serve(&self, origin: &str) {
+        self.launch(origin);
+        self.ask(|url| self.http.get(format!("{url}/readyz")));
+    }
+
+    /// Starts an embedded ledger, and does not wait for it.
+    pub fn launch(&self, origin: &str) {
         let listen = format!("--listen 127.0.0.1:{}", self.ports.base());
         let server = self.spawn(&format!("serve --dir ledger {origin} --memory-mib 512 {listen}"));
         *self.embedded.lock().unwrap() = Some(server);
-        self.ask(|url| self.http.get(format!("{url}/readyz")));
     }
 
     pub fn kill_nodes(&self) {

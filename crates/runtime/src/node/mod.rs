@@ -196,7 +196,11 @@ impl Node {
             Some((scratch, _)) => scratch.for_another_node(),
             None => CheckpointStore::open(&self.config.checkpoints)?,
         };
-        let indexer = ledgerline_tables::indexer(self.application.clone(), self.own.dir.clone());
+        let indexer = ledgerline_tables::indexer(
+            self.application.clone(),
+            self.own.dir.clone(),
+            self.config.memory_bytes() / 4,
+        );
         let checkpoint_store = checkpoint_store.with_indexer(indexer);
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;

@@ -35,3 +35,4 @@ And a replica that took its own last part into its state store would have had no
 - `simulate --indexes` failed 8 of its first 240 runs. While a transaction had given a unique value to two rows, a look-up returned them in the order of the writes, and not of their keys. With that cured, the new model proved wrong there too: it sorted text keys as numbers.
 - `added_indexes` adds three indexes under load, to an embedded ledger and to a cluster. It slips a duplicate in after the trial, and kills every node in the middle of the build.
 - On six busy cores, in a build with little optimization, two indexes of 3 million rows took 7 s in the trial, and paused 2 shards of 2 replicas for 12 s. Half the rows had one value. Nothing larger was tried.
+- Both traps were planted. That test caught the first, and missed the second in its one run, probably because a replica ends before it has stored its last part. So no test guards that one.

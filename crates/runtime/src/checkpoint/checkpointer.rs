@@ -388,9 +388,7 @@ impl Uploader {
         }
         self.inputs.send(Input::CheckpointComplete(part.epoch));
         let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
-        if newest.indexed.iter().any(|&(_, built)| built == part.epoch)
-            && !planted!("a-last-part-passes-for-an-index")
-        {
+        if newest.indexed.iter().any(|&(_, built)| built == part.epoch) {
             // The part lacks the new index, so only the next configuration's restore may bring the
             // state store to this checkpoint.
             std::future::pending::<()>().await;

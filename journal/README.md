@@ -94,6 +94,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
 - [raft-libraries](raft-libraries.md): two bugs of the pinned Raft libraries, and a verdict on each of their later fixes.
 - [native-topics-on-separate-machines](native-topics-on-separate-machines.md): whether the slow seconds on one machine are the ledger's own.
+- [native-latency](native-latency.md): where a produced event's time goes, and loads that we had not tuned to.
 - [bug-a-narrow-window-blocks-a-new-build](bug-a-narrow-window-blocks-a-new-build.md): a deploy that waited for itself.
 - [store-outages](store-outages.md): checkpoints that wait on the nodes' disks.
 - [silent-nodes](silent-nodes.md): how the HTTP clients get round a dead zone.

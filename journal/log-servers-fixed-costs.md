@@ -23,7 +23,7 @@ The last two changes were not counted apart, but they touch different threads. W
 | 600,000 | log servers, µs an event | 3.3, 2.9, 2.9 | 2.7, 2.7, 2.7 |
 | | p50 / p99 in ms | 73 / 162 (a busy host), 64 / 119, 61 / 120 | 66 / 120, 68 / 125, 60 / 111 |
 
-The p99 at the lower rate was worse in all three pairs. Which of the two changes does that is not known, so they must be timed apart.
+The p99 at the lower rate was worse in all three pairs. [Timed apart](native-latency.md), once a larger cause was gone, neither cost any.
 
 **One writer of receipts.** A sibling steps in after twice its usual wait plus 3 ms, and after 25 ms at most. A fixed 25 ms would have put every hiccup of the leading replica into the p99, where its sibling used to hide it.
 

@@ -29,6 +29,8 @@ pub struct Settings {
     pub librdkafka_ids: u8,
     /// Whether clients have no other node to go to. They then wait while this one is not open.
     pub is_alone: bool,
+    /// Whether connections also need memory for TLS.
+    pub has_tls: bool,
 }
 
 impl Settings {
@@ -42,6 +44,7 @@ impl Settings {
             batch,
             librdkafka_ids: 4,
             is_alone: false,
+            has_tls: false,
         }
     }
 }

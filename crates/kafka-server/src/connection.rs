@@ -18,15 +18,13 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::Encodable;
 
 use crate::access::{Login, Rights};
-use crate::memory::Share;
+use crate::memory::Allowance;
 use crate::produce::{Flows, Producing};
 use crate::wire::{Body, Call, request_memory_bytes};
 use crate::{Broker, Close, Response, Room, admin, fetch, groups, metadata, offsets, produce};
 
 /// librdkafka sends each partition's batch in a request of its own, every 5 ms.
 const MOST_UNANSWERED: usize = 1024;
-/// A connection's own room for requests, so that no other client can hold up its heartbeats.
-pub(crate) const ALLOWANCE_BYTES: usize = 64 << 10;
 const MOST_LOGIN_BYTES: usize = 4 << 10;
 /// Kafka's own limit.
 const MOST_PRODUCE_BYTES: usize = 100 << 20;
@@ -38,7 +36,7 @@ pub struct Connection {
     from: IpAddr,
     reached: IpAddr,
     login: Login,
-    allowance: Share,
+    allowance: Arc<Allowance>,
     flows: Flows,
     /// Oldest first.
     unanswered: VecDeque<(Pending, Room)>,
@@ -69,7 +67,7 @@ impl Connection {
             from,
             reached,
             login: Login::new(broker.settings.tokens.as_ref()),
-            allowance: Share::new(ALLOWANCE_BYTES),
+            allowance: Arc::new(Allowance::new()),
             flows: Flows::new(broker.clone()),
             unanswered: VecDeque::new(),
             is_closing: false,
@@ -121,7 +119,7 @@ impl Connection {
             let bytes = request_memory_bytes(is_produce, size_bytes);
             if size_bytes > most_bytes.min(share.bytes()) {
                 future::err(Close::TooLarge(size_bytes)).boxed()
-            } else if !is_produce && let Some(room) = allowance.try_take(bytes) {
+            } else if !is_produce && let Some(room) = allowance.try_take(bytes, &broker.memory) {
                 future::ok(room).boxed()
             } else {
                 async move { Ok(share.take(bytes).await) }.boxed()

@@ -24,6 +24,8 @@ use crate::{Broker, Close, Cluster, Response, Room, Topic, Unavailable};
 
 const MOST_RESPONSE_BYTES: usize = 8 << 20;
 const MOST_WAIT: Duration = Duration::from_secs(30);
+/// For this long, a fetch that has too few bytes looks again whenever a partition grows.
+const EAGER_WAIT: Duration = Duration::from_millis(20);
 const FIRST_VERSION_WITH_IDS: i16 = 13;
 const READS_AT_ONCE: usize = 8;
 /// How long old records may take. It is under every stock client's own timeout.
@@ -60,7 +62,8 @@ pub(crate) async fn fetch(
         return call.answer(&FetchResponse::default().with_error_code(error.code()));
     }
     let broker = &*asker.broker;
-    let deadline = broker.clock.now() + millis(request.max_wait_ms).min(MOST_WAIT);
+    let began = broker.clock.now();
+    let deadline = began + millis(request.max_wait_ms).min(MOST_WAIT);
     let most_bytes = bytes_of(request.max_bytes).min(MOST_RESPONSE_BYTES);
     let (wanted, room) = loop {
         let mut wanted = resolve(&asker, &request);
@@ -86,6 +89,11 @@ pub(crate) async fn fetch(
         let ends = wanted.into_iter().filter_map(|it| it.target.ok());
         let grown = broker.ledger.grown(ends.map(|it| (it.partition, it.extent.end)).collect());
         drop(room);
+        // Each look makes all the batches anew, so a consumer that waits for many gets ever fewer.
+        let now = broker.clock.now();
+        if bytes > 0 && now - began >= EAGER_WAIT {
+            broker.clock.sleep_until(deadline.min(now + (now - began) / 3)).await;
+        }
         broker.clock.before(deadline, grown).await;
     };
     let wanted = join_all(wanted.into_iter().map(|it| it.checked_against_the_end(broker))).await;

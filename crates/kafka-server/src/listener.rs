@@ -20,18 +20,20 @@ use ledgerline_config::LONGEST_PAUSE;
 use ledgerline_security::pauses::{HEARTBEAT, Pauses, accept_waiting};
 use ledgerline_security::resources::share_of_files;
 use ledgerline_security::{Acceptor, Strangers, split};
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::ALLOWANCE_BYTES;
+use crate::memory::LEAST_ALLOWANCE_BYTES;
 use crate::{Broker, Clock, Close, Connection, Room};
 
-const BUFFER_BYTES: usize = 16 << 10;
-/// A connection's buffers, with those of TLS, and its allowance.
-const CONNECTION_BYTES: usize = 4 * BUFFER_BYTES + ALLOWANCE_BYTES;
+const BUFFER_BYTES: usize = 4 << 10;
+/// A connection's two buffers, and its first allowance.
+const CONNECTION_BYTES: usize = 2 * BUFFER_BYTES + LEAST_ALLOWANCE_BYTES;
+const TLS_BYTES: usize = 32 << 10;
 /// What an unfinished TLS handshake can hold.
 const STRANGER_BYTES: usize = 256 << 10;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
@@ -41,6 +43,7 @@ const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
 const IDLE_PATIENCE: Duration = Duration::from_secs(600);
 /// While newcomers wait, a connection that has been idle this long is closed.
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(1);
+const WARN_OF_CROWD_EVERY: Duration = Duration::from_secs(60);
 /// How long a newcomer waits for a broker that is about to open, before it is sent elsewhere.
 const OPENING_PATIENCE: Duration = Duration::from_millis(100);
 /// How long a broker that closes waits for the verdicts that it owes.
@@ -72,6 +75,8 @@ struct Port {
     places: Arc<Semaphore>,
     readers_places: Arc<Semaphore>,
     crowded: Notify,
+    /// When the connections may next be woken for a crowd, and when that may next be logged.
+    crowd_due_at: Mutex<[Instant; 2]>,
     pauses: Pauses,
     closing: CancellationToken,
 }
@@ -83,7 +88,8 @@ pub async fn serve(
     broker: Arc<Broker>,
     closing: CancellationToken,
 ) {
-    let places = (broker.memory.connections_bytes / CONNECTION_BYTES).clamp(1, share_of_files(8));
+    let place_bytes = CONNECTION_BYTES + if broker.settings.has_tls { TLS_BYTES } else { 0 };
+    let places = (broker.memory.connections_bytes / place_bytes).clamp(1, share_of_files(8));
     let seats = (broker.memory.strangers_bytes / STRANGER_BYTES).clamp(1, share_of_files(32));
     let port = Arc::new(Port {
         broker: broker.clone(),
@@ -91,6 +97,7 @@ pub async fn serve(
         places: Arc::new(Semaphore::new(places)),
         readers_places: Arc::new(Semaphore::new(places - places / 4)),
         crowded: Notify::new(),
+        crowd_due_at: Mutex::new([Instant::now(); 2]),
         pauses: Pauses::new(LONGEST_PAUSE),
         closing: closing.clone(),
     });
@@ -171,8 +178,25 @@ impl Port {
         loop {
             match timeout(IDLE_WHEN_CROWDED / 4, &mut place).await {
                 Ok(place) => return place.expect("the semaphore is never closed"),
-                Err(_) => self.crowded.notify_waiters(),
+                Err(_) => self.note_crowd(),
             }
+        }
+    }
+
+    /// Has idle connections give their places up. That wakes them all, so newcomers share one call.
+    fn note_crowd(&self) {
+        let ([sweep_at, warn_at], now) = (&mut *self.crowd_due_at.lock(), Instant::now());
+        if *sweep_at <= now {
+            *sweep_at = now + IDLE_WHEN_CROWDED / 4;
+            self.crowded.notify_waiters();
+        }
+        if *warn_at <= now {
+            *warn_at = now + WARN_OF_CROWD_EVERY;
+            tracing::warn!(
+                "new Kafka clients wait, as this node has {} connections. For more, raise its \
+                 `memory_mib` and its limit on open files",
+                self.broker.connections.load(Relaxed)
+            );
         }
     }
 }

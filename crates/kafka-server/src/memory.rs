@@ -8,12 +8,18 @@
 //! | responses with recent records, until they are written | 2 |
 //! | responses with old records, from before they are read | 2 |
 //! | consumer groups | 1 |
-//! | connections | 4 |
+//! | connections | 2 |
+//! | the larger allowances of those that need one | 2 |
 //! | strangers | 2 |
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Enough for a heartbeat, and for all that a producer asks beside its batches.
+pub(crate) const LEAST_ALLOWANCE_BYTES: usize = 8 << 10;
+/// Enough for a consumer's usual fetches and commits.
+const LARGER_ALLOWANCE_BYTES: usize = 64 << 10;
 
 /// Some of the listener's memory, until this is dropped.
 #[derive(Debug, Default)]
@@ -53,11 +59,34 @@ impl Share {
     }
 }
 
+/// A connection's own room for requests, so that no other client can hold up its heartbeats.
+pub(crate) struct Allowance {
+    least: Share,
+    larger: OnceLock<(Share, Room)>,
+}
+
+impl Allowance {
+    pub fn new() -> Allowance {
+        Allowance { least: Share::new(LEAST_ALLOWANCE_BYTES), larger: OnceLock::new() }
+    }
+
+    pub fn try_take(&self, bytes: usize, memory: &Memory) -> Option<Room> {
+        self.least.try_take(bytes).or_else(|| {
+            if self.larger.get().is_none() {
+                let room = memory.allowances.try_take(LARGER_ALLOWANCE_BYTES)?;
+                _ = self.larger.set((Share::new(LARGER_ALLOWANCE_BYTES), room));
+            }
+            self.larger.get()?.0.try_take(bytes)
+        })
+    }
+}
+
 pub(crate) struct Memory {
     pub produce: Share,
     pub requests: Share,
     pub recent: Share,
     pub old: Share,
+    allowances: Share,
     pub groups_bytes: usize,
     pub connections_bytes: usize,
     pub strangers_bytes: usize,
@@ -71,8 +100,9 @@ impl Memory {
             requests: Share::new(sixteenth),
             recent: Share::new(2 * sixteenth),
             old: Share::new(2 * sixteenth),
+            allowances: Share::new(2 * sixteenth),
             groups_bytes: sixteenth,
-            connections_bytes: 4 * sixteenth,
+            connections_bytes: 2 * sixteenth,
             strangers_bytes: 2 * sixteenth,
         }
     }

@@ -11,7 +11,7 @@ use ledgerline_security::Acceptor;
 
 use crate::stage::{PATIENCE, Stage, wait_until};
 
-/// With this much a listener has 8 seats for strangers, and 32 places.
+/// With this much a listener has 8 seats for strangers, and 128 places.
 const MEMORY_BYTES: usize = 16 << 20;
 const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
 
@@ -85,10 +85,10 @@ fn silent_strangers_hold_few_sockets_and_keep_no_client_out() {
 #[test]
 fn idle_clients_give_way_and_readers_leave_places_for_writers() {
     let stage = small_stage();
-    let readers = Vec::from_iter((0..30).map(|_| log_in(&stage, "reader")));
-    wait_until("some readers are gone", || open_among(&readers) <= 24);
-    let writers = Vec::from_iter((0..40).map(|_| log_in(&stage, "writer")));
-    wait_until("the bound holds", || open_among(&readers) + open_among(&writers) <= 32);
+    let readers = Vec::from_iter((0..120).map(|_| log_in(&stage, "reader")));
+    wait_until("some readers are gone", || open_among(&readers) <= 96);
+    let writers = Vec::from_iter((0..160).map(|_| log_in(&stage, "writer")));
+    wait_until("the bound holds", || open_among(&readers) + open_among(&writers) <= 128);
 }
 
 #[test]

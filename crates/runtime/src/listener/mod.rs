@@ -78,6 +78,7 @@ impl Listener {
                 .map(|it| Arc::new(move |token: &[u8]| it.grant_of(token).cloned()) as Gatekeeper),
             memory_bytes: config.listener_memory_bytes(),
             is_alone: config.nodes.len() == 1,
+            has_tls: security.http.is_some(),
             ..Settings::new(rand::random())
         };
         let ledger = Arc::new(NodeLedger::new(gateway.clone()));

@@ -60,6 +60,14 @@ fn an_embedded_ledger_gains_topics_and_keeps_records_and_offsets_through_a_kill(
 }
 
 #[test]
+fn a_flood_of_requests_with_one_event_each_is_taken_whole_and_in_order() {
+    let (site, events) = (Site::embedded(), Vec::from_iter((0..5000).map(|it| it.to_string())));
+    let produce = "-P -t transfers -p 0 -X batch.num.messages=1 -X linger.ms=0";
+    assert!(site.kcat(produce, &(events.join("\n") + "\n")).0);
+    assert_eq!(site.kcat("-C -t transfers -p 0 -e -X fetch.min.bytes=1000000", "").1, events);
+}
+
+#[test]
 fn a_consumer_that_names_its_zone_reads_there() {
     let site = Site::cluster("--shards 1 --zones 3");
     assert!(site.kcat("-P -t transfers -p 0", &format!("{TRANSFER}\n")).0);

@@ -44,12 +44,14 @@ as much more at the higher, where each batch is declared on one thread. The defa
 
 These ran once each on a very busy machine, unverified, from a throwaway franz-go program. So only the CPU counts.
 
-Each codec, and events of 1 KB, kept up with 100,000/s. One consumer read 4.7 million results from their start at 4,500,000/s, and their events at 2,200,000/s. Some of those were still in memory. Three loads were bad:
+Each codec, and events of 1 KB, kept up with 100,000/s. One consumer read 4.7 million results from their start at 4,500,000/s, and their events at 2,200,000/s. Some of those were still in memory. Three loads were costly:
 
-| load | cause | cure |
-| --- | --- | --- |
-| thousands of producers, with one event in each request | Each request woke the engine, and was a message to the sibling. | Beyond 1,000 requests a second, those of a millisecond share one input. |
-| more producers than the port has places | Every waiting newcomer woke every connection four times a second, and nothing was logged. | They share one sweep, and the node warns. A producer is charged 16 KiB and not 128, so the same memory has four times the places. |
-| consumers with a large `fetch.min.bytes` | Each epoch made all their waiting results into batches again. | The looks grow a third further apart each time. |
+| load | cause | change | its gain |
+| --- | --- | --- | --- |
+| 8 consumers with a `fetch.min.bytes` of 4 MB | Each epoch made all their waiting results into batches again. | The looks grow a third further apart each time. | The listeners took 0.5 cores, and not 2.0. |
+| 3,000 producers, at ports with 2,500 places | Every waiting newcomer woke every connection four times a second, and nothing was logged. | They share one sweep, and the node warns. | Not known: the two runs were cut off at different times. |
+| 2,000 producers, with one event in each request | A request costs about 45 µs in the listener, mostly in the kernel. Each also wakes the engine, and is a message to the sibling. | `5184cc45` let the requests of a millisecond share one input. | 6% of those threads' CPU, and nothing with four pipelined producers. **It was removed.** |
+
+Those 2,500 places were an eighth of the limit on open files. A node of 4 GiB had only 1,024, as each connection was charged 128 KiB for what only consumers use. A producer is now charged 16, and has four times the places.
 
 A standalone Kafka Connect 4.2 with its file sink wrote each of 2,000 results once, across a restart.

@@ -2,13 +2,9 @@
 //!
 //! They outlast the replica that they were given to. Their stamps make it safe to give them to the
 //! next one, so a state sync or a reconfiguration delays a producer and does not fail it.
-//!
-//! Each input wakes the engine, and becomes a message to every replica of its lanes. That costs more
-//! than a small batch does. So while requests come thick and fast, those of a millisecond share one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ledgerline_engine::{Input, PRODUCE_PATIENCE};
 use ledgerline_protocol::topics::{Produced, Verdict};
@@ -17,13 +13,8 @@ use ledgerline_support::Inputs;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// In the long run, inputs are this far apart.
-const INPUT_SPACING: Duration = Duration::from_millis(1);
-/// So many may come at once. librdkafka sends a request for each partition.
-const INPUTS_AT_ONCE: u32 = 32;
-
 /// The listener's memory bounds them.
-pub(crate) struct Producers(Arc<Mutex<State>>);
+pub(crate) struct Producers(Mutex<State>);
 
 struct State {
     /// The replica that takes new batches, if one does.
@@ -32,12 +23,8 @@ struct State {
     next_number: u64,
     /// By their tickets' numbers.
     sent: BTreeMap<u64, Waiter>,
-    /// For the next input or the next replica, oldest first.
+    /// For the next replica, oldest first.
     held: Vec<Waiter>,
-    /// When the next input would be due, had all so far been evenly spaced.
-    due_at: Instant,
-    /// Whether a task will soon send what is held.
-    has_timer: bool,
 }
 
 struct Waiter {
@@ -54,10 +41,8 @@ impl Default for Producers {
         } else {
             rand::random::<u64>() >> 1
         };
-        let ((replica, has_stopped, sent, held, has_timer), due_at) =
-            (Default::default(), Instant::now());
-        let state = State { replica, has_stopped, next_number, sent, held, due_at, has_timer };
-        Producers(Arc::new(Mutex::new(state)))
+        let (replica, has_stopped, sent, held) = Default::default();
+        Producers(Mutex::new(State { replica, has_stopped, next_number, sent, held }))
     }
 }
 
@@ -69,22 +54,8 @@ impl Producers {
             let (wake, verdict) = oneshot::channel();
             (Waiter { batch, since, wake }, verdict)
         };
-        let (waiters, verdicts): (Vec<_>, _) = batches.into_iter().map(waiter).unzip();
-        let mut state = self.0.lock();
-        if !state.has_stopped {
-            state.held.extend(waiters);
-        }
-        if state.due_at <= since + INPUT_SPACING * INPUTS_AT_ONCE {
-            state.send_held();
-        } else if !std::mem::replace(&mut state.has_timer, true) {
-            let state = self.0.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep(INPUT_SPACING).await;
-                let mut state = state.lock();
-                state.has_timer = false;
-                state.send_held();
-            });
-        }
+        let (waiters, verdicts) = batches.into_iter().map(waiter).unzip();
+        self.0.lock().send(waiters);
         verdicts
     }
 
@@ -94,15 +65,12 @@ impl Producers {
         state.replica = Some((node, inputs.clone()));
         let all =
             std::mem::take(&mut state.sent).into_values().chain(std::mem::take(&mut state.held));
-        state.held = all.filter(|waiter| waiter.since.elapsed() < PRODUCE_PATIENCE).collect();
-        state.send_held();
+        state.send(all.filter(|waiter| waiter.since.elapsed() < PRODUCE_PATIENCE).collect());
     }
 
     /// Keeps new batches for the next replica.
     pub fn hold(&self) {
-        let mut state = self.0.lock();
-        state.send_held();
-        state.replica = None;
+        self.0.lock().replica = None;
     }
 
     pub fn deliver(&self, verdicts: Vec<(u64, Option<Verdict>)>) {
@@ -127,14 +95,12 @@ impl Producers {
 }
 
 impl State {
-    fn send_held(&mut self) {
-        let Some((node, inputs)) = self.replica.as_ref().filter(|_| !self.held.is_empty()) else {
-            return;
+    fn send(&mut self, waiters: Vec<Waiter>) {
+        let Some((node, inputs)) = self.replica.as_ref().filter(|_| !waiters.is_empty()) else {
+            return self.held.extend(waiters.into_iter().filter(|_| !self.has_stopped));
         };
-        let now = Instant::now();
-        self.due_at = self.due_at.clamp(now, now + INPUT_SPACING * INPUTS_AT_ONCE) + INPUT_SPACING;
-        let mut batches = Vec::with_capacity(self.held.len());
-        for mut waiter in std::mem::take(&mut self.held) {
+        let mut batches = Vec::with_capacity(waiters.len());
+        for mut waiter in waiters {
             self.next_number += 1;
             waiter.batch.ticket = Ticket { node: *node, number: self.next_number };
             batches.push(waiter.batch.clone());

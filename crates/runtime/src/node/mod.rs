@@ -196,6 +196,8 @@ impl Node {
             Some((scratch, _)) => scratch.for_another_node(),
             None => CheckpointStore::open(&self.config.checkpoints)?,
         };
+        let indexer = ledgerline_tables::indexer(self.application.clone(), self.own.dir.clone());
+        let checkpoint_store = checkpoint_store.with_indexer(indexer);
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         self.gateway.ledger.get_or_init(|| first.ledger);

@@ -34,7 +34,7 @@ pub(crate) struct KeyOrder {
 
 /// A column's compact form.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Coding {
+pub(super) enum Coding {
     U8,
     I8,
     Unsigned,
@@ -94,6 +94,20 @@ impl KeyOrder {
         Some(placement)
     }
 
+    /// How many bytes the parent takes at the front of a compact key.
+    pub(super) fn compact_parent_bytes(&self, compact: &[u8]) -> Option<usize> {
+        let (mut parent, unused) = (self.codings[..self.parent_columns].iter(), &mut Vec::new());
+        Some(
+            compact.len() - parent.try_fold(compact, |rest, it| it.to_sorting(rest, unused))?.len(),
+        )
+    }
+
+    /// The compact form of the parent at the front of a recoded key.
+    pub(super) fn compact_parent(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let (mut parent, mut out) = (self.codings[..self.parent_columns].iter(), Vec::new());
+        parent.try_fold(key, |rest, it| it.to_compact(rest, &mut out)).map(|_| out)
+    }
+
     /// The compact form of a recoded key.
     pub(super) fn compact(&self, key: &[u8]) -> Option<Vec<u8>> {
         let mut out = Vec::with_capacity(key.len());
@@ -103,7 +117,7 @@ impl KeyOrder {
 }
 
 impl Coding {
-    fn of(column: &Column, form: &StoredForm) -> Option<Coding> {
+    pub fn of(column: &Column, form: &StoredForm) -> Option<Coding> {
         Some(match (column.kind, form.first_steps()) {
             (ColumnKind::Uuid, ["bytes"]) => Self::Uuid,
             (ColumnKind::Timestamp, ["i64"]) | (ColumnKind::Decimal(_), ["i128"]) => Self::Signed,
@@ -120,20 +134,14 @@ impl Coding {
     }
 
     /// Appends the column at the front of `compact`, and returns what follows it.
-    fn to_sorting<'a>(self, compact: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
+    pub fn to_sorting<'a>(self, compact: &'a [u8], out: &mut Vec<u8>) -> Option<&'a [u8]> {
         match self {
             Self::U8 => take(compact, |it: u8| put_number(it.into(), 0, out)),
             Self::I8 => take(compact, |it: i8| put_signed(it.into(), out)),
             Self::Unsigned => take(compact, |it| put_number(it, 0, out)),
             Self::Signed => take(compact, |it| put_signed(it, out)),
             Self::Uuid => take(compact, |it| out.extend_from_slice(it)),
-            Self::Bytes => take(compact, |bytes: &[u8]| {
-                for &byte in bytes {
-                    out.push(byte);
-                    out.extend((byte == 0).then_some(u8::MAX));
-                }
-                out.extend([0, 0]);
-            }),
+            Self::Bytes => take(compact, |bytes| put_escaped(bytes, out)),
             Self::Array(length) => copy(compact, length, out),
         }
     }
@@ -202,7 +210,15 @@ fn take_number(key: &mut &[u8]) -> Option<u128> {
     Some(digits.iter().fold(sign, |number, &digit| number << 8 | u128::from(digit)))
 }
 
-fn take_escaped(key: &mut &[u8]) -> Option<Vec<u8>> {
+pub(super) fn put_escaped(bytes: &[u8], out: &mut Vec<u8>) {
+    for &byte in bytes {
+        out.push(byte);
+        out.extend((byte == 0).then_some(u8::MAX));
+    }
+    out.extend([0, 0]);
+}
+
+pub(super) fn take_escaped(key: &mut &[u8]) -> Option<Vec<u8>> {
     let mut bytes = Vec::new();
     loop {
         let byte = *key.split_off_first()?;

@@ -40,6 +40,21 @@ as much more at the higher, where each batch is declared on one thread. The defa
 
 **What is left.** A ledger's first checkpoint still holds the shared disk up for 30 to 50 ms, posted or not, and we do not know with what. Each later one adds about 8 ms to the p99 of its second, even in tmpfs.
 
+## Verified runs
+
+`209f8244` ran `scripts/benchmark.sh --native` once for each row, on the same kind of VM and with a prebuilt RocksDB. It has the engine's changes of that day too, and was not timed in turn with an older commit.
+The warm-up took 10 s, which covers the first checkpoint, or 6 s for the embedded ledger.
+
+| ledger | client | events/s | seconds | p50 / p99 in ms | goal for the p99 |
+| --- | --- | --- | --- | --- | --- |
+| 2 × 2 | `bench`'s own | 250,000 | 20 | 32 / 47 | 50 |
+| the same one, next | `bench`'s own | 600,000 | 20 | 51 / 89 | 100 |
+| 2 × 2 | franz-go's defaults | 250,000 | 15 | 34 / 52 | 100 |
+| 2 × 2 | Java's defaults | 250,000 | 15 | 32 / 52 | 100 |
+| embedded | `bench`'s own | 1,000,000 | 12 | 98 / **216** | 150, which is missed |
+
+The embedded ledger kept up with its rate. In a profile of `50c349b2` on a busy machine, its listener took under 5% of the CPU, and epochs queued to borrow their rows.
+
 ## Loads that we had not tuned to
 
 These ran once each on a very busy machine, unverified, from a throwaway franz-go program. So only the CPU counts.

@@ -29,11 +29,13 @@ impl Address<'_> {
 }
 
 /// The addresses of a list of keys, by their places in it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Addresses {
     /// As byte strings.
     keys: Bytes,
     places: Vec<KeySpan>,
+    /// Whether they were written in scopes, so that nothing has looked for their cells yet.
+    pub(super) are_unlent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +58,7 @@ impl Addresses {
             let (hash, start) = (key_hash(&key[KEY_PREFIX_BYTES..]), end - key.len() as u32);
             places.push(KeySpan { hash, start, end, cell: NO_CELL });
         }
-        Ok(Addresses { keys, places })
+        Ok(Addresses { keys, places, are_unlent: false })
     }
 
     #[inline]
@@ -65,6 +67,14 @@ impl Addresses {
     }
 
     #[inline]
+    pub fn keys(&self) -> Bytes {
+        self.keys.clone()
+    }
+
+    pub fn forget_cells(&mut self) {
+        self.places.iter_mut().for_each(|place| place.cell = NO_CELL);
+    }
+
     pub fn len(&self) -> usize {
         self.places.len()
     }

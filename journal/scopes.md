@@ -31,6 +31,27 @@ A scout then misses the writes of those others. Three things make up for that:
 - Equal scans add up their rows, so that all who take from one queue share a round.
 - While unforeseen misses come close together, every event is scouted, over a distance that grows.
 
+## Speed
+
+Each refund of `examples/statements` declares whole tables, so an epoch is one group, and lending, running and taking back are all serial. At 250,000 events/s that leaves 4 µs an event.
+These are single verified runs on 2 × 2, with 250,000 events/s and 5,000 pages/s offered for a million wallets. The builds had opt-level 1, and the machine's load was over 100, so they are no rates.
+The unchanged code gave 155,000 and 159,000 ten minutes before the first row, so the noise is larger than any difference in events/s.
+
+| with | events/s | an owner's ms from having an epoch's returns to starting the next executor, for 14,000 events |
+| --- | --- | --- |
+| short keys inside the generation's tree, and warming the places of appends | 124,000 | 16 to 21 |
+| and keys learned before the loans come, keys encoded once, and appends written after the next loans | 133,000 | 15 to 20 |
+| and those appends written after the next rounds | 151,000 | 5 to 7 |
+
+Every full epoch had one round, and the executor took over half of its time. Only looking up before planning would split that group.
+
+**A wrong guess.** Owners first put an epoch's appends in order right after lending the next epoch. But the same thread must then start the executor and answer its round. Now they wait until after the rounds.
+
+## Memory
+
+2,000 events that each put 9,000 rows declare 2,000 keys, so their epoch is planned, and a planned epoch was never flushed. A node of 512 MiB peaked at 1,059 MiB. Now all reserved epochs give up their cells, and it peaks at 406.
+At first they then fetched their rows one loan after another. `simulate 149 --scopes` and `231` took over a minute for one epoch that way, so each slice now reserves and prefetches as a round does.
+
 ## Traps
 
 - A later epoch may have reserved a row that a scope then writes. A fetch now fills only an empty cell, and such a write is carried from a closing generation into the open one.

@@ -6,8 +6,10 @@
 //! executor that needs several [slices](crate::executor::slices) gets the later ones only once its
 //! epoch is the oldest. So it does what it asks for in [rounds].
 
+mod late_cells;
 pub(crate) mod lending;
 pub(crate) mod loan;
+pub(crate) mod postponed;
 pub(crate) mod rounds;
 pub(crate) mod rows;
 pub(crate) mod scans;
@@ -24,6 +26,7 @@ use crate::executor::forwarding;
 use crate::executor::forwarding::Away;
 use crate::owner::lending::{Request, Unlent};
 use crate::owner::loan::Loan;
+use crate::owner::postponed::Postponed;
 use crate::owner::rows::Asker;
 use crate::owner::scans::Scans;
 use crate::planner::plan::Plan;
@@ -35,6 +38,10 @@ const USUAL_KEY_BYTES: usize = 12;
 pub(crate) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
+    /// Some of those rows, if they have yet to be written.
+    postponed: Option<Postponed>,
+    /// Whether the reserved epochs have given up their cells. No other reserves until they are back.
+    has_lost_cells: bool,
     pub scans: Scans,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
@@ -54,6 +61,8 @@ struct Lending {
     forwards_rows: bool,
     /// Whether the plan names its rows. If not, they are reserved slice by slice.
     is_planned: bool,
+    /// Whether its events have used rows that they did not name.
+    has_used_scopes: bool,
     /// The loans whose executors have yet to return the last slice.
     loans: Vec<Loan>,
     slice: u32,
@@ -63,12 +72,18 @@ struct Lending {
     redirects: Vec<Payload>,
     stage: Stage,
     returns: Option<Gather>,
+    /// Their bodies, once all are here.
+    collected: Option<Vec<Spillable>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     /// An epoch without a plan has had a slice returned, and reserves anew for the next.
     BetweenSlices,
+    /// The scopes of a planned epoch have filled the memory, and it waits for all fetches.
+    Full,
+    /// Then no loan has cells any more, so the rows can be flushed.
+    MakingRoom,
     Fetching,
     Lent,
 }
@@ -76,7 +91,16 @@ enum Stage {
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
         let (planned, reserved, away, away_since) = Default::default();
-        Owner { returned, scans: Scans::default(), planned, reserved, away, away_since }
+        Owner {
+            returned,
+            postponed: None,
+            has_lost_cells: false,
+            scans: Scans::default(),
+            planned,
+            reserved,
+            away,
+            away_since,
+        }
     }
 
     /// Takes a plan's loans.
@@ -88,12 +112,14 @@ impl Owner {
             checkpoint: plan.boundary.is_checkpoint(),
             forwards_rows: plan.forwards_rows,
             is_planned: plan.is_planned,
+            has_used_scopes: false,
             loans: plan.loans.drain(..).map(|it| Loan::new(it, plan.forwards_rows)).collect(),
             slice: 0,
             written: Vec::new(),
             redirects: Vec::new(),
             stage: Stage::Fetching,
             returns: None,
+            collected: None,
         };
         self.planned.insert(epoch, lending);
     }
@@ -108,8 +134,16 @@ impl Owner {
         }
     }
 
-    /// Takes the most pressing of the four steps, and says whether there was one to take.
-    pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+    /// Takes the most pressing step, and says whether there was one to take. `is_awaited` says whether
+    /// one of this shard's executors has yet to get all its loans for a slice or round.
+    pub fn step(
+        &mut self,
+        is_awaited: impl Fn(Epoch, u32) -> bool,
+        shard: &mut Shard,
+    ) -> Result<bool, Stop> {
+        if self.postponed.is_some() {
+            return Ok(self.lend(shard)? || self.catch_up(is_awaited, shard)?);
+        }
         Ok(self.lend(shard)?
             || self.scan(shard)
             || self.take_back(shard)?
@@ -118,6 +152,13 @@ impl Owner {
 
     /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
     fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        if self
+            .reserved
+            .front()
+            .is_some_and(|it| matches!(it.stage, Stage::Full | Stage::MakingRoom))
+        {
+            return Ok(self.make_room(shard));
+        }
         let between = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices);
         let Some(only) = between else { return self.reserve_next_epoch(shard) };
         if shard.rows.need_room(&shard.context) {
@@ -134,7 +175,15 @@ impl Owner {
             it.stage == Stage::Lent && if ignores_plan { !it.checkpoint } else { it.forwards_rows }
         });
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
+        if !is_ahead
+            && next.stage == Stage::Fetching
+            && next.loans.iter().any(|it| it.reserves_late)
+        {
+            next.reserve_late(shard)?;
+            return Ok(true);
+        }
         let ready = next.stage == Stage::Fetching
+            && !(is_ahead && self.postponed.is_some())
             && shard.rows.are_fetched(next.epoch)
             && next.loans.iter().all(|loan| loan.pages.are_here());
         if ready {
@@ -151,17 +200,27 @@ impl Owner {
 
     /// Takes a slice of the oldest epoch's rows back, and says whether it could.
     fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let mut reserved = self.reserved.iter_mut();
+        let oldest = reserved.next().filter(|oldest| oldest.stage == Stage::Lent);
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
-        let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
-        Spillable::read_all(&bodies, |bodies| oldest.take_back(bodies, shard))?;
+        let Some(bodies) = oldest.collect_returns(shard).take() else { return Ok(false) };
+        let next = reserved
+            .next()
+            .filter(|_| !oldest.checkpoint && !self.has_lost_cells)
+            .map(|next| &next.loans[..]);
+        let postponed = Spillable::read_all(&bodies, |it| oldest.take_back(it, next, shard))?;
+        self.postponed = self.postponed.take().or(postponed);
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             // The rows of a slice that has only paused must keep their cells.
             let is_round = oldest.loans.iter().all(Loan::is_in_round);
-            let has_cells = oldest.is_planned || is_round;
-            oldest.stage = if has_cells { Stage::Fetching } else { Stage::BetweenSlices };
+            let is_full = oldest.has_used_scopes && shard.rows.fill_the_memory(&shard.context);
+            oldest.stage = match (is_round, oldest.is_planned) {
+                (false, false) => Stage::BetweenSlices,
+                (false, true) if is_full => Stage::Full,
+                _ => Stage::Fetching,
+            };
             let trace = shard.context.trace(epoch);
             *if is_round { &mut trace.rounds } else { &mut trace.later_slices } += 1;
             oldest.await_returns(shard);
@@ -182,7 +241,9 @@ impl Owner {
             return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
+        self.has_lost_cells &= !self.reserved.is_empty();
         if !self.planned.contains_key(&epoch)
+ || self.has_lost_cells
             || shard.context.is_beyond_configuration(epoch)
             || shard.context.builds.cut.is_some_and(|cut| epoch > cut)
             || shard.rows.must_await_store(&shard.context)
@@ -245,6 +306,12 @@ impl Lending {
         self.returns = Some(shard.gather(self.loans.iter().map(name)));
     }
 
+    fn collect_returns(&mut self, shard: &mut Shard) -> &mut Option<Vec<Spillable>> {
+        self.collected =
+            self.collected.take().or_else(|| shard.exchange.collect(&mut self.returns));
+        &mut self.collected
+    }
+
     /// Lends the current slice, or else gets as far as it can and asks the state store for rows.
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
         let Lending { epoch, slice, time, .. } = *self;
@@ -273,20 +340,34 @@ impl Lending {
     }
 
     /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
-    fn take_back(&mut self, bodies: &[&[u8]], shard: &mut Shard) -> Result<(), Stop> {
+    /// Returns the rows that can wait for the `next` epoch's loans.
+    fn take_back(
+        &mut self,
+        bodies: &[&[u8]],
+        next: Option<&[Loan]>,
+        shard: &mut Shard,
+    ) -> Result<Option<Postponed>, Stop> {
         let (mut requests, mut returns, mut unlent) = (Vec::new(), Vec::new(), Vec::new());
         self.loans.iter_mut().for_each(Loan::end_round);
         for (loan, body) in self.loans.iter().zip(bodies) {
             let mut reader = Reader(body);
             let request = Request::read(&mut reader)?;
-            if let Some((keys, changes)) = Unlent::read(&mut reader)? {
-                unlent.push((loan.range, shard.rows.range(loan.range).addresses(keys)?, changes));
+            for (keys, changes) in reader.list(Unlent::read)? {
+                unlent.push((loan.range, shard.rows.range(loan.range).unlent(keys)?, changes));
             }
             if request.as_ref().is_none_or(|request| request.round.is_none()) {
                 returns.push((loan.range, &*loan.rows, reader.0));
             }
             requests.push(request);
         }
+        self.has_used_scopes |= !unlent.is_empty() || returns.len() < bodies.len();
+        let setup = &shard.context.setup;
+        let bytes: usize = unlent.iter().map(|(.., changes)| changes.len()).sum();
+        let can_copy = (1..=setup.layout.limits.slice_bytes).contains(&bytes);
+        let next = next.filter(|_| can_copy && requests.iter().all(Option::is_none));
+        let written = (&mut unlent, (self.epoch, self.time));
+        let postponed =
+            next.and_then(|it| Postponed::take_from(written, (self.slice, it), &setup.application));
         returns.extend(unlent.iter().map(|(range, rows, changes)| (*range, rows, *changes)));
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         if let Some(timers) = &mut shard.timers {
@@ -299,29 +380,14 @@ impl Lending {
                 self.loans.push(loan);
             }
         }
-        if self.loans.iter().any(Loan::is_in_round) {
+        if !scans.is_empty() {
             shard.rows.start_scans(
                 scans,
                 (self.epoch, self.time),
                 Asker::Round,
                 &mut shard.context,
             );
-            self.reserve_round(shard)?;
         }
-        Ok(())
-    }
-
-    /// Finds the cells of a round's rows, and sends for those that are in the state store.
-    fn reserve_round(&mut self, shard: &mut Shard) -> Result<(), Malformed> {
-        let mut loans = Vec::from_iter(self.loans.iter_mut().filter(|loan| loan.is_in_round()));
-        let keys = loans.iter().map(|loan| loan.keys.len() / USUAL_KEY_BYTES).sum();
-        let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
-        let reserved = shard.rows.in_each_range(by_range, keys, |_, range, loans| {
-            loans.into_iter().try_for_each(|loan| loan.reserve(range))
-        });
-        reserved.into_iter().collect::<Result<(), _>>()?;
-        loans.into_iter().for_each(|loan| loan.prefetch(self.epoch, shard));
-        shard.rows.fetch_reserved(self.epoch, &mut shard.context);
-        Ok(())
+        Ok(postponed)
     }
 }

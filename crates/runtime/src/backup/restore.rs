@@ -27,7 +27,7 @@ use crate::replay::{lock, move_here, run_replicas, temporary_folder, until_saved
 /// One moment of a backup, on its way to being a checkpoint.
 pub struct Restore {
     pub(super) application: Arc<Application>,
-    backup: Backup,
+    pub(super) backup: Backup,
     route: Route,
     scratch: Scratch,
     /// How many points to go back by if this one is damaged too.
@@ -65,6 +65,11 @@ impl Restore {
     /// The moment's epoch.
     pub fn epoch(&self) -> Epoch {
         self.route.epoch
+    }
+
+    /// Whether any epoch must be replayed to get there.
+    pub fn needs_replay(&self) -> bool {
+        self.route.needs_replay()
     }
 
     /// The moment and the backup, for people.
@@ -213,7 +218,12 @@ pub(super) async fn copy(
     let (data, topics) = tokio::try_join!(to.list("data"), to.list("topics"))?;
     let held = HashSet::<String>::from_iter(data.into_iter().chain(topics).map(|it| it.path));
     files.retain(|file| !held.contains(&file.path));
-    let copies = stream::iter(files)
-        .map(|file| async move { to.upload(&file.path, file.read(from).await?).await });
+    let copies = stream::iter(files).map(|file| async move {
+        let bytes = file.read(from).await?;
+        if let Some(spare) = file.spare() {
+            to.upload(&spare, bytes.clone()).await?;
+        }
+        to.upload(&file.path, bytes).await
+    });
     Ok(copies.buffer_unordered(2 * FILES_AT_ONCE).try_collect().await?)
 }

@@ -28,12 +28,15 @@ const FOLLOWERS: [MachineId; 2] = [MOST_MACHINES - 1, MOST_MACHINES - 2];
 const OTHER_REGION: MachineId = MOST_MACHINES - 3;
 /// The name of each process that restores.
 pub const RESTORER: &str = "restore";
+pub const ARCHIVE_GIVEN_UP: &str = "archives given up";
 const DISASTERS: usize = 3;
+const FOLLOWER_STARTS_WITHIN: Duration = millis(5_000);
 
 #[derive(Default)]
 pub struct Followers {
     processes: [Option<ProcessId>; 2],
-    keep: Duration,
+    keep: Option<Duration>,
+    began_in_calm: bool,
 }
 
 /// Runs a command as a process of its own. It holds the outcome once it has ended.
@@ -72,20 +75,33 @@ impl World {
     /// The backup begins before the storm or in it. Its followers are killed, paused and doubled.
     pub(super) fn plan_backup(&mut self) {
         let Scenario { storm, storm_faults, .. } = *self.scenario;
-        self.followers.keep = millis(self.dice.pick(&[8_000, 1 << 30, 1 << 30]));
-        let begins = if self.dice.one_in(3) { self.dice.up_to(storm / 2) } else { Duration::ZERO };
-        after(begins, |world| world.restart_follower(0));
+        self.followers.began_in_calm = self.followers.processes[0].is_some();
+        after(self.dice.up_to(storm / 2), World::keep_a_follower);
         for _ in 0..DISASTERS {
             after(self.dice.up_to(storm * 5 / 4), World::note_disaster);
         }
         for _ in 0..if self.scenario.faults.is_empty() { 0 } else { storm_faults / 2 } {
             after(self.dice.up_to(storm), World::strike_follower);
         }
-        after(storm + millis(1), |world| {
-            if world.followers.processes == [None; 2] {
-                world.restart_follower(0);
-            }
-        });
+        after(storm + millis(1), World::keep_a_follower);
+    }
+
+    fn keep_a_follower(&mut self) {
+        if self.followers.processes == [None; 2] {
+            self.restart_follower(0);
+        }
+    }
+
+    /// A backup that the nodes knew before the storm gets no gap, unless one said that it might.
+    fn check_gaps(&self) {
+        let mut stretches = self.bucket.backup.iter().filter(|it| it.0.starts_with("stretches/"));
+        let Some((_, (second, _))) = stretches.nth(1) else { return };
+        self.note("gaps in backups");
+        if self.followers.began_in_calm && !self.witness.has_noted(ARCHIVE_GIVEN_UP) {
+            let text = String::from_utf8_lossy(second).replace('\n', "");
+            let cause = text.rsplit("\"cause\"").next().unwrap_or_default();
+            self.fail(Promise::Durable, format!("the backup has a gap{cause}"));
+        }
     }
 
     fn note_disaster(&mut self) {
@@ -119,7 +135,9 @@ impl World {
 
     fn restart_follower(&mut self, index: usize) {
         self.kill_follower(index);
-        let (scenario, disk, keep) = (self.scenario, self.machines[0].disk(), self.followers.keep);
+        let (scenario, disk) = (self.scenario, self.machines[0].disk());
+        let keep =
+            *self.followers.keep.get_or_insert(millis(self.dice.pick(&[8_000, 1 << 30, 1 << 30])));
         let settings = Settings { keep, archive_for: millis(1 << 30), archive_bytes: 1 << 30 };
         let main = async move || {
             let config = scenario.config(scenario.shapes[0], 0, &disk);
@@ -130,23 +148,43 @@ impl World {
     }
 }
 
-/// Waits until the backup has every epoch that any client has heard of, and ends the followers.
-pub async fn finish(scenario: &'static Scenario) {
-    let wanted = world(|world| world.history.newest_epoch().0 + 1);
-    let left = async || {
-        let spans = async { Backup::open(&location(scenario, BACKUP)).await?.spans().await };
-        let last = spans.await.ok().and_then(|spans| Some(spans.last()?.epochs.end().0 + 1));
-        wanted.saturating_sub(last.unwrap_or(0))
-    };
-    reach("the backup's catching up", left).await;
-    world(|world| {
-        world.followers.processes.iter_mut().flat_map(Option::take).for_each(os::kill);
-        world.note_disaster();
+/// How many of the epochs up to `wanted` the backup in this bucket lacks at its end.
+async fn epochs_left(scenario: &Scenario, bucket: &str, wanted: Epoch) -> u64 {
+    let spans = async { Backup::open(&location(scenario, bucket)).await?.spans().await };
+    let next = spans.await.ok().and_then(|spans| Some(spans.last()?.epochs.end().next()));
+    wanted.next().0.saturating_sub(next.unwrap_or_default().0)
+}
+
+/// Leaves one healthy follower, and waits until it has caught up.
+pub async fn calm_down(scenario: &'static Scenario) {
+    let wanted = world(|world| {
+        world.kill_follower(1);
+        world.restart_follower(0);
+        world.history.newest_epoch()
     });
+    sleep(FOLLOWER_STARTS_WITHIN).await;
+    reach("the backup's catching up", async || epochs_left(scenario, BACKUP, wanted).await).await;
+}
+
+/// A disaster in a second from now must cost no epoch that any client has heard of.
+pub async fn expect_little_lag(scenario: &'static Scenario) {
+    let wanted = world(|world| world.history.newest_epoch());
+    sleep(millis(1_000)).await;
+    let number = world(|world| world.bucket.disasters.len());
+    world(World::note_disaster);
+    if let left @ 1.. = epochs_left(scenario, &format!("{DISASTER}{number}"), wanted).await {
+        let evidence = format!("after a second, the backup lacks {left} epochs up to {wanted}");
+        world(|world| world.fail(Promise::Durable, evidence));
+    }
 }
 
 /// The tables of new ledgers in any layout: after each disaster, of the latest epoch and of any other.
 pub async fn restore_all(scenario: &'static Scenario) -> Vec<(Epoch, Tables)> {
+    world(|world| {
+        world.followers.processes.iter_mut().flat_map(Option::take).for_each(os::kill);
+        world.note_disaster();
+        world.check_gaps();
+    });
     let mut restored = Vec::new();
     for number in 0..world(|world| world.bucket.disasters.len()) {
         let has_point = |key: &String| key.starts_with("points/");
@@ -157,7 +195,6 @@ pub async fn restore_all(scenario: &'static Scenario) -> Vec<(Epoch, Tables)> {
         let spans = in_other_region(async move || verify(&left()).await).await;
         say(&format!("after disaster {number}: {}", Span::describe(&spans)));
         let any = world(|world| {
-            spans[1..].iter().for_each(|_| world.note("gaps in backups"));
             let epochs = &spans[world.dice.index(spans.len())].epochs;
             Epoch(world.dice.within(epochs.start().0..=epochs.end().0))
         });

@@ -22,7 +22,7 @@ use super::uploads::Uploads;
 use super::{CheckpointStoreError, Result};
 
 /// A tenth of the disk, up to this much, is left to the tables and to the epochs under way.
-const MOST_RESERVED_BYTES: u64 = 16 << 30;
+const MOST_RESERVED_BYTES: u64 = 4 << 30;
 
 /// The parcels that have not been dropped.
 #[derive(Clone, Default)]

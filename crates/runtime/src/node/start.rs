@@ -153,7 +153,7 @@ impl Node {
             threads: start_threads(
                 self.config.cores(),
                 identity.layout.ranges_of(node.shard).count(),
-            ),
+            )?,
             filter: state_store.key_filter(),
             issuer,
         };

@@ -49,6 +49,8 @@ struct Table {
     allowance_bytes: AtomicUsize,
     /// Whether the table is no larger than its allowance.
     fits: AtomicBool,
+    /// Whether only its newest rows are kept, so that all of them pass through.
+    is_streamed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -83,11 +85,14 @@ impl Table {
         lent_bytes.max(allowance_bytes / self.slots.len()).min(MAX_BYTES)
     }
 
-    /// Moves a slot's rows to a table with room for `extra` and about a third more. If that is over
-    /// `most_bytes`, the oldest rows that nobody has read are left out.
+    /// Moves a slot's rows to a table with room for `extra` and about a third more, or as much again if
+    /// they are streamed. If that is over `most_bytes`, the oldest rows that nobody has read are left out.
     fn rebuild(&self, slot: &mut Slot, extra: Size, most_bytes: usize) {
         let needed = slot.rows.live().plus(extra);
-        let roomy_bytes = needed.roomy_bytes(rand::random::<u8>().into());
+        let mut roomy_bytes = needed.roomy_bytes(rand::random::<u8>().into());
+        if self.is_streamed.load(Relaxed) {
+            roomy_bytes += roomy_bytes / 2;
+        }
         // It stays a little under its share, so that it is not rebuilt each time the share dips.
         let bytes = roomy_bytes.min(most_bytes - most_bytes / 16);
         let evict_bytes = needed.record_bytes * (roomy_bytes - bytes) / roomy_bytes.max(1);
@@ -209,6 +214,7 @@ impl Cache {
             left_bytes -= allowance_bytes;
             let is_over = table.used_bytes.load(Relaxed) > allowance_bytes;
             table.allowance_bytes.store(allowance_bytes, Relaxed);
+            table.is_streamed.store(allowance_bytes == most_bytes, Relaxed);
             table.fits.store(allowance_bytes == whole_bytes(size) && !is_over, Relaxed);
             for slot in table.slots.iter().filter(|_| is_over) {
                 let slot = &mut *slot.write();

@@ -42,6 +42,9 @@ struct Arguments {
     /// Keeps one table in order, and has clients read pages of it.
     #[arg(long)]
     pages: bool,
+    /// As --pages, and has scripts scan, append and look rows up in scopes that they declare.
+    #[arg(long)]
+    scopes: bool,
     /// Has the nodes serve the topics, and Kafka clients produce to them and consume from them.
     #[arg(long, conflicts_with = "flawed")]
     native: bool,
@@ -51,6 +54,9 @@ struct Arguments {
     /// Puts the machines in three zones, which the storm cuts off and crashes. One is then done without.
     #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
     zones: bool,
+    /// Keeps a backup, and restores new ledgers from what it holds at random moments of the storm.
+    #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
+    backup: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

@@ -11,8 +11,8 @@ use super::{Budget, Config, NodeConfig, ScaledDown};
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
-/// One lane's epochs are half the size of others. With more lanes, further epochs only queue.
-const EXTRA_EPOCHS_IN_FLIGHT: u64 = 8;
+/// An embedded ledger's epochs are short. In a cluster, further epochs only queue.
+const EXTRA_EPOCHS_IN_FLIGHT: u64 = 4;
 const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -49,8 +49,8 @@ pub struct Tuning {
     /// About the most events in an epoch, shared among the lanes by their load.
     /// By default 32,768, and never over 16,384 a lane.
     pub epoch_events: Option<usize>,
-    /// How many epochs may be begun and not yet done. By default 8, and with one lane up to 16 if
-    /// they are large and the memory has room.
+    /// How many epochs may be begun and not yet done. By default 8, and on an embedded ledger up
+    /// to 12 if the memory has room.
     pub epochs_in_flight: Option<u64>,
     /// A payload of this size or more goes to one replica of a shard, and is only offered to the
     /// rest. By default 8,192. While epochs have under 5,000 events, it counts eightfold.
@@ -145,7 +145,7 @@ impl Config {
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
             hurries_full_batches: epoch_interval.is_none(),
             extra_epochs_in_flight: match tuning.epochs_in_flight {
-                None if lanes == 1 => EXTRA_EPOCHS_IN_FLIGHT,
+                None if !self.is_cluster() => EXTRA_EPOCHS_IN_FLIGHT,
                 _ => 0,
             },
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),

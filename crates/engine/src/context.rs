@@ -90,10 +90,9 @@ impl Context {
         2 * self.done_events as usize >= room
     }
 
-    /// How many epochs may be begun and not yet done, at the present load.
+    /// How many epochs may be begun and not yet done.
     pub fn epochs_in_flight(&self) -> u64 {
-        let settings = self.settings();
-        if self.is_busy() { settings.most_epochs_in_flight() } else { settings.epochs_in_flight }
+        self.settings().most_epochs_in_flight()
     }
 
     /// Whether an epoch is known to belong to a later configuration. It is known for certain once

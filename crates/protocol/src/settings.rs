@@ -15,8 +15,7 @@ pub struct Settings {
     pub hurries_full_batches: bool,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: u64,
-    /// How many more may be while they are at least half full, since each stage then takes longer.
-    /// At lower rates they would only let a slow replica keep its lanes for longer.
+    /// How many more may be, which have only the memory that those leave.
     pub extra_epochs_in_flight: u64,
     /// How far beyond its last done epoch a replica takes payloads. More than may be in flight.
     pub window_epochs: u64,
@@ -90,7 +89,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The most epochs that may be begun and not yet done, at any load.
+    /// The most epochs that may be begun and not yet done.
     pub fn most_epochs_in_flight(&self) -> u64 {
         self.epochs_in_flight + self.extra_epochs_in_flight
     }

@@ -303,7 +303,7 @@ impl Replica {
             results.extend(outputs.close(epoch, &mut lanes, context.layout()));
         }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
-        self.cadence.handle_done(&trace);
+        self.cadence.handle_done(&trace, context.layout().shards);
         (context.done, context.done_events) = (epoch, trace.all_events);
         self.stands_still_at = context.now + STANDSTILL;
         context.builds.note_done(epoch);

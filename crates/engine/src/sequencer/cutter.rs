@@ -94,6 +94,7 @@ struct UnderWay {
     header: Header,
     digest: u64,
     record: Bytes,
+    events: usize,
     is_repeated: bool,
 }
 
@@ -320,7 +321,9 @@ impl Sequencer {
         };
         // Waiting makes batches larger, unless they are full.
         let mut least = context.settings().epoch_interval;
-        let is_full = self.intakes.queued_events() >= self.batch_events;
+        // Intakes keep what is under way. Counting that would follow a large batch with tiny ones.
+        let cut_events: usize = self.under_way.iter().map(|batch| batch.events).sum();
+        let is_full = self.intakes.queued_events() >= cut_events + self.batch_events;
         // One request can fill a batch, and every lane pays for the epoch that it begins.
         if is_full && context.settings().hurries_full_batches && context.is_busy() {
             least = least.min(HURRIED_INTERVAL);
@@ -383,7 +386,8 @@ impl Sequencer {
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }
-        self.under_way.push_back(UnderWay { header, digest, record, is_repeated: false });
+        let events = room.events.saturating_sub(draft.room.events);
+        self.under_way.push_back(UnderWay { header, digest, record, events, is_repeated: false });
     }
 }
 

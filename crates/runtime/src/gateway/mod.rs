@@ -460,6 +460,9 @@ impl Gateway {
 
     /// `act` must not block, and must not keep any part of the replica alive.
     async fn with_replica<T>(&self, act: impl FnOnce(&Running) -> T) -> Result<T, Failure> {
+        if let State::Running(running) = &*self.state.borrow() {
+            return Ok(act(running));
+        }
         let mut changes = self.state.subscribe();
         let settled = changes.wait_for(|state| {
             matches!(state, State::Running(_) | State::Waiting(Phase::Stopping | Phase::Standby))

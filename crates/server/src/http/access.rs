@@ -43,11 +43,11 @@ fn reaches(grant: &Grant, path: &str) -> bool {
 }
 
 /// Runs before any room is reserved for a body, so a stranger takes none from real clients.
-pub(super) async fn check(
-    State(keys): State<Keyring>,
-    route: MatchedPath,
+pub(super) async fn check<Next: Future<Output = Response>>(
+    keys: Keyring,
+    route: &MatchedPath,
     request: Request,
-    next: Next,
+    next: impl FnOnce(Request) -> Next,
 ) -> Response {
     let needed = role_needed(request.method(), route.as_str());
     let grant = grant_shown(&keys, request.headers());
@@ -65,13 +65,13 @@ pub(super) async fn check(
         }
         (Some(_), Some(Role::Metrics | Role::Read)) => {
             Use::note_reader(&request);
-            return next.run(request).await;
+            return next(request).await;
         }
         (Some(_), Some(_)) => {
             Use::note(&request);
-            return next.run(request).await;
+            return next(request).await;
         }
-        (None, _) => return next.run(request).await,
+        (None, _) => return next(request).await,
     };
     ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
 }

@@ -33,9 +33,9 @@ use axum::http::{HeaderValue, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use ledgerline_config::Config;
-use ledgerline_config::security::Tokens;
+use ledgerline_config::security::{Keyring, Tokens};
 use ledgerline_runtime::gateway::Gateway;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -91,7 +91,7 @@ pub(crate) fn serve(
     let api = Arc::new(Api { gateway, admission, reads, relay, survey, zone });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     let places = ConnectionSlots::of_node(config.memory_bytes(), config.security.http.is_some());
-    accept(listener, router(api, config)?.layer(probed), (config, ledger), places, closing)
+    accept(listener, router(api, config, probed)?, (config, ledger), places, closing)
 }
 
 /// Serves other routes than a node's, with the same TLS and tokens.
@@ -101,9 +101,10 @@ pub(crate) fn serve_routes(
     (config, ledger): (&Config, Arc<OnceLock<u64>>),
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let state = Arc::new(Guard::new(config, Parameters::default())?);
     accept(
         listener,
-        guard(understanding(routes, Parameters::default()), config)?,
+        routes.route_layer(middleware::from_fn_with_state(state, guard)),
         (config, ledger),
         ConnectionSlots::of_log_server(),
         closing,
@@ -123,19 +124,38 @@ fn accept(
     Ok(connections::serve(listener, security.client_acceptor()?, router, places, closing))
 }
 
-/// Lets only those with a token use the routes. Without tokens, it keeps out web pages.
-fn guard<S: Clone + Send + Sync + 'static>(
-    routes: Router<S>,
-    config: &Config,
-) -> anyhow::Result<Router<S>> {
-    let keys = config.security.tokens.as_ref().map(Tokens::renewed).transpose()?;
-    Ok(match keys {
-        Some(keys) => routes.route_layer(middleware::from_fn_with_state(keys, access::check)),
-        None => {
-            let hosts = Hosts::new(config);
-            routes.route_layer(middleware::from_fn_with_state(hosts, web_pages::keep_out))
+/// Lets only those with a token use the routes. Without tokens, it keeps out web pages. Either way
+/// a request must be [understood].
+///
+/// Its checks are not layers, as each layer clones all that lie under it for every request.
+struct Guard {
+    keys: Option<Keyring>,
+    hosts: Hosts,
+    known: Parameters,
+}
+
+impl Guard {
+    fn new(config: &Config, known: Parameters) -> anyhow::Result<Guard> {
+        let keys = config.security.tokens.as_ref().map(Tokens::renewed).transpose()?;
+        Ok(Guard { keys, hosts: Hosts::new(config), known })
+    }
+
+    async fn pass(&self, route: &MatchedPath, request: Request, next: Next) -> Response {
+        let next = |request| understood::pass(&self.known, route, request, next);
+        match &self.keys {
+            Some(keys) => access::check(keys.clone(), route, request, next).await,
+            None => web_pages::keep_out(&self.hosts, request, next).await,
         }
-    })
+    }
+}
+
+async fn guard(
+    State(guard): State<Arc<Guard>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    guard.pass(&route, request, next).await
 }
 
 /// Lets only those requests use the routes that they understand in full.
@@ -146,8 +166,14 @@ fn understanding<S: Clone + Send + Sync + 'static>(
     routes.route_layer(middleware::from_fn_with_state(known, understood::check))
 }
 
-fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
+fn router(
+    api: Arc<Api>,
+    config: &Config,
+    probed: Extension<Arc<Probed>>,
+) -> anyhow::Result<Router> {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(probe::probe))
+        .route_layer(probed)
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
         .routes(routes!(events::send_frames))
@@ -163,17 +189,16 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(operations::look_for_reconfiguration))
         .routes(routes!(operations::save_samples))
         .routes(routes!(operations::testify))
-        .routes(routes!(probe::probe))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))
         .routes(routes!(operations::health))
         .routes(routes!(operations::readiness))
         .routes(routes!(operations::metrics))
         .split_for_parts();
-    let parameters = Parameters::of(&document);
+    let state = Arc::new((api.clone(), Guard::new(config, Parameters::of(&document))?));
     let router = router.route("/openapi.json", get(async move || Json(document)));
-    Ok(guard(understanding(router, parameters), config)?
-        .route_layer(middleware::from_fn_with_state(api.clone(), measure))
+    Ok(router
+        .route_layer(middleware::from_fn_with_state(state, guard_and_measure))
         .merge(understanding(console::router(), Parameters::default()))
         .method_not_allowed_fallback(async || {
             Kind::WrongMethod.because("this route needs another method; see /openapi.json")
@@ -182,10 +207,16 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .with_state(api))
 }
 
-async fn measure(State(api): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
+async fn guard_and_measure(
+    State(state): State<Arc<(Arc<Api>, Guard)>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (api, guard) = &*state;
     let started = Instant::now();
     let may_hold_body_back = request.headers().contains_key(header::EXPECT);
-    let mut response = next.run(request).await;
+    let mut response = guard.pass(&route, request, next).await;
     // Nothing tells whether such a client's next bytes are the refused body or a new request.
     if may_hold_body_back && !response.status().is_success() {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -59,6 +59,15 @@ pub(super) async fn check(
     request: Request,
     next: Next,
 ) -> Response {
+    pass(&parameters, &route, request, next).await
+}
+
+pub(super) async fn pass(
+    parameters: &Parameters,
+    route: &MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
     let query = request.uri().query();
     let refusal = match query.map(|query| parameters.check(route.as_str(), query)) {
         Some(Err(refusal)) => refusal.into_response(),

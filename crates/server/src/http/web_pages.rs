@@ -7,10 +7,9 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::uri::Authority;
-use axum::middleware::Next;
 use axum::response::Response;
 use ledgerline_config::Config;
 
@@ -24,7 +23,6 @@ const NO_STRANGE_HOSTS: &str = "a ledger on loopback without tokens does not ans
                                 `Host`; use `localhost` or an IP address, or add [security.tokens]";
 
 /// The names under which a node may be asked.
-#[derive(Clone)]
 pub(super) enum Hosts {
     /// It trusts a network, whose names for it are unknown.
     Any,
@@ -61,7 +59,11 @@ fn name_in(address: &[u8]) -> Option<String> {
     Some(authority.host().trim_matches(['[', ']', '.']).to_ascii_lowercase())
 }
 
-pub(super) async fn keep_out(State(hosts): State<Hosts>, request: Request, next: Next) -> Response {
+pub(super) async fn keep_out<Next: Future<Output = Response>>(
+    hosts: &Hosts,
+    request: Request,
+    next: impl FnOnce(Request) -> Next,
+) -> Response {
     let headers = request.headers();
     let advice = if !request.method().is_safe() && headers.contains_key(ORIGIN) {
         NO_POSTS
@@ -69,7 +71,7 @@ pub(super) async fn keep_out(State(hosts): State<Hosts>, request: Request, next:
         NO_STRANGE_HOSTS
     } else {
         Use::note(&request);
-        return next.run(request).await;
+        return next(request).await;
     };
     refuse(request, Kind::Forbidden.because(advice)).await
 }

@@ -110,10 +110,7 @@ fn start_logging(as_json: bool) {
 }
 
 fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    // Further threads mostly wake each other to look for work.
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(cores.min(4).max(cores / 4))
         .thread_name("io")
         .enable_all()
         .build()

@@ -33,6 +33,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [strands](strands.md): an executor's groups ran on several cores, until a shard got several executors.
 - [decoded-rows](decoded-rows.md): the next epoch waits only while events are applied, with no rerun and no change to applications. It ends tracks.
 - [planning-and-pacing](planning-and-pacing.md): forwarding with expiry and relays, packing, full epochs, and why a batch names its planning rules.
+- [even-epochs](even-epochs.md): why the embedded ledger answered later, what limits its top rate, and what other loads cost.
 - [tracks](tracks.md): a large conflict group runs on several cores, and what could be split off its longest chain.
 - [fast-paths](fast-paths.md): which special paths pay their rent, why the planner stays, and how lanes share an epoch.
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.

@@ -65,4 +65,4 @@ The embedded runs were 8 s at each rate, twice for each commit, and only the fir
 | its nodes' CPU, µs an event | 25.1, 25.1, 23.9 | 24.5, 23.4, 23.4 |
 | its log servers' | 8.8, 8.6, 8.3 | 5.6, 5.3, 5.2 |
 
-**The embedded ledger answers about 30 ms later than it did, and its top rate has not clearly moved.** The suspects are the 16 epochs in flight, the packing and the loss of tracks. Each is a commit of its own, and none has been timed alone.
+**The embedded ledger answers about 30 ms later than it did, and its top rate has not clearly moved.** The suspects are the 16 epochs in flight, the packing and the loss of tracks. [It was the pacing.](even-epochs.md)

@@ -132,19 +132,21 @@ impl Config {
         let lanes = budget.all_lanes;
         let usual_interval =
             if self.is_cluster() { usual.epoch_interval } else { EMBEDDED_EPOCH_INTERVAL };
-        let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);
-        let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
+        let epoch_events =
+            ledgerline_protocol::trial('N').map(|it| it as usize).unwrap_or(EPOCH_EVENTS);
+        let epoch_interval = ledgerline_protocol::trial('I').map(Duration::from_millis);
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
-        let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
+        let checkpoint_bytes =
+            ledgerline_protocol::trial('K').map(|mib| mib.saturating_mul(1 << 20));
         let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
         budget.fit(Settings {
             publishes: self.kafka.is_some(),
             serves_topics: self.serves_topics(),
             batch_events: (epoch_events / lanes).clamp(1, usual.busy_batch_events),
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
-            epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
+            epochs_in_flight: ledgerline_protocol::trial('F').unwrap_or(usual.epochs_in_flight),
             hurries_full_batches: epoch_interval.is_none(),
-            extra_epochs_in_flight: match tuning.epochs_in_flight {
+            extra_epochs_in_flight: match ledgerline_protocol::trial('F') {
                 None if lanes == 1 => EXTRA_EPOCHS_IN_FLIGHT,
                 _ => 0,
             },

@@ -62,3 +62,11 @@ pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
 pub use spilled::Spillable;
 pub use trail::Trail;
+
+/// A trial's setting, from the variable XA, XB and so on.
+pub fn trial(letter: char) -> Option<u64> {
+    static ALL: std::sync::LazyLock<Vec<Option<u64>>> = std::sync::LazyLock::new(|| {
+        ('A'..='Z').map(|it| std::env::var(format!("X{it}")).ok()?.parse().ok()).collect()
+    });
+    ALL[letter as usize - 'A' as usize]
+}

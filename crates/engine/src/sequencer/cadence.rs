@@ -30,6 +30,7 @@ impl Cadence {
         // Jobs run side by side, and grow with their epoch. Waiting for them would make the next larger.
         self.planning = between(trace.gathered, trace.planned).unwrap_or(self.planning);
         let jobs = between(trace.logged, trace.declared).unwrap_or_default() + self.planning;
+        let jobs = if ledgerline_protocol::trial('C').is_some() { Duration::ZERO } else { jobs };
         let ordering = between(trace.begun, trace.planned).map(|time| time.saturating_sub(jobs));
         blend(&mut self.ordering, ordering.map(|time| time / EPOCHS_BEING_ORDERED));
     }
@@ -37,7 +38,12 @@ impl Cadence {
     /// Epochs lend one after another, so begun any faster than rows come back they would only queue.
     /// And brokers pay per request, so when they are slow, fewer and larger epochs relieve them.
     pub fn interval(&self, least: Duration) -> Duration {
-        least.max(self.round_trip + least / 3).max(self.ordering)
+        least
+            .max(
+                self.round_trip * ledgerline_protocol::trial('R').unwrap_or(100) as u32 / 100
+                    + least / 3,
+            )
+            .max(self.ordering)
     }
 }
 

@@ -262,7 +262,9 @@ impl Driver {
             while let Some(output) = self.replica.poll(self.started.elapsed()) {
                 // The next step may be a long one on a later epoch's rows, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_))
-                    || matches!(output, Output::Job(_)) && !self.replica.has_output();
+                    || matches!(output, Output::Job(_))
+                        && !self.replica.has_output()
+                        && ledgerline_protocol::trial('Y').is_none();
                 if let Output::Done(trace) = &output
                     && has_caught_up
                 {

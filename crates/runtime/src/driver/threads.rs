@@ -24,18 +24,22 @@ pub(crate) fn start_threads(cores: usize, ranges: usize) -> Threads {
         let pool = pool.thread_name(|_| "owner".into()).build();
         pool.inspect_err(|error| tracing::warn!(%error, "one thread lends all rows")).ok()
     });
-    Threads::new(count, LEAST_ROWS_PER_TASK, move |tasks, run| {
-        let Some(pool) = &*pool else { return (0..tasks).for_each(run) };
-        let claimed = Vec::from_iter((0..tasks).map(|_| AtomicBool::new(false)));
-        // A thread tries the same task first each time, as its core's cache may still have those rows.
-        let work = || {
-            let first = pool.current_thread_index().unwrap_or(0);
-            let in_turn = (first..first + tasks).map(|task| task % tasks);
-            in_turn.filter(|&task| !claimed[task].swap(true, Relaxed)).for_each(run);
-        };
-        pool.in_place_scope(|scope| {
-            (1..tasks).for_each(|_| scope.spawn(|_| work()));
-            work();
-        });
-    })
+    Threads::new(
+        count,
+        ledgerline_protocol::trial('T').map_or(LEAST_ROWS_PER_TASK, |it| it as usize),
+        move |tasks, run| {
+            let Some(pool) = &*pool else { return (0..tasks).for_each(run) };
+            let claimed = Vec::from_iter((0..tasks).map(|_| AtomicBool::new(false)));
+            // A thread tries the same task first each time, as its core's cache may still have those rows.
+            let work = || {
+                let first = pool.current_thread_index().unwrap_or(0);
+                let in_turn = (first..first + tasks).map(|task| task % tasks);
+                in_turn.filter(|&task| !claimed[task].swap(true, Relaxed)).for_each(run);
+            };
+            pool.in_place_scope(|scope| {
+                (1..tasks).for_each(|_| scope.spawn(|_| work()));
+                work();
+            });
+        },
+    )
 }

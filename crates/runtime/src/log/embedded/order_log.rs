@@ -116,10 +116,11 @@ impl OrderLog {
     }
 
     pub fn append(&self, batch: Bytes) {
-        let (form, worker) = match batch.len() < LARGE_BATCH_BYTES {
-            true => (Form::Small, &self.shared.requested),
-            false => (Form::Large, &self.shared.has_large_batch),
-        };
+        let (form, worker) =
+            match batch.len() < LARGE_BATCH_BYTES || ledgerline_protocol::trial('P').is_some() {
+                true => (Form::Small, &self.shared.requested),
+                false => (Form::Large, &self.shared.has_large_batch),
+            };
         let appends = &mut self.shared.requests.lock().appends;
         // The replica appends a batch again if it is slow to appear. Drop the duplicate, which
         // would only slow the disk further.

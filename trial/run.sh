@@ -20,3 +20,12 @@ timeout $((S*2+40)) $bin bench --config $L/ledgerline.toml --processes $L/cluste
   sed -E 's/ (load|seconds|held|p999_ms|worst_second_ms|slow_seconds|from|[a-z0-9]+_peak_mib|load_cpu_us)=[^ ]*//g; s/_ms|_cpu_us|^run |_per_s//g'
 python3 $H/tr.py $log $S
 [ -z "$PERF" ] || python3 $H/prof.py $PERF
+[ $S -lt 30 ] || { grep -v 'Trace {' $log | grep WARN | sed -E 's/^.{11}(.{8})\S* +WARN \S+//' | cut -c1-150 | tail -n 8; python3 - $log <<'P'
+import re,sys,collections as c
+U={'s':1e3,'ms':1,'µs':1e-3,'ns':1e-6};W=c.defaultdict(list)
+for l in open(sys.argv[1]):
+    m=re.search(r'longest_wait: Some\(\((\w+).*?, ([\d.]+)(s|ms|µs|ns)\)\).*begun: Some\(([\d.]+)s',l)
+    if m and float(m[2])*U[m[3]]>150: W[m[1]].append((int(float(m[4])),int(float(m[2])*U[m[3]])))
+for k,v in W.items(): print(k,len(v),str(dict(sorted(v))).replace(' ','')[:300])
+P
+}

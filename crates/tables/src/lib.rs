@@ -11,6 +11,7 @@ mod draft;
 mod export;
 mod generate;
 mod import;
+mod index;
 mod origin;
 mod out_folder;
 mod parquet_columns;
@@ -35,11 +36,12 @@ pub use self::draft::Draft;
 pub use self::export::{CsvStream, export, export_newest};
 pub use self::generate::generate_share;
 pub use self::import::{digest_of_tables, import, scan_starting_table};
+pub use self::index::{indexer, try_index};
 pub use self::origin::Origin;
 pub use self::out_folder::commit_generated;
 pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
 
-/// How often an export or a copy, or one of its tables, starts again after files were collected.
+/// How often an export or a copy, or one of its pieces, starts again after files were collected.
 const MAX_RESTARTS: usize = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 

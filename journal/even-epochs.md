@@ -90,3 +90,8 @@ On the busy machine a read then took 55 and 58 µs in place of 69 and 69, and an
 - That the disk set the top rate. It is the same in tmpfs.
 - That the engine's wait for its helpers did. The largest group does.
 - Our runs of clusters cannot be compared with `50c349b2`'s: the trial's switch overrode the shorter interval that `local up` sets.
+
+## A seed that the new pacing drew
+
+In seed 149 of `each_id_runs_once_while_builds_are_deployed`, a replica was behind a complete checkpoint, and had one epoch open for 83 s. An epoch whose rows still arrive counted as slow and not stuck, with no bound, so no state sync came.
+It now gets eight times the usual patience. The test is unchanged.

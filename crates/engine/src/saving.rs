@@ -19,6 +19,9 @@ const LEAST_INDEX_ROOM_BYTES: u64 = 16 << 20;
 /// usual patience.
 const PATIENCE_AT_THE_START: u32 = 8;
 
+/// An epoch that still moves gets this many times that patience. After that a state sync is quicker.
+const PATIENCE_WITH_A_SLOW_EPOCH: u32 = 8;
+
 pub(crate) struct Saving {
     started_at: Duration,
     /// The checkpoint in the state store.
@@ -198,6 +201,7 @@ impl Saving {
         let moved_at = context.open.values().next().map_or(since, |it| it.moved_at.max(since));
         let start_ends = self.started_at + patience * PATIENCE_AT_THE_START;
         let has_sibling_until = exchange.peers.has_sibling_until(self.started_at, context);
-        (moved_at + patience).max(start_ends.min(has_sibling_until))
+        let gives_up_at = (moved_at + patience).min(since + patience * PATIENCE_WITH_A_SLOW_EPOCH);
+        gives_up_at.max(start_ends.min(has_sibling_until))
     }
 }

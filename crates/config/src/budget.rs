@@ -82,7 +82,7 @@ impl Budget {
     /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
     /// until they are stored. Posted requests that wait get a sixteenth, and their keys an eighth.
     /// The earliest timers get a sixteenth.
-    pub(super) fn fit(self, wanted: Settings) -> Settings {
+    pub(super) fn fit(self, wanted: Settings, extra_epochs: u64) -> Settings {
         let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
         let source_room = self.buffer_bytes(self.partitions * 2);
         let read_room = self.buffer_bytes(self.lanes * 2);
@@ -94,7 +94,7 @@ impl Budget {
         let epochs = (self.memory_bytes / 16 / self.lanes / full_batch) as u64;
         let spare_epochs = epochs.saturating_sub(wanted.epochs_in_flight);
         Settings {
-            extra_epochs_in_flight: wanted.extra_epochs_in_flight.min(spare_epochs),
+            epochs_in_flight: wanted.epochs_in_flight + extra_epochs.min(spare_epochs),
             unsaved_bytes: self.scaled_down.map_or(free_bytes as u64 / 4, |it| it.unsaved_bytes),
             batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
             busy_batch_events: wanted.busy_batch_events.min(batch_room / OPEN_EVENT_BYTES),

@@ -137,17 +137,17 @@ impl Config {
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
         let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
         let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
-        budget.fit(Settings {
+        let extra_epochs = match tuning.epochs_in_flight {
+            None if !self.is_cluster() => EXTRA_EPOCHS_IN_FLIGHT,
+            _ => 0,
+        };
+        let wanted = Settings {
             publishes: self.kafka.is_some(),
             serves_topics: self.serves_topics(),
             batch_events: (epoch_events / lanes).clamp(1, usual.busy_batch_events),
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
             hurries_full_batches: epoch_interval.is_none(),
-            extra_epochs_in_flight: match tuning.epochs_in_flight {
-                None if !self.is_cluster() => EXTRA_EPOCHS_IN_FLIGHT,
-                _ => 0,
-            },
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
@@ -155,7 +155,8 @@ impl Config {
             most_traces: usual.most_traces.div_ceil(lanes as u32),
             key_window: self.idempotency_window() + WINDOW_SLACK,
             ..usual
-        })
+        };
+        budget.fit(wanted, extra_epochs)
     }
 }
 

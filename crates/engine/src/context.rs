@@ -92,7 +92,7 @@ impl Context {
 
     /// How many epochs may be begun and not yet done.
     pub fn epochs_in_flight(&self) -> u64 {
-        self.settings().most_epochs_in_flight()
+        self.settings().epochs_in_flight
     }
 
     /// Whether an epoch is known to belong to a later configuration. It is known for certain once

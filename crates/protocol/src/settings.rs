@@ -15,8 +15,6 @@ pub struct Settings {
     pub hurries_full_batches: bool,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: u64,
-    /// How many more may be, which have only the memory that those leave.
-    pub extra_epochs_in_flight: u64,
     /// How far beyond its last done epoch a replica takes payloads. More than may be in flight.
     pub window_epochs: u64,
     /// The most events in a batch while all lanes are equally busy.
@@ -88,20 +86,12 @@ pub struct Settings {
     pub serves_topics: bool,
 }
 
-impl Settings {
-    /// The most epochs that may be begun and not yet done.
-    pub fn most_epochs_in_flight(&self) -> u64 {
-        self.epochs_in_flight + self.extra_epochs_in_flight
-    }
-}
-
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
             epoch_interval: Duration::from_millis(10),
             hurries_full_batches: false,
             epochs_in_flight: 8,
-            extra_epochs_in_flight: 0,
             window_epochs: 32,
             batch_events: 4096,
             busy_batch_events: 16_384,

@@ -473,8 +473,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
         ..usual
     };
-    let extra_epochs_in_flight = (drawn.window_epochs - epochs_in_flight) / 3;
-    Settings { hurries_full_batches: extra_epochs_in_flight > 0, extra_epochs_in_flight, ..drawn }
+    Settings { hurries_full_batches: drawn.window_epochs - epochs_in_flight >= 3, ..drawn }
 }
 
 /// A lane with room for few keys goes on only if it forgets them soon.

@@ -81,7 +81,7 @@ impl Replica {
         now: Duration,
     ) -> Replica {
         assert!(keys.is_complete(), "a forgotten key could run a request twice");
-        assert!(setup.settings.window_epochs > setup.settings.most_epochs_in_flight());
+        assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
         let done = checkpoint.epoch;
         let claim = checkpoint.lanes.iter().map(|lane| lane.claim).max().unwrap_or_default();
         let context = Context {

@@ -102,7 +102,7 @@ impl Window {
         let state = &mut *self.0.lock();
         let epoch_bytes = settings.batch_events * usize::from(layout.lanes) * EVENT_BYTES;
         let nodes = usize::from(layout.shards) * usize::from(layout.replicas);
-        state.epochs = settings.most_epochs_in_flight() + SPARE_EPOCHS;
+        state.epochs = settings.epochs_in_flight + SPARE_EPOCHS;
         // The last term is for large clusters, where a few requests that meet by chance exceed a share.
         state.least_bytes = epoch_bytes * state.epochs as usize / nodes + epoch_bytes / 6;
         state.cores = cores;

@@ -91,7 +91,14 @@ On the busy machine a read then took 55 and 58 µs in place of 69 and 69, and an
 - That the engine's wait for its helpers did. The largest group does.
 - Our runs of clusters cannot be compared with `50c349b2`'s: the trial's switch overrode the shorter interval that `local up` sets.
 
-## A seed that the new pacing drew
+## Seeds that failed on the way
 
 In seed 149 of `each_id_runs_once_while_builds_are_deployed`, a replica was behind a complete checkpoint, and had one epoch open for 83 s. An epoch whose rows still arrive counted as slow and not stuck, with no bound, so no state sync came.
 It now gets eight times the usual patience. The test is unchanged.
+
+Rollouts 4, 27 and 82 were stuck, the first two also without these changes. Replicas of the build on trial waited for each other for over 13 s, as a new replica puts its state sync off while a sibling lives. Only the build that holds the claim now does that.
+
+With the extra epochs always allowed, scenarios had 25 in flight, and the check of stale copies allows for 16. Six seeds failed it. The engine now has one limit, so scenarios no longer draw extra epochs. That change to them has had no second reader.
+
+**Still open:** `3041 --scopes --timers --builds` fails at `587a07e9`, and passes here only because its run is drawn anew. Every post was called stale for a minute, while epochs of one or two events took 200 ms and up to 16 were in flight.
+A gateway stamps a request with its last done epoch, and that was then older than the scenario's grace for keys, of at most 2 s. The real grace is 30 s.

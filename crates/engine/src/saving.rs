@@ -202,6 +202,10 @@ impl Saving {
         let start_ends = self.started_at + patience * PATIENCE_AT_THE_START;
         let has_sibling_until = exchange.peers.has_sibling_until(self.started_at, context);
         let gives_up_at = (moved_at + patience).min(since + patience * PATIENCE_WITH_A_SLOW_EPOCH);
+        // A build on trial needs all its replicas at once, so they must not wait out their starts in turn.
+        if !context.builds.holds_claim() {
+            return gives_up_at;
+        }
         gives_up_at.max(start_ends.min(has_sibling_until))
     }
 }

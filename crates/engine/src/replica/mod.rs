@@ -81,7 +81,7 @@ impl Replica {
         now: Duration,
     ) -> Replica {
         assert!(keys.is_complete(), "a forgotten key could run a request twice");
-        assert!(setup.settings.window_epochs > setup.settings.most_epochs_in_flight());
+        assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
         let done = checkpoint.epoch;
         let claim = checkpoint.lanes.iter().map(|lane| lane.claim).max().unwrap_or_default();
         let context = Context {
@@ -303,7 +303,7 @@ impl Replica {
             results.extend(outputs.close(epoch, &mut lanes, context.layout()));
         }
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
-        self.cadence.handle_done(&trace);
+        self.cadence.handle_done(&trace, context.layout().shards);
         (context.done, context.done_events) = (epoch, trace.all_events);
         self.stands_still_at = context.now + STANDSTILL;
         context.builds.note_done(epoch);

@@ -675,3 +675,13 @@ With only these changes, and so the same draws, all three seeds run to their end
 A reader who had not written them accepted the first as just as strict, and the second with two reservations. It counts all events, so it is sound only because no client sends any during that goal.
 And it is **more patient with a replica that does not catch up while timers fire:** in seed 2400 one restored every 2 s, which is a fault of its own. That reader would drop the change if the seed passes once that loop is cured.
 That was not tried, as the cure redraws the seed. The change stays because seed 3063 needs it, and has no such loop.
+
+## A restore through a merge, and the warmed-up client again
+
+A reader who had written none of these read them, with the code that they test. None is weaker than at 50c349b2.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_restore_plans_again_when_a_merge_replaces_its_layers` (92950484, 3d696020) | It waits for the line of one piece that is planned again, in place of that of a restart. | Stricter. The load, the merge, the epoch and the comparison of every row are the same, and a restart now fails it. |
+| `a_restore_starts_again_when_its_checkpoint_is_collected` (new in 92950484) | 3d696020 accepts any epoch after 9, where the first draft demanded 36. | Accepted, though it is looser than that draft. The obstacle only keeps a piece from being stored, so the restore may start again while checkpoints are still being uploaded, and it owes only the one that is newest then. The restart and every row of the epoch reached are still asserted. It keeps the path covered that the first test has left. It would not notice a restart that chose a kept checkpoint other than the newest. |
+| `test_a_timeout_is_unknown_only_if_…` | `finish()[3:]` leaves the three warm-ups out. | Accepted. `finish` lists outcomes in the order of sending, and exactly three events precede the eight. So the assertion is again the one from before 50c349b2. |

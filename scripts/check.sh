@@ -43,6 +43,7 @@ suite() {
     operations | independent | old-ledgers | formats) "checks/$1/run.sh" "$built/ledgerline" ;;
     power_cuts) checks/independent/run.sh --power-cuts "$built/ledgerline" ;;
     outputs_and_timers) checks/independent/run.sh --outputs "$built/ledgerline" ;;
+    scopes_and_indexes) checks/independent/run.sh --scopes "$built/ledgerline" ;;
     random_programs) tools/fuzz/run.sh "$built/ledgerline-fuzz" ;;
     # These would take every core, and no clock matters to them.
     simulation | real_nodes) nice -n 19 "${test[@]}" --test "$1" ;;
@@ -94,7 +95,7 @@ if command -v go >/dev/null; then
 else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
-run_suites operations independent "${longest[@]}" power_cuts outputs_and_timers old-ledgers formats random_programs doc "${all[@]}" lib bins
+run_suites operations independent "${longest[@]}" power_cuts outputs_and_timers scopes_and_indexes old-ledgers formats random_programs doc "${all[@]}" lib bins
 echo "These bugs are still open. The README's known issues describe them."
 checks/known-bugs/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
 echo "All checks passed in $SECONDS s."

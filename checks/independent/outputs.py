@@ -17,7 +17,7 @@ import disk
 import native_faults
 from clients import Tail
 from output_checks import Judge, forgeries
-from output_clients import FEED_PARTITIONS, State, Users, keyed_topics
+from output_clients import FEED_PARTITIONS, Record, State, Users, keyed_topics
 from output_models import MODELS, Model
 from powered import PATIENCE_S, say
 from stage import wait_until
@@ -108,6 +108,14 @@ def break_things(cluster: Fed, users: Users) -> None:
         users.sink_must_die.set()
 
 
+def is_at_end(tail: Tail, record: Record, application: Model) -> bool:
+    before, deadline = len(record.topics), time.monotonic() + QUIET_S
+    while time.monotonic() < deadline:
+        tail.poll()
+    owed = sum((it.topic in application.streams) - it.topic.endswith(".results") for it in record.topics)
+    return 0 < before == len(record.topics) and owed <= 0 and all(tail.at_end.values())
+
+
 def read_the_end(users: Users) -> None:
     """With no more input, every timer that is due must still fire, and every topic must catch up."""
     application, record = users.application, users.record
@@ -117,13 +125,7 @@ def read_the_end(users: Users) -> None:
     record.timers_are_done_by_ms = time.time_ns() // 10**6 + LONGEST_HOLD_MS
     topics = [stream + suffix for stream in application.streams for suffix in ("", ".results", ".posted")]
     tail = Tail(users.brokers(), topics + list(keyed_topics(application)), record.topics)
-
-    def is_read() -> bool:
-        before, deadline = len(record.topics), time.monotonic() + QUIET_S
-        while time.monotonic() < deadline:
-            tail.poll()
-        owed = sum((it.topic in application.streams) - it.topic.endswith(".results") for it in record.topics)
-        return 0 < before == len(record.topics) and owed <= 0 and all(tail.at_end.values())
+    is_read = partial(is_at_end, tail, record, application)
 
     def is_over() -> bool:
         return is_read() and all(int(timer["due_ms"]) > record.timers_are_done_by_ms for timer in insist_on_export(users).timers or ())
@@ -138,23 +140,37 @@ def read_the_end(users: Users) -> None:
     wait_until(is_read, PATIENCE_S)
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("application", choices=MODELS)
-    parser.add_argument("binary", type=Path, help="`cards`, or `ledgerline` for Tallyway")
+def cluster_parser(description: str | None, steps: dict, binary: str, applications: tuple[str, ...] = ()) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    if applications:
+        parser.add_argument("application", choices=applications)
+    parser.add_argument("binary", type=Path, help=binary)
     parser.add_argument("folder", type=Path, help="a new folder, in which the logs stay")
-    parser.add_argument("--steps", nargs="+", choices=STEPS, metavar="STEP", required=True, help="TARGET or TARGET@MOMENT; see native_faults.py")
+    parser.add_argument("--steps", nargs="+", choices=steps, metavar="STEP", required=True, help="TARGET or TARGET@MOMENT; see native_faults.py")
     parser.add_argument("--lying", nargs="+", default=[], choices=("log", "node", "s3"), help="their fsyncs do nothing, so the check must fail")
     parser.add_argument("--schemas", action="store_true", help="in the feed")
-    parser.add_argument("--sink", action="store_true", help="also checks `sink postgres`, which needs Debian's PostgreSQL")
-    parser.add_argument("--forge", action="store_true", help="then falsifies the record of cards, and sees each forgery caught")
     parser.add_argument("--store", choices=("s3", "folder"), default="folder")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE")
     numbers = {"seed": 1, "brokers": 0, "shards": 2, "replicas": 2, "lanes": 4, "rate": 300, "memory-mib": 768, "checkpoint-ms": 1500}
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     parser.set_defaults(embedded=False, controllers=1, quick_fencing=False, logs=3, copies=3, machines=0, cores=2, fsync_ms=6)
+    return parser
+
+
+def parse_options() -> argparse.Namespace:
+    parser = cluster_parser(__doc__, STEPS, "`cards`, or `ledgerline` for Tallyway", tuple(MODELS))
+    parser.add_argument("--sink", action="store_true", help="also checks `sink postgres`, which needs Debian's PostgreSQL")
+    parser.add_argument("--forge", action="store_true", help="then falsifies the record of cards, and sees each forgery caught")
     return parser.parse_args()
+
+
+def report(judge: Judge, verdict: dict[str, list[str]], seed: int) -> int:
+    print(dict(sorted(judge.counts.items())))
+    for name, faults in verdict.items():
+        print(f"BROKEN: {name}, {len(faults)} times", *(fault[:1500] for fault in faults[:3]), sep="\n    ")
+    print(f"seed {seed}: {len(judge.transactions)} transactions,", "FAILED" if verdict else "and every promise held")
+    return int(bool(verdict))
 
 
 def main() -> int:
@@ -184,14 +200,10 @@ def main() -> int:
         cluster.close()
     judge = Judge(users.record, new_model())
     verdict = judge.verdict()
-    print(dict(sorted(judge.counts.items())))
     if options.forge and not verdict:
         missed = [f"number {n}, by {name}" for n, (name, forged) in enumerate(forgeries(users.record)) if name not in Judge(forged, new_model()).verdict()]
         verdict |= {"forgeries that were not caught": missed} if missed else {}
-    for name, faults in verdict.items():
-        print(f"BROKEN: {name}, {len(faults)} times", *(fault[:1500] for fault in faults[:3]), sep="\n    ")
-    print(f"seed {options.seed}: {len(judge.transactions)} transactions,", "FAILED" if verdict else "and every promise held")
-    return int(bool(verdict))
+    return report(judge, verdict, options.seed)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # The short forms of this check, which scripts/check.sh runs. It installs its Python packages into a scratch folder.
 #
-#   checks/independent/run.sh [--power-cuts | --outputs] LEDGERLINE [SEED]    # a fresh seed if none is given
+#   checks/independent/run.sh [--power-cuts | --outputs | --scopes] LEDGERLINE [SEED]    # a fresh seed if none is given
 set -euo pipefail
 form=faults
-[[ $1 != --power-cuts && $1 != --outputs ]] || { form=${1#--} && shift; }
+[[ $1 != --power-cuts && $1 != --outputs && $1 != --scopes ]] || { form=${1#--} && shift; }
 ledgerline=$(realpath "$1")
 seed=${2:-$RANDOM}
 cd "$(dirname "$0")"
@@ -24,6 +24,8 @@ if [[ $form == power-cuts ]]; then
 elif [[ $form == outputs ]]; then
   "$python" outputs.py cards "$(dirname "$ledgerline")/cards" "$scratch/cards" --seed "$seed" --lanes 2 --rate 200 \
     --steps zone everything ledger@lanes
+elif [[ $form == scopes ]]; then
+  "$python" scopes.py "$(dirname "$ledgerline")/desk" "$scratch/desk" --seed "$seed" --lanes 2 --feed --steps node@version
 else
   "$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 250 \
     --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one reboot-logs-wipe-one replace-node lose-result-tails

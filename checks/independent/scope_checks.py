@@ -65,7 +65,7 @@ class ScopeJudge(Judge):
             while views and views[-1][0] <= it.point:
                 yield from views.pop()[1]
             if fault := self.apply(it):
-                yield f"{it.point}: {fault}. The script is {it.value!r}, and its result {it.result}"
+                yield f"{it.value[:500]!r} gave {it.result!s:.500}, but {fault}"
                 return
         yield from (fault for _, view in reversed(views) for fault in view)
         yield from (f"the script {tag} never ran" for tag in self.waiting)
@@ -106,6 +106,12 @@ class ScopeJudge(Judge):
                 yield f"the export of {table} as of epoch {epoch} is not the serial run's"
 
     def audit(self, epoch: int, script: dict, result: dict) -> Faults:
+        if f'"table": "{script["table"]}"' in json.dumps(self.waiting):
+            # Timers fire in the restored ledger too, so its entries can only be held against its own rows.
+            self.counts["restored, with timers"] += 1
+            if "found" not in result or any([key for key, row in it if row] != [key for key, row in it if not row] for it in result["found"]):
+                yield f"the ledger that was restored as of {epoch} says {result}"
+            return
         rows = self.living(script["table"], result.get("oldest_tick"))
         self.counts[f"restored {script['table']}"] += len(rows)
         yield from differences({(name := f"{script['table']}, restored as of {epoch}"): result.get("found", [result])}, {name: run_script(script, rows)[0]["found"]})

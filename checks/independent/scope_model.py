@@ -76,7 +76,8 @@ def run_script(script: dict, before: Table) -> tuple[dict, Table]:
     """Returns the members that the result must have, and the table afterwards."""
     rows, found = dict(before), []
     for [(kind, words)] in (step.items() for step in script["steps"]):
-        if kind == "follow" and words[1] > MOST_LOOK_UPS:
+        # Finding the oldest tick is a look-up too.
+        if kind == "follow" and words[1] + (script["table"] == "leases") > MOST_LOOK_UPS:
             return rejected("too_many_look_ups"), before
         if kind == "fail" or kind in ("take", "scan", "pair", "team") and words[-1] > MOST_ROWS:
             return rejected("failed" if kind == "fail" else "too_large"), before

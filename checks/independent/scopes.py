@@ -29,6 +29,13 @@ from scope_model import MOST_ROWS, NAMES, PARENTS, TABLES, TEAMS, Desk, Row
 from stage import wait_until
 
 
+class Upgradable(outputs.Fed):
+    def up(self) -> None:
+        # Only `init` runs before this, so the ledger begins with version 1.
+        os.environ.setdefault("DESK_VERSION", "2")
+        super().up()
+
+
 class Readers(Users):
     application: Desk
     record: Views
@@ -97,15 +104,7 @@ def launch(stack: ExitStack, cluster: outputs.native_faults.Native, *words: obje
     return child
 
 
-def deploy(cluster: outputs.Fed, version: int) -> None:
-    os.environ["DESK_VERSION"] = str(version)
-    for node in cluster.every("node"):
-        cluster.do("stop", [node], quietly=True)
-        cluster.up()
-
-
 def add_indexes(cluster: outputs.Fed, _clients: dict, target: str) -> None:
-    deploy(cluster, 2)
     command = Repeating(cluster, "version", "activate")
     if target != "nothing":
         cuts.strike(cluster, target, await_moment(cluster, command, False))
@@ -114,7 +113,9 @@ def add_indexes(cluster: outputs.Fed, _clients: dict, target: str) -> None:
 
 
 def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
-    deploy(cluster, 3)
+    os.environ["DESK_VERSION"] = "3"
+    cluster.do("stop", cluster.every("node"))
+    cluster.up()
     try:
         said = cluster.command("version", "activate", "--config", cluster.config)
     except RuntimeError as error:
@@ -175,7 +176,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     gc.disable()
     Desk().write_tables(options.folder / "tables")
-    cluster = outputs.Fed(options.folder.resolve() / "cluster", options, Desk())
+    cluster = Upgradable(options.folder.resolve() / "cluster", options, Desk())
     cluster.has_feed, users = options.feed, Readers(cluster)
     with ExitStack() as stack:
         stack.callback(cluster.close)

@@ -262,3 +262,12 @@ fn a_mistaken_index_is_refused_with_what_to_change() {
         with(index(&["team"]).unique()).build().unwrap().fingerprint()
     );
 }
+
+#[test]
+fn a_refused_step_is_the_reason_and_not_the_repeated_value_that_follows_from_it() {
+    let (ledger, take) = (&mut ledger(PEOPLE), json!({"put": [9, "a", 0, 7]}));
+    let refused = json!([{"undeclared": "a"}, {"first": [7, 1001]},
+        {"put": [1, "x".repeat(1024), 0, 7]}]);
+    let reasons = [0, 1, 2].map(|step| run(ledger, json!([refused[step], take])));
+    assert_eq!(reasons, ["undeclared_access", "too_large", "too_large"]);
+}

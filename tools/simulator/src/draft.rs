@@ -121,12 +121,10 @@ impl<'a> Draft<'a> {
         let has_ended = matches!(ran.outcome, Ok(_) | Err("refused" | "too_large"));
         let refusal = indexes.refusal(self.before, &self.changes);
         let ran = match (self.is_too_large, self.is_undeclared) {
-            _ if let Some(reason) = refusal.filter(|_| has_ended && self.excess.is_none()) => {
-                Ran::rejected(reason)
-            }
             (true, _) => Ran::rejected("too_large"),
             _ if let Some(reason) = self.excess => Ran::rejected(reason),
             (_, true) => Ran::rejected("undeclared_access"),
+            _ if let Some(reason) = refusal.filter(|_| has_ended) => Ran::rejected(reason),
             _ => ran,
         };
         let lasts = matches!(ran.outcome, Ok(_) | Err("refused"));

@@ -138,12 +138,10 @@ impl<'a> Transaction<'a> {
             }
             let (key, after) = (self.declared.stored(place), self.writes.current(place, || None));
             for entries in indexes {
-                let entry =
-                    |row: Option<_>| row.map_or(Ok(None), |it| entries.entry(table, (key, it)));
-                match (entry(before), entry(after)) {
-                    (Ok(old), Ok(new)) => moves.push(Move { entries, place, old, new }),
-                    (Err(fault), _) | (_, Err(fault)) => fault.note_in(self.fault),
-                }
+                let [old, new] = [before, after].map(|row| {
+                    entries.entry(table, (key, row?)).map_err(|it| it.note_in(self.fault)).ok()?
+                });
+                moves.push(Move { entries, place, old, new });
             }
         }
         moves.sort_by_key(|it| self.declared.stored(it.place));
@@ -153,6 +151,10 @@ impl<'a> Transaction<'a> {
     /// Writes the entries for what the event has written, or else notes a fault.
     #[inline(never)]
     pub(crate) fn keep_indexes(&mut self) {
+        // What it wrote after a refused step could break an index, and that would hide the cause.
+        if self.fault.is_some() {
+            return;
+        }
         let mut moves = self.moves(|_| true);
         // Putting a row renews it, and its entry must live as long.
         let renews =

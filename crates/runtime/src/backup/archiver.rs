@@ -13,13 +13,12 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Backups, source};
+use super::{Backups, RETRY_AFTER, source};
 use crate::checkpoint::Retire;
 use crate::log::Log;
 
 /// The log grows meanwhile, so after this long it is trimmed anyway.
 const PATIENCE: Duration = Duration::from_secs(15);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Archiver {
     pub config: Config,
@@ -68,7 +67,7 @@ impl Archiver {
         }));
         let is_due =
             |all: &[Report]| ends.iter().any(|&(lane, end)| archive::is_due(all, lane, end));
-        let (files, mut reports) = (&self.store.files(), self.backups.reports());
+        let (files, mut reports) = (&self.store.files(), self.backups.reports(&self.store).await?);
         if is_due(&reports) {
             let paths = Vec::from_iter(reports.iter().map(Report::path));
             reports = Report::read(&self.store, &paths).await?;

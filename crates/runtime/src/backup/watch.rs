@@ -14,11 +14,12 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::ToSchema;
 
+use super::lease::{Lease, RENEW_EVERY};
 use crate::status::Status;
 
 const LEAST_REST: Duration = Duration::from_secs(1);
 const READ_EVERY: Duration = Duration::from_secs(3);
-const LIST_EVERY: Duration = Duration::from_secs(300);
+pub(super) const LIST_EVERY: Duration = Duration::from_secs(300);
 /// A follower that makes progress reports every second.
 const REPORT_LASTS_MS: u64 = 2_500;
 const ALERT_FROM_LAG_MS: u64 = 10_000;
@@ -36,8 +37,10 @@ pub struct BackupStatus {
 
 #[derive(Default)]
 pub(crate) struct Backups {
-    seen: Mutex<Vec<Seen>>,
+    /// `None` until the first look has succeeded.
+    seen: Mutex<Option<Vec<Seen>>>,
     prompt: Notify,
+    pub lease: Lease,
 }
 
 struct Seen {
@@ -53,8 +56,20 @@ impl Backups {
         self.prompt.notify_one();
     }
 
-    pub fn reports(&self) -> Vec<Report> {
-        self.seen.lock().iter().map(|seen| seen.report.clone()).collect()
+    pub async fn reports(&self, store: &CheckpointStore) -> Result<Vec<Report>> {
+        if self.seen.lock().is_none() {
+            self.read(store, &Report::list(store).await?).await?;
+        }
+        Ok(self.seen.lock().iter().flatten().map(|seen| seen.report.clone()).collect())
+    }
+
+    /// A replica must know of a lease before it appends anything.
+    pub async fn look_for_lease(&self, store: &CheckpointStore) -> Result<()> {
+        self.lease.look(store).await?;
+        if self.lease.is_required() {
+            self.prompt();
+        }
+        Ok(())
     }
 
     pub async fn watch(&self, store: &CheckpointStore) -> Infallible {
@@ -65,6 +80,9 @@ impl Backups {
                     listed_at = None;
                     (paths, listed_at) = (Report::list(store).await?, Some(Instant::now()));
                 }
+                if !paths.is_empty() || self.lease.is_required() {
+                    self.lease.look(store).await?;
+                }
                 self.read(store, &paths).await
             };
             if let Err(error) = look.await {
@@ -72,6 +90,7 @@ impl Backups {
             }
             let rest =
                 if paths.is_empty() && listed_at.is_some() { LIST_EVERY } else { READ_EVERY };
+            let rest = if self.lease.is_required() { RENEW_EVERY } else { rest };
             if timeout(rest, self.prompt.notified()).await.is_ok() {
                 // Commands that reconfigure the ledger prompt its nodes many times a second.
                 sleep_until(listed_at.take().map_or(Instant::now(), |at| at + LEAST_REST)).await;
@@ -84,19 +103,20 @@ impl Backups {
         let mut seen = self.seen.lock();
         let see = |report: Report| {
             // A report that has changed is fresh, whatever the two machines' clocks say.
-            let is_live = match seen.iter().find(|it| it.report.url == report.url) {
+            let is_live = match seen.iter().flatten().find(|it| it.report.url == report.url) {
                 Some(before) if before.report.written_ms != report.written_ms => true,
                 _ => now_ms().abs_diff(report.written_ms) < REPORT_LASTS_MS,
             };
             let live_until = is_live.then(|| Instant::now() + 2 * READ_EVERY);
             Seen { object: store.files().locate(&report.path()), report, live_until }
         };
-        *seen = reports.into_iter().map(see).collect();
+        *seen = Some(reports.into_iter().map(see).collect());
         Ok(())
     }
 
     pub fn describe(&self, status: &mut Status) {
-        for Seen { report, object, live_until } in self.seen.lock().iter() {
+        self.lease.describe(status);
+        for Seen { report, object, live_until } in self.seen.lock().iter().flatten() {
             let Report { url, epoch, current_to_ms, written_ms, problem, .. } = report;
             let as_of_ms = if *live_until > Some(Instant::now()) { *written_ms } else { now_ms() };
             let lag_ms = as_of_ms.saturating_sub(*current_to_ms);

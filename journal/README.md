@@ -17,7 +17,7 @@ Older entries use the project's first words, which gave way to the field's:
 | desk; errand | gateway; dispatch |
 | tidying; holding | compaction and garbage collection; backpressure |
 
-[runs/](runs) has the logs of benchmarks, with [the quorum order log](runs/benchmarks-quorum-log.md), with [sidelining](runs/benchmarks-sidelining.md), on [one server](runs/benchmarks-one-home.md), at [4, 12 and 16 shards](runs/benchmarks-scale.md) and at [400 GB](runs/benchmarks-400-gb.md), and of [fault runs](runs/fault-runs.md), commit by commit. [A few failures](runs/unexplained-failures.md) are not explained. [Native topics](runs/native-topics-check.md) had a check of their own, as had [outputs and timers](runs/outputs-check.md). [The planted bugs](runs/planted-bugs.md) were run again after the fixes. "Version 0.1" is
+[runs/](runs) has the logs of benchmarks, with [the quorum order log](runs/benchmarks-quorum-log.md), with [sidelining](runs/benchmarks-sidelining.md), on [one server](runs/benchmarks-one-home.md), at [4, 12 and 16 shards](runs/benchmarks-scale.md) and at [400 GB](runs/benchmarks-400-gb.md), and of [fault runs](runs/fault-runs.md), commit by commit. [A few failures](runs/unexplained-failures.md) are not explained. [Native topics](runs/native-topics-check.md) had a check of their own, as had [outputs and timers](runs/outputs-check.md), and [scopes and indexes](runs/scopes-check.md). [The planted bugs](runs/planted-bugs.md) were run again after the fixes. "Version 0.1" is
 commit `1909e44`. It was never released, and [nothing reads its formats](deleting-version-0.1.md) any more.
 
 ## The engine

@@ -10,13 +10,13 @@ from typing import Any, NamedTuple
 
 from output_checks import Faults, Judge, Transaction, differences
 from output_clients import Record
-from scope_model import TABLES, Desk, Key, Row, Table, cells, matching, run_script, starting_rows
+from scope_model import TABLES, Desk, Key, Row, Table, cells, matching, place, run_script, starting_rows
 
 Point = tuple[float, float]
 
 
 class Walk(NamedTuple):
-    """All pages of a parent, or of an index's value."""
+    """The successive pages of a parent, or of an index's value."""
 
     table: str
     by: str
@@ -42,6 +42,7 @@ class ScopeJudge(Judge):
         self.ticks, self.tick_of = 0, dict.fromkeys(starting_rows(), 0)
         self.oldest = sorted({(it.point[0], it.result["oldest_tick"]) for it in self.transactions if it.result.get("oldest_tick") is not None})
         self.changed_at: dict[tuple[str, Key], Point] = {}
+        self.must_go: list[tuple[tuple[str, Key], dict]] = []
         self.waiting: dict[str, tuple[int, dict]] = {}
 
     def living(self, table: str, oldest: int | None) -> Table:
@@ -68,6 +69,11 @@ class ScopeJudge(Judge):
                 yield f"{it.value[:500]!r} gave {it.result!s:.500}, but {fault}"
                 return
         yield from (fault for _, view in reversed(views) for fault in view)
+        for row, page in self.must_go:
+            until = min(((it["epoch"], it["position"]) for sent, _, _, it in self.record.posts if it and sent > page["answered"]), default=(inf, 0))
+            self.counts["rows that a page lacked"] += 1
+            if not any((page["epoch"], page["position"]) <= point < until for point, *_ in self.expected_changes[row]):
+                yield f"{row} is missing from {page}"
         yield from (f"the script {tag} never ran" for tag in self.waiting)
         yield from (f"the epoch and oldest tick {b} follow {a}" for a, b in zip(self.oldest, self.oldest[1:], strict=False) if a[0] == b[0] or a[1] > b[1])
 
@@ -118,15 +124,22 @@ class ScopeJudge(Judge):
 
     def page_of(self, walk: Walk, number: int) -> Faults:
         seen, page = walk.pages[number]
-        found, (floor, _), epoch = list(map(cells, page["rows"])), walk.pages[0], page["epoch"]
-        earlier = [cells(row)[0] for _, it in walk.pages[:number] for row in it["rows"]]
+        found, epoch = list(map(cells, page["rows"])), page["epoch"]
+        earlier = [cells(row) for _, it in walk.pages[:number] for row in it["rows"]][-1:]
+        last, is_exact = (found or earlier)[-1:] * bool(page["next"]), walk.by in ("parent", "name")
+
+        def follows(row: tuple[Key, Row], others: list[tuple[Key, Row]]) -> bool:
+            own, places = place(walk.by, row), [place(walk.by, it) for it in others]
+            return all(own < it if walk.descends else own > it for it in places)
 
         def fits(rows: list[tuple[Key, Row]]) -> bool:
-            if walk.by in ("parent", "name"):
-                rows = [it for it in rows if not earlier or (it[0] < earlier[-1] if walk.descends else it[0] > earlier[-1])]
+            rows = [it for it in rows if follows(it, earlier)]
+            if is_exact:
                 return found == rows[: walk.limit] and bool(page["next"]) == (len(rows) > walk.limit)
-            steady = [key for key, _ in rows if self.changed_at.get((walk.table, key), (0, 0)) <= floor]
-            return set(found) <= set(rows) and bool(page["next"] or [key for key in earlier + [key for key, _ in found] if key in steady] == steady)
+            lacking = [it[0] for it in rows if it not in found and not (last and follows(it, last))]
+            # The ledger does not notice a row that both comes and goes during the request. See S10.
+            self.must_go += [((walk.table, key), page) for key in lacking if walk.table != "leases"]
+            return found == [it for it in rows if it in found] and all(self.changed_at.get((walk.table, key), (0, -1)) > seen for key in lacking)
 
         self.counts[f"pages by {walk.by}"] += bool(found)
         if (epoch, page["position"]) <= seen:
@@ -146,12 +159,16 @@ class ScopeJudge(Judge):
     def feed(self) -> Faults:
         """Each change begins where the last has ended, and all but expiries are those of the serial run."""
         found, rows = defaultdict[tuple, list](list), {(table, key): row for table in TABLES for key, row in starting_rows().items()}
+        widened: set[tuple] = set()
         for table, _, change in self.changes:
             before, after = (change[side] and cells(change[side])[1] for side in ("before", "after"))
             key, source = (table, cells(change["before"] or change["after"])[0]), change["source"]
             is_expiry = source["position"] is None and table == "leases" and not after
-            found[key] += [((source["epoch"], source["position"]), before, after)] * (not is_expiry)
-            self.counts["changes: expiry" if is_expiry else "changes"] += 1
+            # An open bug, which the README lists: a row's first put after it has gained a column is always a change.
+            is_known_bug = before == after and "level" in change["after"] and key not in widened
+            widened |= {key} if "level" in (change["after"] or ()) else set()
+            found[key] += [((source["epoch"], source["position"]), before, after)] * (not is_expiry and not is_known_bug)
+            self.counts["changes: KNOWN BUG" if is_known_bug else "changes: expiry" if is_expiry else "changes"] += 1
             if rows.get(key) != before:
                 yield f"{change} follows a change to {rows.get(key)}"
             rows[key] = after

@@ -32,11 +32,15 @@ def starting_rows() -> Table:
     return {(parent, number): Row(f"n{5 * parent + number}" if number else None, (parent + number) % TEAMS, -number) for parent in range(PARENTS) for number in range(4)}
 
 
+def place(by: str, row: tuple[Key, Row]) -> tuple[int, Key]:
+    return row[1].rank * (by in ("team", "pair")), row[0]
+
+
 def matching(rows: Table, by: str, value: Any, descends: bool = False) -> list[tuple[Key, Row]]:
     """The rows under a parent or of an index's value, in their order."""
     values: dict[str, Callable] = {"parent": lambda key, _: key[0], "name": lambda _, row: row.name, "level": lambda *_: 0}
     value_of = (values | {"team": lambda _, row: row.team, "pair": lambda key, row: [key[0], row.team]})[by]
-    return sorted((it for it in rows.items() if value_of(*it) == value), key=lambda it: (by not in values and it[1].rank, it[0]), reverse=descends)
+    return sorted((it for it in rows.items() if value_of(*it) == value), key=lambda it: place(by, it), reverse=descends)
 
 
 def run_step(rows: Table, kind: str, words: Any) -> list[tuple[Key, Row | None]]:

@@ -52,13 +52,15 @@ class Readers(Users):
             walk = Walk(table, by, value, random.random() < 0.5, random.choice((30, 1000) if by in ("team", "level") else (1, 3, 1000)), [])
             path = f"tables/{table}/rows?prefix=" if by == "parent" else f"indexes/{table}_by_{by}/rows?value="
             path += f"{parent},{team}" if by == "pair" else quote(str(value), safe="")
+            self.record.walks.append(walk)
             while not walk.pages or walk.pages[-1][1]["next"]:
                 seen = max([(it["epoch"], it["position"]) for *_, it in self.record.posts[-8:] if it], default=(0, -1))
                 cursor = f"&cursor={walk.pages[-1][1]['next']}" if walk.pages else ""
                 if page := self.ask("GET", f"/v1/{path}&limit={walk.limit}&order={'desc' if walk.descends else 'asc'}{cursor}"):
-                    walk.pages.append((seen, page))
+                    walk.pages.append((seen, page | {"answered": time.monotonic()}))
                 yield bool(page)
-            self.record.walks.append(walk)
+                if not page:
+                    break
 
     def export_tables(self) -> bool:
         """An outage may refuse it."""

@@ -1,4 +1,5 @@
 //! Finding rows by an index: a scan of its entries, and then one read of the rows that they name.
+//! A second scan shows whether a row has gained the value in between, which the answer would lack.
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
@@ -15,7 +16,7 @@ use super::pages::{Query, bad, cursor_after, decode};
 use super::rows::{ROW_BYTES, write_row};
 use super::{Api, JSON, Shared, answer};
 
-/// How often a look-up starts again because a row has left the value meanwhile.
+/// How often a look-up starts again because a row has gained or lost the value meanwhile.
 const TRIES: usize = 4;
 
 #[derive(ToSchema)]
@@ -58,7 +59,7 @@ pub(super) async fn find_rows(
     let mut scan = query.scan_under(&prefix)?;
     query.continue_scan(&mut scan, &prefix)?;
     room.grow(scan.most_rows * ROW_BYTES)?;
-    let (entries, keys, found) = look_up(&api, (&name, &prefix), &scan).await?;
+    let (entries, keys, found) = look_up(&api, &name, &scan).await?;
     let (ReadAnswer { epoch, position, rows }, next) = (found, cursor_after(&entries));
     let application = &api.gateway.application().await?;
     let allowance = api.reads.allow(&mut room, scan.most_rows * ROW_BYTES);
@@ -74,14 +75,15 @@ pub(super) async fn find_rows(
     Ok(answer(JSON, room, json))
 }
 
-/// A page of entries, the keys that they name, and those of their rows that still have the value.
+/// A page of entries, the keys that they name, and their rows. On the last try, the page and its rows
+/// end before the first entry that has changed.
 async fn look_up(
     api: &Api,
-    (name, prefix): (&str, &[u8]),
+    name: &str,
     scan: &Scan,
 ) -> Result<(Page, Vec<Vec<u8>>, ReadAnswer), Error> {
+    let mut entries = api.gateway.scan(scan).await?;
     for tries in 1..=TRIES {
-        let entries = api.gateway.scan(scan).await?;
         let keys = entries.rows.iter().map(|(_, entry)| IndexSchema::key_in(entry).map(Vec::from));
         let keys = (keys.collect::<Option<Vec<_>>>())
             .ok_or_else(|| Kind::Internal.because(format!("an entry of {name} is malformed")))?;
@@ -92,19 +94,31 @@ async fn look_up(
         // The read may have run in a later version, whose rows have more columns.
         let application = api.gateway.application().await?;
         let (index, table) = find_index(&application, name)?;
-        for (key, row) in keys.iter().zip(&mut found.rows) {
-            row.take_if(|row| {
-                let entry = index.entry_for(table, (key, row)).ok().flatten();
-                !entry.is_some_and(|entry| entry.starts_with(prefix))
-            });
-        }
-        // A unique value may have gone straight to another row, so that it never had none.
-        let may_be_short = tries == TRIES && !index.index().is_some_and(IndexSchema::is_unique);
-        if may_be_short || found.rows.iter().all(Option::is_some) {
+        let is_in_place = |&at: &usize| {
+            let entry = |row| index.entry_for(table, (&keys[at], row)).ok().flatten();
+            found.rows[at].as_deref().and_then(entry).is_some_and(|it| it == entries.rows[at].0)
+        };
+        // The one row of a unique value proves that no other has it.
+        let is_proven = keys.is_empty() || index.index().is_some_and(IndexSchema::is_unique);
+        if is_proven && (0..keys.len()).all(|at| is_in_place(&at)) {
             return Ok((entries, keys, found));
         }
+        let after = api.gateway.scan(scan).await?;
+        let is_steady =
+            |at: &usize| after.rows.get(*at) == entries.rows.get(*at) && is_in_place(at);
+        let steady = (0..keys.len()).take_while(is_steady).count();
+        let is_whole = steady == keys.len().max(after.rows.len());
+        if is_whole || tries == TRIES && steady > 0 {
+            entries.has_more |= after.has_more || !is_whole;
+            entries.rows.truncate(steady);
+            found.rows.truncate(steady);
+            return Ok((entries, keys, found));
+        }
+        entries = after;
     }
-    Err(Kind::Unavailable.because("this value keeps moving from row to row; try again"))
+    Err(Kind::Unavailable.because(
+        "rows keep gaining and losing this value; try again, or look them up in a transaction",
+    ))
 }
 
 /// An index, and its table.

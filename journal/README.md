@@ -63,6 +63,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [native-topics-plan](native-topics-plan.md): how the nodes are to serve their own topics, and the steps that remain.
 - [consumer-groups-in-lane-0](consumer-groups-in-lane-0.md): why groups' offsets are lane state, and how commits are fenced.
 - [native-failover](native-failover.md): which nodes metadata names, and how long stock clients wait when a zone falls silent.
+- [waits-when-a-zone-dies](waits-when-a-zone-dies.md): where the wait goes when a zone dies or returns, and why nodes looped through state syncs.
 - [kafka-server](kafka-server.md): the server's side of Kafka's protocol, and why only a new librdkafka sees several brokers in a node.
 - [producer-sequences](producer-sequences.md): which of a producer's batches count, and how librdkafka's two bugs are prevented.
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.

@@ -31,7 +31,10 @@ The trial's short host names also showed that librdkafka refuses metadata that t
 On a 32-core EPYC VM whose host kept it waiting for a quarter of its time, with 40 million wallets (4 million for librdkafka), the load generators fell behind before any fault. The longest waits were 19, 29 and 31 s for franz-go, Java and librdkafka.
 All three runs verified. In the first, a zone served again 16 to 18 s after a cut of 25 s, and 25 to 27 s after a loss of power, with at most one state sync for each node.
 
-In that run some partitions got nothing for 14 s, at the start or after the second loss, though no posted event waited over 5 s. We kept no client log. We suspect franz-go's short timeouts, which a starved client or a slow ledger misses again and again.
+In that run some partitions got nothing for 14 s, at the start or after the second loss, though no posted event waited over 5 s. We kept no client log.
+A zone that lost power just after a burst of 1,400,000 events/s showed a like stall of 6.3 s. Commits timed out after 150 ms, and were repeated after 10. Each closed the connection on which a moved partition waited to ask for its epoch's end,
+so that failed once a second until the backlog was gone. The settings now rest a second after four tries. In a second such run it failed only once. That run's generator fell further behind, so its waits (4.3 s for a partition, 9.7 for an event) do not compare.
+Its later cuts cost 602 and 635 ms at 200,000 events/s, a kill 191, and the returns 87 to 136.
 
 ## The loop of state syncs
 

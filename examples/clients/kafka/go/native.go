@@ -21,9 +21,15 @@ func nativeSettings() []kgo.Opt {
 		// A request for metadata may itself go to a silent node.
 		kgo.RequestTimeoutOverhead(150 * time.Millisecond),
 		kgo.DialTimeout(50 * time.Millisecond),
-		kgo.RetryBackoffFn(func(int) time.Duration { return 10 * time.Millisecond }),
-		// Retries now come so fast that the usual few would not outlast a failover. A consumer
-		// whose heartbeats run out of them gives up its partitions.
+		// A few quick tries find a live node. More would let commits that time out at a slow ledger
+		// hog their connection, which a partition that has moved needs before it is read again.
+		kgo.RetryBackoffFn(func(tries int) time.Duration {
+			if tries <= 4 {
+				return 10 * time.Millisecond
+			}
+			return time.Second
+		}),
+		// A consumer whose heartbeats run out of retries gives up its partitions.
 		kgo.RequestRetries(3000),
 		kgo.UnknownTopicRetries(-1),
 	}

@@ -106,6 +106,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Storage
 
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
+- [another-region](another-region.md): a fence that records the end, a lease without agreeing clocks, and lost events without a replay.
 - [one-node-watches-the-store](one-node-watches-the-store.md): requests grew as the square of the nodes; a lookout, and a cache of depositions.
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
@@ -116,6 +117,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [ordered-tables](ordered-tables.md): keys that sort, and pages that owners answer.
 - [scopes](scopes.md): appends, scans and keys found in rows, by one mechanism with rounds and scouts.
+- [tpcc](tpcc.md): why the standard mix runs on one thread, and what makes its events run again.
 - [indexes](indexes.md): entries that the API writes, and building one between two configurations.
 - [column-types](column-types.md): decimals, times, UUIDs, bytes, lists and structs, and their forms in files.
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.

@@ -29,8 +29,8 @@ struct Copier<'a> {
     /// The paths of the backup's files and indexes, once they have been listed.
     held: Option<HashSet<String>>,
     indexes: KnownIndexes,
-    /// The last bundle that was copied, and the configuration that it was copied for.
-    documents: Option<(u32, u64)>,
+    /// The last bundle that was copied, after the configuration and the waivers that it was copied for.
+    documents: Option<((u32, u64), u64)>,
     swept_at: Option<Instant>,
 }
 
@@ -87,10 +87,10 @@ impl Copier<'_> {
         let time_ms = manifest.checkpoint.calendar().0.max(start.time_ms);
         let name = PointName { stretch: *stretch, epoch, time_ms, is_first };
         let documents = match self.documents {
-            Some((number, documents)) if number == manifest.configuration => documents,
+            Some((rules, documents)) if rules == (manifest.configuration, waivers) => documents,
             _ => follower.copy_documents().await?,
         };
-        self.documents = Some((manifest.configuration, documents));
+        self.documents = Some(((manifest.configuration, waivers), documents));
 
         let own = points.iter().filter(|point| point.stretch == *stretch);
         let copied = own.rev().take(POINTS_WITH_LATE_SEGMENTS).last().map(|point| point.epoch);
@@ -106,7 +106,10 @@ impl Copier<'_> {
         kept.pop();
         let document = Files::encode(&PointDocument { contents, documents, waivers, kept });
         follower.totals.lock().checkpoints.add(document.len());
+        follower.clearance().await;
         backup.files.create(&name.path(), document).await?;
+        // A fence includes this point if it comes after here, and only then may others go.
+        follower.clearance().await;
         self.session.reach.send_modify(|reach| reach.point = Some(name));
         if copied.is_none() {
             tracing::info!(
@@ -138,6 +141,7 @@ impl Copier<'_> {
                 }
             }
             reach.send_modify(|reach| reach.point = None);
+            follower.clearance().await;
             follower.backup.files.delete(vec![name.path()]).await?;
             points.pop();
         }
@@ -191,6 +195,7 @@ impl Copier<'_> {
         if self.swept_at.is_some_and(|at| at.elapsed() < interval) {
             return;
         }
+        follower.clearance().await;
         if let Err(error) = follower.backup.sweep(interval).await {
             tracing::warn!("the backup's old files stay for now: {error:#}");
         }

@@ -1,30 +1,38 @@
 //! A ledger's side of its [backups](ledgerline_backup): feeding one, watching them, and restoring.
 
 pub(crate) mod archiver;
+mod lease;
 pub(crate) mod log;
+mod positions;
 mod restore;
 mod source;
 mod successor;
 mod watch;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
 use ledgerline_backup::{Follower, Settings, Totals};
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
+use tokio::time::{sleep, timeout};
 
+pub use self::lease::{LeaseRequest, grant_lease};
 pub use self::log::BackedUp;
+pub use self::positions::Positions;
 pub use self::restore::Restore;
+pub use self::source::open_whole_log;
 pub use self::successor::check_restored;
 pub use self::watch::BackupStatus;
 pub(crate) use self::watch::Backups;
 use crate::status::addressed_to;
 
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Keeps the backup at `location` current until `shutdown`. It needs no application.
 pub async fn follow(
@@ -34,11 +42,14 @@ pub async fn follow(
     shutdown: impl Future<Output = ()>,
 ) -> Result<Totals> {
     let store = CheckpointStore::open(&config.checkpoints)?;
-    let log = source::open(config, store.identity_in(0).await?.ledger, &store).await?;
-    let follower = Follower::new((store.clone(), Arc::from(log)), location, settings).await?;
+    let mut shutdown = pin!(shutdown);
+    let follower = tokio::select! {
+        follower = start((config, &store), location, settings) => follower?,
+        () = &mut shutdown => return Ok(Totals::default()),
+    };
     let announce = async {
         follower.until_reported().await;
-        if let Err(error) = prompt_nodes(config, &store).await {
+        if let Ok(Err(error)) = timeout(watch::LIST_EVERY, prompt_nodes(config, &store)).await {
             tracing::info!("the nodes will notice this backup within minutes: {error:#}");
         }
         std::future::pending().await
@@ -49,13 +60,45 @@ pub async fn follow(
     }
 }
 
-/// A node that is down looks when it starts.
+/// It may be started before the ledger, or in an outage of either store. So it waits, as a node does.
+async fn start(
+    (config, store): (&Config, &CheckpointStore),
+    location: &CheckpointsConfig,
+    settings: Settings,
+) -> Result<Arc<Follower>> {
+    loop {
+        let attempt = async {
+            let ledger = store.identity_in(0).await?.ledger;
+            if config.is_cluster() && store.log_servers().await?.is_none() {
+                return Ok(None);
+            }
+            let log = Arc::from(source::open(config, ledger, store).await?);
+            Follower::new((store.clone(), log), location, settings).await.map(Some)
+        };
+        match attempt.await {
+            Ok(Some(follower)) => return Ok(follower),
+            Ok(None) => tracing::info!("the backup waits for the nodes to create the order log"),
+            Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_retryable) => {
+                tracing::warn!("the backup waits: {error:#}")
+            }
+            Err(error) => return Err(error),
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Until a node knows of the backup, it would trim the order log and archive nothing.
 async fn prompt_nodes(config: &Config, store: &CheckpointStore) -> Result<()> {
-    let identity = store.current_identity().await?;
+    let identity = patiently(|| store.current_identity()).await?;
     let client =
         config.security.client(Role::Admin)?.default_headers(addressed_to(identity.ledger));
-    let client = client.timeout(NODE_PATIENCE).build()?;
+    let client = &client.timeout(NODE_PATIENCE).build()?;
     let urls = identity.configure(config).nodes.into_iter().map(|it| config.security.url(&it.http));
-    join_all(urls.map(|url| client.post(format!("{url}/v1/changes/look")).send())).await;
+    let prompt = async |url| {
+        while client.post(format!("{url}/v1/changes/look")).send().await.is_err() {
+            sleep(RETRY_AFTER).await;
+        }
+    };
+    join_all(urls.map(prompt)).await;
     Ok(())
 }

@@ -24,5 +24,7 @@ All ran on six cores of a machine whose load was about 100, so their times mean 
 | 2, `--feed node@paused nodes@version ledger@resize log@wiped` | 18,878 | Failed through two errors of the check. It forgot that timers fire in a restored ledger, and that its own tick is a look-up. The resize was not ready for two minutes, as nodes load at the lowest priority. |
 | 2, `node@version refused`, with the first fix | 3,763 | Passed, and caught all eight forgeries. |
 | 4, `--feed nothing@version`, with the stricter judge | 6,920 | Failed: the second and third bugs. |
+| 5, `nodes@version log@paused node@resize nodes@wiped log@wiped everything`, with both fixes | 9,036 | Passed, and caught all forgeries. No page lacked a row. |
+| 9043, the short form | 5,417 | Passed. The judge now counts the third bug as known, and met it twice. |
 
 By hand, starting tables with a repeated value, too long an entry or an index's file were refused clearly, as were malformed queries and an event with too many entries.

@@ -96,7 +96,8 @@ On the busy machine a read then took 55 and 58 µs in place of 69 and 69, and an
 In seed 149 of `each_id_runs_once_while_builds_are_deployed`, a replica was behind a complete checkpoint, and had one epoch open for 83 s. An epoch whose rows still arrive counted as slow and not stuck, with no bound, so no state sync came.
 It now gets eight times the usual patience. The test is unchanged.
 
-Rollouts 4, 27 and 82 were stuck, the first two also without these changes. Replicas of the build on trial waited for each other for over 13 s, as a new replica puts its state sync off while a sibling lives. Only the build that holds the claim now does that.
+Rollouts 4, 27 and 82 were stuck, the first two also without these changes. A new replica puts its state sync off for 16 s while a sibling lives, and did so though it lacked payloads that peers had dropped. It no longer does.
+Our first fix spared only builds on trial, and seed 27 still failed.
 
 With the extra epochs always allowed, scenarios had 25 in flight, and the check of stale copies allows for 16. Six seeds failed it. The engine now has one limit, so scenarios no longer draw extra epochs. That change to them has had no second reader.
 

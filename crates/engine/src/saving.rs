@@ -202,8 +202,8 @@ impl Saving {
         let start_ends = self.started_at + patience * PATIENCE_AT_THE_START;
         let has_sibling_until = exchange.peers.has_sibling_until(self.started_at, context);
         let gives_up_at = (moved_at + patience).min(since + patience * PATIENCE_WITH_A_SLOW_EPOCH);
-        // A build on trial needs all its replicas at once, so they must not wait out their starts in turn.
-        if !context.builds.holds_claim() {
+        // Peers have dropped the payloads that the checkpoint covers, so no wait would bring one.
+        if exchange.wanted(context.done.next()).next().is_some() {
             return gives_up_at;
         }
         gives_up_at.max(start_ends.min(has_sibling_until))

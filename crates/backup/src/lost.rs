@@ -148,7 +148,7 @@ impl Backup {
             if batches.len() == lanes.len() && batches[0].header.boundary == Boundary::Configuration
             {
                 let before = store.identity_in(configuration).await?.layout;
-                let next = store.proposal_after(configuration).await?;
+                let next = store.successor_of(configuration).await?;
                 let next =
                     next.context("the checkpoint store lacks the ledger's next configuration")?;
                 configuration = next.configuration();

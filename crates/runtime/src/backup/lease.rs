@@ -87,8 +87,10 @@ impl Lease {
     pub async fn look(&self, store: &CheckpointStore) -> Result<(), CheckpointStoreError> {
         let (files, began) = (store.files(), Instant::now());
         let Some(terms) = files.find::<Terms>(TERMS).await? else {
-            // Another look may have found terms that were written since this one began.
-            self.0.lock().take_if(|held| held.since < began);
+            if self.is_required() && is_given_up(&files).await? {
+                // Another look may have found terms that were written since this one began.
+                self.0.lock().take_if(|held| held.since < began);
+            }
             return Ok(());
         };
         let renewal = match files.find::<Renewal>(RENEWAL).await {
@@ -125,6 +127,16 @@ impl Lease {
             ));
         }
     }
+}
+
+/// An operator deletes only the terms. A store that is emptied or unmounted lacks the renewal too, and
+/// that is just when somebody may fail over.
+async fn is_given_up(files: &Files) -> Result<bool, CheckpointStoreError> {
+    let has_renewal = match files.find::<Renewal>(RENEWAL).await {
+        Err(error) if error.is_damage() => true,
+        renewal => renewal?.is_some(),
+    };
+    Ok(has_renewal && files.find::<Terms>(TERMS).await?.is_none())
 }
 
 /// Runs beside a follower, and renews the lease that is `asked` for, or that the backup has already.
@@ -173,6 +185,8 @@ async fn settle(
     let terms = Terms { backup: backup.url().into(), seconds: lease.as_secs() };
     ensure!(asked.is_none_or(|asked| asked == lease), OtherTerms(terms.seconds, terms.backup));
     let files = store.files();
+    let empty = Renewal { terms: terms.clone(), requests: Vec::new() };
+    files.create(RENEWAL, Files::encode(&empty)).await?;
     let found: Terms = files.decode(TERMS, &files.create(TERMS, Files::encode(&terms)).await?)?;
     ensure!(found == terms, OtherTerms(found.seconds, found.backup));
     Ok(Some((backup, terms)))

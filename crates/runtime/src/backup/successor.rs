@@ -133,7 +133,8 @@ fn move_to_kafka(
 }
 
 /// A command that has restored a ledger may be repeated. This refuses a `target` that holds any
-/// other ledger. For a `restart`, the backup may be gone, or have later epochs by now.
+/// other ledger. For a `restart`, the backup may be gone, or have later epochs by now. But once it is
+/// fenced, the copy that a drill has left must not pass for the ledger that takes over.
 pub async fn check_restored(
     target: &CheckpointStore,
     (location, moment): (&CheckpointsConfig, Moment),
@@ -150,11 +151,13 @@ pub async fn check_restored(
     };
     let is_same = async {
         let backup = Backup::open(location).await?;
-        let any_epoch = is_restart && moment == Moment::Latest;
-        anyhow::Ok(
-            backup.ledger() == ancestry.parent
-                && (any_epoch || backup.route_to(moment).await?.epoch == ancestry.epoch),
-        )
+        anyhow::Ok(match moment {
+            _ if backup.ledger() != ancestry.parent => false,
+            Moment::Latest if is_restart => {
+                backup.fence().is_none_or(|fence| fence.epoch() == ancestry.epoch)
+            }
+            _ => backup.route_to(moment).await?.epoch == ancestry.epoch,
+        })
     };
     let is_same = match is_same.await {
         _ if matches!(moment, Moment::Epoch(epoch) if epoch != ancestry.epoch) => false,

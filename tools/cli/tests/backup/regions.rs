@@ -342,3 +342,51 @@ fn an_embedded_ledger_lists_its_lost_events_after_a_power_cut() {
     );
     traffic.retry_all(&site.url("new"), last);
 }
+
+#[test]
+fn the_folder_of_a_drill_does_not_pass_for_the_ledger_that_takes_over() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    drop(site.serve("new", "--from-backup backup"));
+    site.await_epoch("backup", traffic.send(&site.url("old"), 10));
+    drop((site.serve("new", "--from-backup backup"), old));
+
+    site.succeeds(&commands::<3>("Failing over")[0]);
+    let mut stale = site.start("stale", &Site::serve_words("new", "--from-backup backup"));
+    eventually("it is refused", || {
+        assert!(!site.status("new").contains("Every node is ready"), "the drill's copy serves");
+        stale.0.try_wait().unwrap()
+    });
+    assert_holds(&site.read("stale.log"), "is not empty");
+    for _ in 0..2 {
+        let _heir = site.serve("heir", "--from-backup backup");
+        traffic.retry_all(&site.url("heir"), traffic.last_epoch());
+    }
+}
+
+#[test]
+fn a_lease_outlasts_its_ledgers_store_and_ends_only_when_it_is_given_up() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let old = Region::new(&site, "old", site.next_ports());
+    let _running = old.create();
+    let follower = site.start("follower", &commands::<1>("The lease")[0]);
+    let listed = || site.run("backup list --from backup").ok();
+    eventually("the lease counts", || listed().filter(|it| it.contains("a lease of")));
+    drop(follower);
+    let is_bound = || json(&traffic.get(&format!("{}/v1/status", old.url)))["lease"].is_object();
+    let knows_backup =
+        || json(&traffic.get(&format!("{}/v1/status", old.url)))["backups"][0].is_object();
+
+    let terms = files_in(&site.path("")).into_iter().find(|it| it.ends_with("backups/lease.json"));
+    let (terms, unmounted) = (terms.unwrap(), site.path("unmounted"));
+    let folder = terms.parent().unwrap();
+    eventually("the node has read the report", || knows_backup().then_some(()));
+    fs::rename(folder, &unmounted).unwrap();
+    eventually("the node has looked", || (!knows_backup()).then_some(()));
+    assert!(is_bound());
+
+    fs::create_dir_all(folder).unwrap();
+    fs::rename(unmounted.join("renewal.json"), folder.join("renewal.json")).unwrap();
+    eventually("the lease is given up", || (!is_bound()).then_some(()));
+    traffic.send(&old.url, 1);
+}

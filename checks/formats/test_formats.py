@@ -5,6 +5,7 @@ import importlib
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -190,7 +191,36 @@ def check_outage(ledger, registry, clients, known, new, producer):
     wait_until("the alert ends", lambda: "cannot look up schema" not in ledger.run(f"status {CONFIG}", fails=None))
 
 
-def check(ledger, registry):
+def check_misfit(ledger, clients, write):
+    narrow = (SCHEMAS / "result.avsc").read_text().replace('["null", "long"]', '["null", "int"]')
+    Path("narrow.avsc").write_text(narrow)
+    ledger.edit(lambda text: text.replace("result.json", "narrow.avsc").replace("results-in-json", "narrow-results"))
+    ledger.run(f"layout apply {CONFIG}")
+    assert "ledgerline-misfit" not in ledger.run(f"status {CONFIG}", fails=None)
+    clients.read = lambda value, _: json.loads(value)
+    clients.send(1, write)
+    clients.await_results()
+    wait_until("a misfit raises an alert", lambda: "ledgerline-misfit" in ledger.run(f"status {CONFIG}", fails=None))
+    print("A result that did not fit has stayed JSON, and raised an alert.")
+
+
+def check_restore(ledger, registry, clients, follower):
+    """With only its first checkpoint left, the backup must replay every epoch to the receipts that it has."""
+    ledger.run(f"snapshot export {CONFIG} --out last")
+    epoch = json.loads(Path("last/snapshot.json").read_text())["epoch"]
+    wait_until("the backup has that", lambda: any(int(it) >= epoch for it in re.findall(r"It has epochs \d+ to (\d+)", ledger.run("backup list --from backup"))))
+    follower.kill()
+    follower.wait()
+    for point in sorted(it for it in Path("backup/points").rglob("*") if it.is_file())[1:]:
+        point.write_text("")
+    registry.fails_the_ledger, requests = True, registry.requests_of_the_ledger
+    ledger.run(f"snapshot export --from-backup backup --epoch {epoch} --out restored")
+    restored, last = (sorted(Path(it, "wallets.csv").read_text().splitlines()) for it in ("restored", "last"))
+    assert restored == last and registry.requests_of_the_ledger == requests
+    print("A restore has replayed it all without the registry.")
+
+
+def check(ledger, registry, follower):
     turn_on(ledger, registry)
     clients = Clients(ledger, registry)
     first, second, third = avro_versions(clients.registry)
@@ -240,6 +270,9 @@ def check(ledger, registry):
     clients.send_bytes(2, b"\0\0\1\0\1", {"reason": "malformed"}, clients.plain_producer)
     clients.await_results()
     print("A slow registry's word that it lacks an id has counted.")
+    registry.delay_s = 0
+    check_misfit(ledger, clients, first)
+    check_restore(ledger, registry, clients, follower)
     print(f"All {sum(clients.checked)} results, in Avro, Protobuf and JSON, were right.")
 
 
@@ -258,9 +291,13 @@ def main():
     options.folder.mkdir()
     os.chdir(options.folder)
     ledger = Ledger(options)
+    with open("follower.log", "w") as log:
+        follower = subprocess.Popen([ledger.binary, *f"backup follow {CONFIG} --to backup".split()], stdout=log, stderr=log)
     try:
-        check(ledger, Registry(Path("secrets"), options.registry))
+        wait_until("the backup has a moment", lambda: "It has epochs" in ledger.run("backup list --from backup", fails=None))
+        check(ledger, Registry(Path("secrets"), options.registry), follower)
     finally:
+        follower.kill()
         ledger.run("local down --dir ledger")
 
 

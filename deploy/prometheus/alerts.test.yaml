@@ -145,6 +145,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="schema_awaited",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="schema_misfit",subject="a",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="client_clock",subject="a",job="ledgerline",instance="a"}
         values: _x6 1x30
     promql_expr_test:
@@ -156,6 +158,7 @@ tests:
           - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
           - { labels: '{alertname="LedgerlineTimeHeldBack"}', value: 1 }
           - { labels: '{alertname="LedgerlineSchemaAwaited"}', value: 1 }
+          - { labels: '{alertname="LedgerlineSchemaMisfit"}', value: 1 }
           - { labels: '{alertname="LedgerlineClientClock"}', value: 1 }
 
   - interval: 1m

@@ -207,6 +207,13 @@ groups:
           summary: "Events wait, because {{ $labels.subject }} gets no answer from the schema registry."
           runbook: docs/operations.md#ledgerlineschemaawaited
 
+      - alert: LedgerlineSchemaMisfit
+        expr: max by (job, subject) (ledgerline_alert{kind="schema_misfit"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A record for an event of {{ $labels.subject }} did not fit its schema, and was published as JSON."
+          runbook: docs/operations.md#ledgerlineschemamisfit
+
       - alert: LedgerlineClientClock
         expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1
         labels: { severity: warning }

@@ -179,6 +179,8 @@ pub struct StreamCounts {
     pub events: u32,
     /// How many of them were rejected, by reason.
     pub rejections: BTreeMap<String, u32>,
+    /// How many of their results and emitted records did not fit their topics' schemas.
+    pub misfits: u32,
 }
 
 impl StreamCounts {

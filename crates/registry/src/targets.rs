@@ -10,6 +10,7 @@ use ledgerline_config::{Config, SchemaConfig};
 use ledgerline_formats::{Decoder, Encoder, Format, ResultParts, Schema, Target};
 use ledgerline_protocol::schemas::TopicSchema;
 use ledgerline_protocol::{Layout, OutputId, StreamTopic};
+use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Language, Registry, compile};
@@ -33,7 +34,9 @@ pub async fn settle_schemas(
             bail!("the file has [schemas.\"{name}\"], but only these topics can have one: {known}");
         };
         let running = layout.schemas.iter().find(|it| it.topic == topic);
-        let schema = settle(config, (topic, name), wanted, running).await;
+        let has_repeats = matches!(topic, StreamTopic::Results(stream)
+            if application.streams()[usize::from(stream.0)].outcomes().is_some());
+        let schema = settle(config, (topic, name, has_repeats), wanted, running).await;
         settled.push(schema.with_context(|| format!("cannot use [schemas.\"{name}\"]"))?);
     }
     layout.schemas = settled;
@@ -42,7 +45,7 @@ pub async fn settle_schemas(
 
 async fn settle(
     config: &Config,
-    (topic, name): (StreamTopic, &str),
+    (topic, name, has_repeats): (StreamTopic, &str, bool),
     wanted: &SchemaConfig,
     running: Option<&TopicSchema>,
 ) -> Result<TopicSchema> {
@@ -50,7 +53,10 @@ async fn settle(
     let subject = wanted.subject.clone().unwrap_or_else(|| format!("{prefix}{name}-value"));
     let file = wanted.file.as_deref().map(read).transpose()?;
     let origin = xxh3_64(&serde_json::to_vec(&(&subject, &file, wanted.id, &wanted.message))?);
+    let check = |schema| check((topic, has_repeats), schema, wanted);
     if let Some(running) = running.filter(|it| it.origin == origin) {
+        // A new version may be the first to run each id once.
+        check(running.target.schema.clone())?;
         return Ok(running.clone());
     }
     let registry =
@@ -58,13 +64,13 @@ async fn settle(
     let target = match (file, wanted.id) {
         (Some((language, text)), _) => {
             let schema = compile(language, &[&text]).map_err(|why| anyhow!(why))?;
-            let checked = check(topic, schema, wanted)?;
+            let checked = check(schema)?;
             Target { id: registry.register(&subject, language, &text).await?, ..checked }
         }
         (None, id) => {
             let id = id.context("give `file` or `id`")?;
             let schema = registry.look_up(id).await?.map_err(|why| anyhow!(why))?;
-            Target { id, ..check(topic, schema, wanted)? }
+            Target { id, ..check(schema)? }
         }
     };
     Ok(TopicSchema { topic, origin, target })
@@ -83,8 +89,12 @@ fn read(path: &Path) -> Result<(Language, String)> {
 }
 
 /// The target for a schema, still without its id. One for results must hold a rejection, which any
-/// event can get, and tell it from success.
-fn check(topic: StreamTopic, schema: Schema, wanted: &SchemaConfig) -> Result<Target> {
+/// event can get, and tell it from success. Nor may a repeat pass for an event that has run.
+fn check(
+    (topic, has_repeats): (StreamTopic, bool),
+    schema: Schema,
+    wanted: &SchemaConfig,
+) -> Result<Target> {
     let message = match (schema.format(), &wanted.message) {
         (Format::Protobuf(file), Some(name)) => file
             .path_of(name)
@@ -110,11 +120,62 @@ fn check(topic: StreamTopic, schema: Schema, wanted: &SchemaConfig) -> Result<Ta
         let rejected = Outcome::rejected("malformed", br#""detail":"text""#);
         encode(rejected)?;
         encode(Outcome { body: &[], ..rejected })?;
-        let applied = encode(Outcome { status: Status::Applied, body: &[], ..rejected })?;
-        let mut decoder = Decoder::default();
-        let fields = decoder.decode(&target.schema, &applied).ok().and_then(Fields::of);
-        let result: Option<serde_json::Value> = fields.and_then(|it| it.deserialize().ok());
-        ensure!(result.is_some_and(|it| it.get("status").is_some()), "it has no field `status`");
+        let read = |record: Vec<u8>| -> Value {
+            let mut decoder = Decoder::default();
+            let fields = decoder.decode(&target.schema, &record).ok().and_then(Fields::of);
+            fields.and_then(|it| it.deserialize().ok()).unwrap_or_default()
+        };
+        let applied = Outcome { status: Status::Applied, body: &[], ..rejected };
+        ensure!(read(encode(applied)?).get("status").is_some(), "it has no field `status`");
+        if has_repeats {
+            let repeat = Outcome { is_repeat: true, body: br#""body_differs":true"#, ..applied };
+            let result = encode(repeat).map(read).unwrap_or_default();
+            ensure!(
+                result["repeat"] == true && result["body_differs"] == true,
+                "its stream runs each id once, so add the optional booleans `repeat` and \
+                 `body_differs`. Without them, a repeat's result would say that it ran again"
+            );
+        }
     }
     Ok(target)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn avro(flags: &[&str]) -> (Language, String) {
+        let flags = flags
+            .iter()
+            .map(|it| json!({"name": it, "type": ["null", "boolean"], "default": null}));
+        let fields = Vec::from_iter(flags.chain([json!({"name": "status", "type": "string"})]));
+        (Language::Avro, json!({"type": "record", "name": "R", "fields": fields}).to_string())
+    }
+
+    fn protobuf(flags: &[&str]) -> (Language, String) {
+        let flags = String::from_iter((2..).zip(flags).map(|(n, it)| format!("bool {it} = {n};")));
+        (
+            Language::Protobuf,
+            format!("syntax = 'proto3'; message R {{ string status = 1; {flags} }}"),
+        )
+    }
+
+    #[test]
+    fn the_results_of_a_stream_that_runs_each_id_once_must_show_its_repeats() {
+        let topic = StreamTopic::Results(ledgerline_api::erased::StreamId(0));
+        let wanted = serde_json::from_value(json!({"id": 1})).unwrap();
+        for flags in [&[][..], &["repeat"], &["body_differs"], &["repeat", "body_differs"]] {
+            for (language, text) in [avro(flags), protobuf(flags)] {
+                let schema = compile(language, &[&text]).unwrap();
+                check((topic, false), schema.clone(), &wanted).unwrap();
+                assert_eq!(
+                    check((topic, true), schema, &wanted).is_ok(),
+                    flags.len() == 2,
+                    "{text}"
+                );
+            }
+        }
+    }
 }

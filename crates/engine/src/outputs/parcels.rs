@@ -128,6 +128,11 @@ impl<'a> Parcels<'a> {
         body
     }
 
+    /// As [`RecordEncoder::take_misfits`].
+    pub fn take_misfits(&mut self) -> u32 {
+        self.encoder.as_deref_mut().map_or(0, RecordEncoder::take_misfits)
+    }
+
     /// Every holder gets a payload, even an empty one.
     pub fn finish(mut self) -> Vec<Payload> {
         for (name, mut body) in self.open.into_values() {

@@ -13,9 +13,15 @@ const MISFIT_HEADER: &[u8] = b"ledgerline-misfit";
 pub(crate) struct RecordEncoder {
     encoder: Encoder,
     headers: Vec<u8>,
+    misfits: u32,
 }
 
 impl RecordEncoder {
+    /// How many records have stayed JSON since the last call.
+    pub fn take_misfits(&mut self) -> u32 {
+        std::mem::take(&mut self.misfits)
+    }
+
     /// `result` has the members of the record's JSON, if that is a result.
     pub fn encode<'a>(
         &'a mut self,
@@ -31,6 +37,7 @@ impl RecordEncoder {
         match encoded {
             Ok(value) => OutputRecord { value: Some(value), ..record },
             Err(misfit) => {
+                self.misfits += 1;
                 let why = misfit.to_string();
                 let added = [(MISFIT_HEADER, Some(why.as_bytes()))];
                 self.headers.clear();

@@ -157,6 +157,8 @@ pub(crate) fn answer(
             }
             first += u64::from(count);
         }
+        let misfits = encoder.take_misfits() + parcels.take_misfits();
+        answers.streams.entry(stream).or_default().misfits += misfits;
     }
     for (position, &ticket) in (position..).zip(&declared.reads) {
         let (mut body, outcome) = (Vec::new(), next_outcome()?);

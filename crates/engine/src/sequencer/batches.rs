@@ -211,6 +211,7 @@ impl Batches {
             let name = context.setup.application.streams()[usize::from(stream.0)].name.clone();
             let all = context.trace(epoch).streams.entry(name).or_default();
             all.events += own.events;
+            all.misfits += own.misfits;
             own.rejections.iter().for_each(|(reason, &count)| all.count_rejections(reason, count));
         }
         self.stay(epoch, lane).stage = Stage::Answered(answers);

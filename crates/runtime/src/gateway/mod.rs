@@ -435,6 +435,7 @@ impl Gateway {
                 status.alerts.extend(crate::checkpoint::damage_alert(checkpoint_store));
                 status.alerts.extend(self.clocks.alerts(&self.name, &*log.order));
                 status.alerts.extend(self.schemas.alert(&self.name));
+                status.alerts.extend(self.metrics.misfit_alert());
                 self.calendar.lock().report(&self.name, &mut status);
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_api::Application;
 use ledgerline_engine::Trace;
+use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
@@ -29,6 +30,7 @@ const PREFIX: &str = "ledgerline";
 /// Each reason is a time series, so those beyond this many are counted together.
 const MAX_REASONS: usize = 64;
 const OTHER_REASONS: &str = "other";
+const MISFIT_ALERT_LASTS: Duration = Duration::from_secs(300);
 
 type Durations<Labels> = Family<Labels, Histogram, fn() -> Histogram>;
 
@@ -58,6 +60,8 @@ struct Tallies {
     hot_keys: HotKeys,
     recent: Recent,
     checkpoint_at: Instant,
+    /// With the stream of its event.
+    last_misfit: Option<(Instant, String)>,
 }
 
 /// From 0.1 ms to 13 s.
@@ -82,6 +86,7 @@ impl Metrics {
             hot_keys: HotKeys::new(),
             recent: Recent::default(),
             checkpoint_at: Instant::now(),
+            last_misfit: None,
         });
         macro_rules! register {
             ($($name:ident: $metric:expr, $help:literal;)*) => {{
@@ -126,12 +131,15 @@ impl Metrics {
         }
         self.epoch_seconds.observe(passage.took().as_secs_f64());
 
-        let Tallies { events, rejections, recent, .. } = &mut *self.tallies.lock();
+        let Tallies { events, rejections, recent, last_misfit, .. } = &mut *self.tallies.lock();
         *events += u64::from(trace.events);
         recent.add(passage);
         for (stream, counts) in &trace.streams {
             let stream = || ("stream", stream.clone());
             self.events.get_or_create(&[stream()]).inc_by(counts.events.into());
+            if counts.misfits > 0 {
+                *last_misfit = Some((Instant::now(), stream().1));
+            }
             for (reason, &count) in &counts.rejections {
                 let mut reason = label(reason);
                 if rejections.len() >= MAX_REASONS && !rejections.contains_key(&reason) {
@@ -142,6 +150,18 @@ impl Metrics {
                 self.rejected_events.inc_by(count.into());
             }
         }
+    }
+
+    pub(crate) fn misfit_alert(&self) -> Option<Alert> {
+        let (at, stream) = self.tallies.lock().last_misfit.clone()?;
+        (at.elapsed() < MISFIT_ALERT_LASTS).then(|| Alert {
+            kind: "schema_misfit".into(),
+            message: format!(
+                "a result or an emitted record of an event of `{stream}` did not fit its topic's \
+                 schema, and was published as plain JSON. Its header `ledgerline-misfit` says why"
+            ),
+            subject: stream,
+        })
     }
 
     pub(crate) fn record_sample(&self, sample: Vec<Vec<Vec<u8>>>) {

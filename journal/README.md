@@ -105,6 +105,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 ## Storage
 
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
+- [checking-backups-and-schemas](checking-backups-and-schemas.md): two ledgers judged as one serial run, a drill that passed for a failover, and a lease that ended too easily.
 - [another-region](another-region.md): a fence that records the end, a lease without agreeing clocks, and lost events without a replay.
 - [one-node-watches-the-store](one-node-watches-the-store.md): requests grew as the square of the nodes; a lookout, and a cache of depositions.
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.

@@ -162,18 +162,20 @@ class Users:
                 self.record.pages.append((card, order == "desc", limit, answer))
             yield bool(answer)
 
-    def export(self) -> State | None:
-        """An outage may refuse it."""
+    def export(self, *backup: Any) -> State | None:
+        """An outage may refuse it. With words that name a backup's moment, it exports that."""
         with self.exporting:
             folder = self.cluster.folder.parent / "snapshot"
             shutil.rmtree(folder, ignore_errors=True)
             try:
-                self.cluster.command("snapshot", "export", "--config", self.cluster.config, "--out", folder)
+                self.cluster.command("snapshot", "export", *(backup or ("--config", self.cluster.config)), "--out", folder)
             except RuntimeError:
+                if backup:
+                    raise
                 return None
             rows = [self.application.read(table, cells) for table in self.application.tables for cells in read_csv(folder / f"{table}.csv")]
             timers = [row for path in folder.glob("*_timers.csv") for row in read_csv(path)]
-            self.record.states.append(state := State("an export", json.loads((folder / "snapshot.json").read_text())["epoch"], dict(rows), timers))
+            self.record.states.append(state := State("a backup" if backup else "an export", json.loads((folder / "snapshot.json").read_text())["epoch"], dict(rows), timers))
             return state
 
     def keep_exporting(self) -> Turns:

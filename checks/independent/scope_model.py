@@ -32,11 +32,15 @@ def starting_rows() -> Table:
     return {(parent, number): Row(f"n{5 * parent + number}" if number else None, (parent + number) % TEAMS, -number) for parent in range(PARENTS) for number in range(4)}
 
 
+def place(by: str, row: tuple[Key, Row]) -> tuple[int, Key]:
+    return row[1].rank * (by in ("team", "pair")), row[0]
+
+
 def matching(rows: Table, by: str, value: Any, descends: bool = False) -> list[tuple[Key, Row]]:
     """The rows under a parent or of an index's value, in their order."""
     values: dict[str, Callable] = {"parent": lambda key, _: key[0], "name": lambda _, row: row.name, "level": lambda *_: 0}
     value_of = (values | {"team": lambda _, row: row.team, "pair": lambda key, row: [key[0], row.team]})[by]
-    return sorted((it for it in rows.items() if value_of(*it) == value), key=lambda it: (by not in values and it[1].rank, it[0]), reverse=descends)
+    return sorted((it for it in rows.items() if value_of(*it) == value), key=lambda it: place(by, it), reverse=descends)
 
 
 def run_step(rows: Table, kind: str, words: Any) -> list[tuple[Key, Row | None]]:
@@ -76,7 +80,8 @@ def run_script(script: dict, before: Table) -> tuple[dict, Table]:
     """Returns the members that the result must have, and the table afterwards."""
     rows, found = dict(before), []
     for [(kind, words)] in (step.items() for step in script["steps"]):
-        if kind == "follow" and words[1] > MOST_LOOK_UPS:
+        # Finding the oldest tick is a look-up too.
+        if kind == "follow" and words[1] + (script["table"] == "leases") > MOST_LOOK_UPS:
             return rejected("too_many_look_ups"), before
         if kind == "fail" or kind in ("take", "scan", "pair", "team") and words[-1] > MOST_ROWS:
             return rejected("failed" if kind == "fail" else "too_large"), before

@@ -29,6 +29,13 @@ from scope_model import MOST_ROWS, NAMES, PARENTS, TABLES, TEAMS, Desk, Row
 from stage import wait_until
 
 
+class Upgradable(outputs.Fed):
+    def up(self) -> None:
+        # Only `init` runs before this, so the ledger begins with version 1.
+        os.environ.setdefault("DESK_VERSION", "2")
+        super().up()
+
+
 class Readers(Users):
     application: Desk
     record: Views
@@ -45,13 +52,15 @@ class Readers(Users):
             walk = Walk(table, by, value, random.random() < 0.5, random.choice((30, 1000) if by in ("team", "level") else (1, 3, 1000)), [])
             path = f"tables/{table}/rows?prefix=" if by == "parent" else f"indexes/{table}_by_{by}/rows?value="
             path += f"{parent},{team}" if by == "pair" else quote(str(value), safe="")
+            self.record.walks.append(walk)
             while not walk.pages or walk.pages[-1][1]["next"]:
                 seen = max([(it["epoch"], it["position"]) for *_, it in self.record.posts[-8:] if it], default=(0, -1))
                 cursor = f"&cursor={walk.pages[-1][1]['next']}" if walk.pages else ""
                 if page := self.ask("GET", f"/v1/{path}&limit={walk.limit}&order={'desc' if walk.descends else 'asc'}{cursor}"):
-                    walk.pages.append((seen, page))
+                    walk.pages.append((seen, page | {"answered": time.monotonic()}))
                 yield bool(page)
-            self.record.walks.append(walk)
+                if not page:
+                    break
 
     def export_tables(self) -> bool:
         """An outage may refuse it."""
@@ -97,15 +106,7 @@ def launch(stack: ExitStack, cluster: outputs.native_faults.Native, *words: obje
     return child
 
 
-def deploy(cluster: outputs.Fed, version: int) -> None:
-    os.environ["DESK_VERSION"] = str(version)
-    for node in cluster.every("node"):
-        cluster.do("stop", [node], quietly=True)
-        cluster.up()
-
-
 def add_indexes(cluster: outputs.Fed, _clients: dict, target: str) -> None:
-    deploy(cluster, 2)
     command = Repeating(cluster, "version", "activate")
     if target != "nothing":
         cuts.strike(cluster, target, await_moment(cluster, command, False))
@@ -114,7 +115,9 @@ def add_indexes(cluster: outputs.Fed, _clients: dict, target: str) -> None:
 
 
 def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
-    deploy(cluster, 3)
+    os.environ["DESK_VERSION"] = "3"
+    cluster.do("stop", cluster.every("node"))
+    cluster.up()
     try:
         said = cluster.command("version", "activate", "--config", cluster.config)
     except RuntimeError as error:
@@ -175,7 +178,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     gc.disable()
     Desk().write_tables(options.folder / "tables")
-    cluster = outputs.Fed(options.folder.resolve() / "cluster", options, Desk())
+    cluster = Upgradable(options.folder.resolve() / "cluster", options, Desk())
     cluster.has_feed, users = options.feed, Readers(cluster)
     with ExitStack() as stack:
         stack.callback(cluster.close)

@@ -47,6 +47,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [our-share-of-the-latency](our-share-of-the-latency.md): each wait on an event's path, what shortening it gained, and stalls with no fault.
 - [restarts-at-400-gb](restarts-at-400-gb.md): restores that list no parts, filters kept as built, the first finished resize, and 128 nodes.
 - [zones-on-separate-machines](zones-on-separate-machines.md): lost zones at 600,000 events/s, an outage of the store, and the top rate.
+- [runs/benchmarks-new-features](runs/benchmarks-new-features.md): the first figures for the feed, timers, statements, TPC-C and backups.
 - [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
 - [resident-tables](resident-tables.md): tables that fit in memory change in place, and threads share the owner's work.

@@ -81,3 +81,9 @@ The listings would break first: about 31 shards tidy after each checkpoint. A fo
 
 So 16 shards of two need 32 GB of memory and 130 GB of disk each, which leaves room to compact or resize. A node would load its filter in about 2 s, and an empty disk in six minutes at the 170 MB/s that we saw.
 The rate does not call for more shards. The machines that we had, with 24 GB of disk, would need 80.
+
+## After ten minutes of load
+
+A second ledger of 16 shards had taken 369 million more events. At 250,000 events/s, every node was killed three times, about 22 s apart. Nodes ran after 1 to 2 s, and results flowed after **4.8, 8.0 and 9.1 s.** Those events were verified.
+A replay does about 190 epochs a second whatever their size, since each waits for round trips between shards. So it takes up to half as long as the input that it repeats.
+With `checkpoint_interval_ms = 4000`, results flowed after 5.3, 2.4 and 4.2 s, in a run that was not verified. We kept the default, as more checkpoints mean more sorted runs and more requests all the time.

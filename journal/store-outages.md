@@ -28,7 +28,7 @@ after about a minute of an outage at 250,000 events/s. Outages of object stores 
 
 **Results.** On 2 shards × 2 with 1 GiB each, at 20,000 posted events/s with 200,000 wallets, the S3 server was frozen for 140 s. 28 parts were set aside. The rate was held with a p99 of 91 ms and
 a highest latency of 184, and `verify` passed. On native topics it was 23 parts, 110 ms and 279, also verified. Each was one run, with a lightly optimised build on a busy machine. The simulator set 733 parts aside in seeds 0 to 599, which all passed.
-Ten minutes at 250,000 events/s have not been run.
+[Ten minutes at 250,000 events/s](zones-on-separate-machines.md#ten-minutes-without-the-store) were held on separate machines.
 
 ```sh
 scripts/benchmark.sh --shards 2 --brokers 0 --posted --wallets 200000 --rate 20000 --warmup 5 --seconds 190 \

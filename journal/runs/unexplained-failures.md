@@ -70,3 +70,16 @@ Since then `chaos` [repeats its own requests](../bug-chaos-fails-on-a-fenced-bro
 
 On 4e91db1, at a load of up to 580 beside the independent check, `lanes_change_under_load_and_every_key_keeps_its_first_answer` failed with "one change of the lanes outlasted the keys' window". No answer was wrong.
 The suite took 309 s, where it had taken 84 s on a quieter machine. Its logs were not kept, so starvation is only the likely cause. At a load of about 100, the test alone took 60 s on 0b8b00b.
+
+## Stalls of real nodes at `9069ec09`
+
+None gave a wrong answer. Later changes draw these seeds anew, so passing now proves nothing.
+
+| seed | what happened | state |
+| --- | --- | --- |
+| `23 --native --change-lanes` | The founder of a new lane lost power 45 ms after it began to lead. Adding the lane then waited for it. | Open, and among the known issues. |
+| `56 --small-limits` | One request ran for 65 s, across about a hundred checkpoints, and then got no answer for 30 s. A retry looks for each piece of its answer from the newest part backwards, which we take for the cause. | Open. With the usual limits, a request's pieces lie in two or three checkpoints. |
+| `0 --pages --small-limits` | A snapshot waited behind 71 parts that had been set aside, which were uploading at two a second. | The check now counts each checkpoint on the way to a wanted one as a step. |
+
+`kafka_log`'s `a_restored_source_is_held_before_a_new_record_passes_for_an_old_one_and_results_go_on` failed once at a load average over 100. The node raised `source_lost_tail` and not `source_restored`.
+Perhaps the starved broker came back in a later leader epoch, which would make that alert right. We have not shown it.

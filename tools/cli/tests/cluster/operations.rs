@@ -84,6 +84,8 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let names = words.filter(|word| word.starts_with("ledgerline_") && !word.ends_with('_'));
     // This ledger serves no topics. The suite `native` looks for those metrics.
     let names = names.filter(|name| !name.starts_with("ledgerline_listener_"));
+    // Nor has it a backup, whose metric the suite `backup` looks for.
+    let names = names.filter(|&name| name != "ledgerline_backup_lag_seconds");
     let missing = BTreeSet::from_iter(names.filter(|it| !metrics.contains(&format!("\n{it}"))));
     // This ledger has no certificate. The suite `secured` looks for that metric.
     assert_eq!(missing, ["ledgerline_certificate_expiry_timestamp_seconds"].into());

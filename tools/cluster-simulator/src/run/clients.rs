@@ -32,6 +32,8 @@ pub struct Clients {
     pub planned: u64,
     /// The readers and those who want a snapshot, while they have no answer.
     pub waiting: u64,
+    /// The newest epoch that some client wants a checkpoint of.
+    pub wanted_checkpoint: Epoch,
     /// Each copy of a posted request holds a clone for as long as its client listens for the answer.
     pub listeners: Arc<()>,
     /// Any version, since all have the same tables.
@@ -170,6 +172,7 @@ impl World {
 
     pub(super) fn want_checkpoint(&mut self, wanted: Epoch) {
         self.clients.waiting += 1;
+        self.clients.wanted_checkpoint = self.clients.wanted_checkpoint.max(wanted);
         tokio::spawn(async move {
             // With a slow object store, a checkpoint takes longer than a client waits.
             while world(|world| world.bucket.newest_checkpoint()) < wanted.0 {

@@ -262,6 +262,8 @@ pub async fn work_left() -> u64 {
         2 * world.history.unanswered as u64
             + world.unpublished()
             + world.clients.waiting
+            // After an outage, a snapshot waits behind the parts that were set aside.
+            + world.clients.wanted_checkpoint.0.saturating_sub(world.bucket.newest_checkpoint())
             + world.open_requests()
             + if world.open_requests() > 0 { unrun } else { 0 }
             + world.reconfigurations_left()

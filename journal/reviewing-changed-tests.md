@@ -685,3 +685,16 @@ A reader who had written none of these read them, with the code that they test. 
 | `a_restore_plans_again_when_a_merge_replaces_its_layers` (92950484, 3d696020) | It waits for the line of one piece that is planned again, in place of that of a restart. | Stricter. The load, the merge, the epoch and the comparison of every row are the same, and a restart now fails it. |
 | `a_restore_starts_again_when_its_checkpoint_is_collected` (new in 92950484) | 3d696020 accepts any epoch after 9, where the first draft demanded 36. | Accepted, though it is looser than that draft. The obstacle only keeps a piece from being stored, so the restore may start again while checkpoints are still being uploaded, and it owes only the one that is newest then. The restart and every row of the epoch reached are still asserted. It keeps the path covered that the first test has left. It would not notice a restart that chose a kept checkpoint other than the newest. |
 | `test_a_timeout_is_unknown_only_if_…` | `finish()[3:]` leaves the three warm-ups out. | Accepted. `finish` lists outcomes in the order of sending, and exactly three events precede the eight. So the assertion is again the one from before 50c349b2. |
+
+## Changes that came with scopes, indexes and backups
+
+These were read by someone who did not make them. Nothing was run.
+
+| change | verdict | what is left to do |
+| --- | --- | --- |
+| Checkpoints count as steps towards a snapshot. | It was looser, so it now holds only once parts have been set aside. | |
+| Scenarios draw at most 16 epochs in flight. | As strict, since no configuration allows more. | |
+| Payloads may be larger with scopes. | Looser, and could hide over-fetching. | Sum only the largest notes. |
+| The model's rights, sorting and order of reasons. | It matches the documents, which give no order of reasons. | Count index entries among the keys, and reject an overlong entry at its look-up. |
+| `scopes.py` excuses three cases. | Looser than the known issues need. | Require that a missing row entered and left, and one exact restore for each table. |
+| The port's test has 128 places; a backup must keep its oldest point; its metric is sought in another suite. | As strict, or stricter. | |

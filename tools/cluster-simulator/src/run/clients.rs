@@ -46,7 +46,8 @@ impl Default for Clients {
         let [http, unpooled] = [builder(), builder().pool_max_idle_per_host(0)]
             .map(|builder| builder.build().expect("a client can be made"));
         let (requests, planned, waiting, listeners, tables) = Default::default();
-        Clients { http, unpooled, requests, planned, waiting, listeners, tables }
+        let wanted_checkpoint = Epoch(0);
+        Clients { http, unpooled, requests, planned, waiting, wanted_checkpoint, listeners, tables }
     }
 }
 

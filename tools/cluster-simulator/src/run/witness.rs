@@ -52,6 +52,7 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("this copy is damaged", "log copies damaged"),
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),
+    ("a checkpoint waits on disk", "parts set aside"),
     ("spilling to a file", "pieces spilled"),
     ("kept payloads went to the disk", "kept payloads spilled"),
     ("flushed rows ahead", "generations flushed"),

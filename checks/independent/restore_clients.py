@@ -130,7 +130,7 @@ class Retriers:
                 yield f"the retry of {headers} got {again}, and not {answer!r}"
         end = positions["next_offsets"][self.stream]["0"]
         for batch, offset in [it for it in self.batches if it[1] < end][-3:]:
-            answers = []
+            answers: list[tuple[int, int]] = []
 
             def is_answered(batch: bytes = batch, answers: list = answers) -> bool:
                 with suppress(OSError):

@@ -80,7 +80,7 @@ def expect_silence(cluster: Backed, users: Users) -> None:
     reads = json.dumps({"rows": [{"table": table, "key": 1}]})
     for node in cluster.every("node"):
         for asked in (("POST", f"/v1/streams/{stream}/events", "{}"), ("GET", f"/v1/tables/{table}/rows/1", None), ("POST", "/v1/reads", reads)):
-            if (answer := request(node["http"], *asked, 0.7))[0] not in (429, 503, 504, "refused", "broken"):
+            if (answer := request(node["http"], asked[0], asked[1], asked[2], 0.7))[0] not in (429, 503, 504, "refused", "broken"):
                 users.record.incidents.append(f"the old ledger answered {asked} after the fence: {answer}")
         with suppress(OSError):
             if not wire.send(node["kafka"], stream, 0, wire.batch_of(b"late", b"{}", 0, (-1, -1), -1))[0]:
@@ -149,11 +149,17 @@ def export_moments(cluster: Backed, users: Users) -> dict[int, int]:
     """Returns the epoch that each time in ms has led to."""
     (span,) = re.findall(r"It has epochs (\d+) to (\d+), from (\S+) to (\S+Z)", cluster.listing())
     origin, first, last, times = ("--from-backup", cluster.backup), int(span[0]), int(span[1]), {}
+
+    def epoch_at(*moment: str | int) -> int:
+        if not (state := users.export(*origin, *moment)):
+            raise RuntimeError(f"the export with {moment} failed")
+        return state.epoch
+
     for epoch in [cluster.random.randint(first, last) for _ in range(cluster.options.moments)]:
-        if (found := users.export(*origin, "--epoch", epoch).epoch) != epoch:
+        if (found := epoch_at("--epoch", epoch)) != epoch:
             raise RuntimeError(f"the export of epoch {epoch} is of {found}")
         at_ms = cluster.random.randint(millis(span[2]), millis(span[3]))
-        times[at_ms] = users.export(*origin, "--at", datetime.fromtimestamp(at_ms / 1000, UTC).isoformat()).epoch
+        times[at_ms] = epoch_at("--at", datetime.fromtimestamp(at_ms / 1000, UTC).isoformat())
     for moment in (("--epoch", last + 1), ("--at", "2001-01-01T00:00:00Z"), ("--at", "2999-01-01T00:00:00Z")):
         refuse(cluster, f"epochs {first} to {last}", "snapshot", "export", *origin, *moment, "--out", cluster.folder / "refused")
     return times

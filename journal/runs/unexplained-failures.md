@@ -83,3 +83,6 @@ None gave a wrong answer. Later changes draw these seeds anew, so passing now pr
 
 `kafka_log`'s `a_restored_source_is_held_before_a_new_record_passes_for_an_old_one_and_results_go_on` failed once at a load average over 100. The node raised `source_lost_tail` and not `source_restored`.
 Perhaps the starved broker came back in a later leader epoch, which would make that alert right. We have not shown it.
+
+In the engine's simulator, `706 --scopes --expiry --outputs` was called a stall while one epoch, with slices of 100 bytes, had reached its 878th loan and went on at 30 a second. `45 --indexes --scopes` had looked the same.
+The check now counts each new slice of outcomes as a step, up to the epoch after the newest that it knew at the last step. Seed 706 passes with the same draws.

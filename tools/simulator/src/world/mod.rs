@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_protocol::{Claim, Layout, NodeId, Partition};
+use ledgerline_protocol::{Claim, Epoch, Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
 use self::bounds::Sizes;
@@ -106,6 +106,8 @@ pub struct World<'a> {
     history: History,
     sizes: Sizes,
     coverage: Coverage,
+    /// By epoch, the highest slice of outcomes that any executor has sent.
+    furthest_slices: BTreeMap<Epoch, u32>,
     tally: Tally,
     trace: Trace,
 }
@@ -144,6 +146,7 @@ impl<'a> World<'a> {
             history,
             sizes: Sizes::new(scenario.timed_streams),
             coverage: Coverage::default(),
+            furthest_slices: BTreeMap::new(),
             tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),
             application,

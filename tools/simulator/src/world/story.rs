@@ -266,7 +266,7 @@ impl World<'_> {
     pub(super) fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
         let (mut least, mut since) = (u64::MAX, self.now);
         let (mut newest, mut least_replay) = (self.history.newest_epoch(), u64::MAX);
-        let mut least_on_disks = 0;
+        let (mut least_on_disks, mut most_slices) = (0, 0);
         loop {
             self.pass(GLANCE)?;
             let is_held = self
@@ -285,6 +285,7 @@ impl World<'_> {
                     (least, since, newest) = (left, self.now, self.history.newest_epoch());
                     least_replay = self.replay_left(newest);
                     least_on_disks = self.checkpoint_store.parts_on_disks();
+                    most_slices = self.slices_through(newest.next());
                 }
                 // Only snapshots, reconfigurations and a full memory may wait for an outage's parts.
                 _ if awaits_store && self.checkpoint_store.parts_on_disks() < least_on_disks => {
@@ -292,6 +293,11 @@ impl World<'_> {
                 }
                 _ if self.replay_left(newest) < least_replay => {
                     (least_replay, since) = (self.replay_left(newest), self.now);
+                }
+                // With tiny limits one epoch takes hundreds of slices, each with new outcomes. Later
+                // epochs don't count, so this ends.
+                _ if self.slices_through(newest.next()) > most_slices => {
+                    (most_slices, since) = (self.slices_through(newest.next()), self.now);
                 }
                 _ => check!(
                     self.now < since + PATIENCE,
@@ -301,6 +307,10 @@ impl World<'_> {
                 ),
             }
         }
+    }
+
+    fn slices_through(&self, epoch: Epoch) -> u32 {
+        self.furthest_slices.range(..=epoch).map(|(_, slice)| slice).sum()
     }
 
     fn snapshots_left(&self) -> u64 {

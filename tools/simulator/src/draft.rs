@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::indexes::{Indexes, Search};
+use crate::indexes::{By, Indexes, Search};
 use crate::model::{Outcome, Row};
 use crate::scopes::{LETTERS, Listing, Scope, Sequel};
 use crate::script::{Access, Key, Mischief, Put, Script, Step, first_seen, letter, stir};
@@ -54,6 +54,9 @@ pub struct Draft<'a> {
     before: &'a BTreeMap<Key, Row>,
     declared: BTreeMap<Key, Rights>,
     scopes: BTreeMap<Scope, Rights>,
+    indexes: Indexes,
+    /// How many keys and scopes it has declared, with the scopes of entries that go with them.
+    named: usize,
     /// The keys that it has used in those without naming them, and how often it has read there.
     unnamed: BTreeSet<Key>,
     look_ups: usize,
@@ -71,23 +74,20 @@ impl<'a> Draft<'a> {
     pub fn declare(
         script: &'a Script,
         before: &'a BTreeMap<Key, Row>,
+        indexes: Indexes,
     ) -> Result<Self, &'static str> {
         let mut declared = BTreeMap::<Key, Rights>::new();
         for (key, access) in script.all_declared().filter(|(key, _)| !key.is_too_long()) {
             declared.entry(key).or_default().add(access);
         }
         let mut scopes = BTreeMap::<Scope, Rights>::new();
-        for step in &script.steps {
-            let (scope, access) = match *step {
-                Step::Declare(scope, access) => (scope, access),
-                Step::Search(search) => search.scope(),
-                _ => continue,
-            };
+        for (scope, access) in script.steps.iter().filter_map(Step::scope) {
             scopes.entry(scope).or_default().add(access);
         }
+        let named = declared.len() + scopes.len() + indexes.scopes_of_entries(script);
         if script.steps.iter().any(|step| matches!(step, Step::InDeclare(Mischief::Panic))) {
             Err("panicked")
-        } else if declared.len() + scopes.len() > MOST_KEYS {
+        } else if named > MOST_KEYS {
             Err("too_many_keys")
         } else if script.all_declared().any(|(key, _)| key.is_too_long()) {
             Err("too_large")
@@ -99,6 +99,8 @@ impl<'a> Draft<'a> {
                 before,
                 declared,
                 scopes,
+                indexes,
+                named,
                 unnamed,
                 look_ups,
                 excess,
@@ -115,11 +117,12 @@ impl<'a> Draft<'a> {
     }
 
     /// Returns the result, and the changes that last.
-    pub fn run(mut self, version: u32, indexes: Indexes) -> (Ran, Changes) {
+    pub fn run(mut self, version: u32) -> (Ran, Changes) {
         let ran = self.take_steps(version);
         // Its result is measured only once the indexes are written.
         let has_ended = matches!(ran.outcome, Ok(_) | Err("refused" | "too_large"));
-        let refusal = indexes.refusal(self.before, &self.changes);
+        let keys_left = MOST_KEYS.saturating_sub(self.named + self.unnamed.len());
+        let refusal = self.indexes.refusal(self.before, &self.changes, keys_left);
         let ran = match (self.is_too_large, self.is_undeclared) {
             (true, _) => Ran::rejected("too_large"),
             _ if let Some(reason) = self.excess => Ran::rejected(reason),
@@ -221,6 +224,10 @@ impl<'a> Draft<'a> {
     /// Returns what the script has seen afterwards.
     fn search(&mut self, search: Search, mut seen: u64) -> u64 {
         let found = search.rows(self.before, &self.changes);
+        // A look-up makes the entries of the script's own writes, even of those that it later undoes.
+        self.is_too_large |= search.by == By::Account
+            && self.excess.is_none()
+            && self.indexes.has_overlong_entry(&self.changes);
         self.count_look_up();
         if found
             .iter()
@@ -229,6 +236,7 @@ impl<'a> Draft<'a> {
             self.count_look_up();
         }
         for (key, row) in &found {
+            self.may(*key, |it| it.may_read);
             let key = match *key {
                 Key::Cell(number) => xxh3_64(format!("cell-{number}").as_bytes()),
                 Key::Note(account, number) => account << 32 | u64::from(number),
@@ -263,7 +271,7 @@ impl<'a> Draft<'a> {
             return false;
         }
         self.unnamed.extend((is_in_scope && !self.declared.contains_key(&key)).then_some(key));
-        if self.declared.len() + self.scopes.len() + self.unnamed.len() > MOST_KEYS {
+        if self.named + self.unnamed.len() > MOST_KEYS {
             self.excess = Some("too_many_keys");
         }
         is_in_scope && self.excess.is_none()

@@ -88,22 +88,81 @@ impl Indexes {
         }
     }
 
-    /// Why the indexes refuse a script's changes to these rows, if they do.
-    pub fn refusal(self, before: &BTreeMap<Key, Row>, changes: &Changes) -> Option<&'static str> {
+    /// How many scopes of entries a script declares, by its searches and along with its rows.
+    pub fn scopes_of_entries(self, script: &Script) -> usize {
+        let mut found = BTreeSet::from_iter(script.steps.iter().filter_map(|step| match step {
+            Step::Search(search) => Some((search.by as u8, Some(search.value))),
+            _ => None,
+        }));
+        let written = script.all_declared().filter(|(_, access)| *access != Access::Read);
+        let written = written.map(|(key, access)| (Scope::of(key), access));
+        for (scope, access) in written.chain(script.steps.iter().filter_map(Step::scope)) {
+            let indexes: &[_] = match (scope, access) {
+                (Scope::Accounts, _) => &[(By::Balance, None)],
+                (Scope::Cells, _) => &[(By::Value, None)],
+                (Scope::Notes, _) => &[(By::Account, None), (By::Number, None)],
+                (Scope::NotesOf(account), Access::Read) => &[(By::Account, Some(account))],
+                (Scope::NotesOf(account), _) => &[(By::Account, Some(account)), (By::Number, None)],
+                (Scope::Wide(_), _) => &[],
+            };
+            let present = indexes.iter().filter(|(by, _)| self.has(*by));
+            found.extend(present.map(|&(by, value)| (by as u8, value)));
+        }
+        found.len()
+    }
+
+    /// Why the indexes refuse a script's changes to these rows, if they do. Each entry that it adds
+    /// or removes takes one of its `keys_left`.
+    pub fn refusal(
+        self,
+        before: &BTreeMap<Key, Row>,
+        changes: &Changes,
+        keys_left: usize,
+    ) -> Option<&'static str> {
         let mut values = BTreeSet::new();
         let repeats =
             |it| matches!(it, (Key::Cell(_), &Row::Number(value)) if !values.insert(value));
+        let sets_a_cell = changes.keys().any(|key| matches!(key, Key::Cell(_)));
+        if self.has(By::Value) && sets_a_cell && after(before, changes).any(repeats) {
+            Some("not_unique")
+        } else if self.has_overlong_entry(changes) {
+            Some("too_large")
+        } else {
+            (self.moved_entries(before, changes) > keys_left).then_some("too_many_keys")
+        }
+    }
+
+    pub fn has_overlong_entry(self, changes: &Changes) -> bool {
         let is_too_long = |(key, row): (&Key, &Option<Row>)| match (key, row) {
             (&Key::Note(account, number), Some(Row::Text(text))) => {
                 entry_bytes(account, number, text) > 1024
             }
             _ => false,
         };
-        let sets_a_cell = changes.keys().any(|key| matches!(key, Key::Cell(_)));
-        if self.has(By::Value) && sets_a_cell && after(before, changes).any(repeats) {
-            return Some("not_unique");
-        }
-        (self.has(By::Account) && changes.iter().any(is_too_long)).then_some("too_large")
+        self.has(By::Account) && changes.iter().any(is_too_long)
+    }
+
+    /// How many distinct entries these changes add or remove.
+    fn moved_entries(self, before: &BTreeMap<Key, Row>, changes: &Changes) -> usize {
+        let in_index = |by: By| {
+            let rows = changes.iter().map(|(&key, row)| (key, [before.get(&key), row.as_ref()]));
+            let moves = rows.map(|(key, rows)| rows.map(|row| by.entry(key, row?)));
+            BTreeSet::from_iter(moves.filter(|[old, new]| old != new).flatten().flatten()).len()
+        };
+        self.all().into_iter().map(in_index).sum()
+    }
+}
+
+impl By {
+    /// A row's value in this index, what it is sorted by, and its key unless the index is unique.
+    fn entry(self, key: Key, row: &Row) -> Option<(u64, &str, Option<Key>)> {
+        Some(match (self, key, row) {
+            (By::Balance, Key::Account(_), &Row::Number(value)) => (value, "", Some(key)),
+            (By::Value, Key::Cell(_), &Row::Number(value)) => (value, "", None),
+            (By::Number, Key::Note(_, number), _) => (number.into(), "", Some(key)),
+            (By::Account, Key::Note(account, _), Row::Text(text)) => (account, text, Some(key)),
+            _ => return None,
+        })
     }
 }
 
@@ -149,13 +208,7 @@ impl Search {
 
     pub fn rows(self, before: &BTreeMap<Key, Row>, changes: &Changes) -> Vec<(Key, Row)> {
         let mut found = Vec::from_iter(after(before, changes).filter_map(|(key, row)| {
-            let (value, order) = match (self.by, key, row) {
-                (By::Balance, Key::Account(_), &Row::Number(value))
-                | (By::Value, Key::Cell(_), &Row::Number(value)) => (value, ""),
-                (By::Number, Key::Note(_, number), _) => (number.into(), ""),
-                (By::Account, Key::Note(account, _), Row::Text(text)) => (account, text.as_str()),
-                _ => return None,
-            };
+            let (value, order, _) = self.by.entry(key, row)?;
             (value == self.value).then_some((order, key, row))
         }));
         // A cell's key is text, so 19 comes before 4.

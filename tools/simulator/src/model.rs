@@ -165,7 +165,7 @@ impl Model {
             Content::Garbage | Content::Null => return Ran::rejected("malformed"),
             Content::Oversized => return Ran::rejected("too_large"),
         };
-        let draft = match Draft::declare(script, &self.rows) {
+        let draft = match Draft::declare(script, &self.rows, Indexes::of(&self.application)) {
             Err(reason) => return Ran::rejected(reason),
             // The application is never called for such an event, so it cannot be found to be poison.
             Ok(draft) if self.declares_too_much(script, &draft) => {
@@ -176,7 +176,6 @@ impl Model {
         };
         let (ran, changes) = draft.run(
             logic_for(script.id, self.application.version(), self.hotfix),
-            Indexes::of(&self.application),
         );
         changes.into_iter().for_each(|(key, row)| self.set(key, row));
         ran

@@ -172,6 +172,15 @@ impl Step {
         if let Step::Choose(choice, keys) = self { choice.after(seen, keys) } else { self }
     }
 
+    /// The scope that it declares, if any.
+    pub(crate) fn scope(&self) -> Option<(Scope, Access)> {
+        match *self {
+            Step::Declare(scope, access) => Some((scope, access)),
+            Step::Search(search) => Some(search.scope()),
+            _ => None,
+        }
+    }
+
     fn sweep(self) -> Option<Sweep> {
         if let Step::Sweep(sweep) = self { Some(sweep) } else { None }
     }

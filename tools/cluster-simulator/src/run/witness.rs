@@ -18,6 +18,8 @@ use crate::seeds::{REPORT_FILE, Report};
 
 /// The field in which a node logs each epoch that it has done, beginning with its number and time.
 const EPOCH_FIELD: &str = "trace";
+/// A node logs this, and the epoch, when it sets a part aside.
+const SET_ASIDE: &str = "a checkpoint waits on disk for the checkpoint store epoch=";
 const LINE_CHARACTERS: usize = 400;
 /// Lines of the log that show a rare path being taken, and the name that each is counted under.
 const RARE_PATHS: &[(&str, &str)] = &[
@@ -52,7 +54,7 @@ const RARE_PATHS: &[(&str, &str)] = &[
     ("this copy is damaged", "log copies damaged"),
     ("filling it from checkpoints", "results recalled"),
     ("closed the connection from", "mesh connections dropped"),
-    ("a checkpoint waits on disk", "parts set aside"),
+    (SET_ASIDE, "parts set aside"),
     ("spilling to a file", "pieces spilled"),
     ("kept payloads went to the disk", "kept payloads spilled"),
     ("flushed rows ahead", "generations flushed"),
@@ -83,6 +85,7 @@ struct Seen {
     /// Each epoch that any node has done, with the ledger's time in it, and when that was.
     epochs: Vec<(Epoch, LedgerTime, Duration)>,
     newest_epoch: Epoch,
+    newest_set_aside: Option<u64>,
     /// Reads are not among them. Each shard's share of an epoch is counted once.
     events_run: u64,
     counted: std::collections::BTreeSet<(String, Epoch)>,
@@ -146,6 +149,11 @@ impl Witness {
 
     pub fn newest_epoch(&self) -> Epoch {
         self.seen().newest_epoch
+    }
+
+    /// The newest checkpoint of which some node has set its part aside.
+    pub fn newest_set_aside(&self) -> Option<u64> {
+        self.seen().newest_set_aside
     }
 
     pub fn take_epochs(&self) -> Vec<(Epoch, LedgerTime, Duration)> {
@@ -235,6 +243,11 @@ impl Subscriber for Listener {
         if FALSE_ALARMS.iter().any(|words| text.contains(words)) {
             let evidence = format!("{name} raises a false alarm: {text}");
             witness.conclude(Some(Failure { promise: Promise::Progress, evidence }));
+        }
+        if let Some((_, rest)) = text.split_once(SET_ASIDE) {
+            let epoch = rest.split(' ').next().and_then(|epoch| epoch.parse().ok());
+            let mut seen = witness.seen();
+            seen.newest_set_aside = seen.newest_set_aside.max(epoch);
         }
         let paths = RARE_PATHS.iter().filter(|(words, _)| text.contains(words));
         paths.for_each(|(_, what)| witness.note(what));

@@ -90,9 +90,10 @@ impl Sizes {
     fn transaction_bytes(&self) -> usize {
         let row_bytes = |key| ITEM_BYTES + self.letters.get(key).copied().unwrap_or(0);
         let all = self.transactions.iter().map(|keys| keys.iter().map(row_bytes).sum::<usize>());
-        let letters = self.letters.values().sum::<usize>() + self.unnamed_letters;
-        let unnamed =
-            if self.unnamed_rows > 0 { self.unnamed_rows * ITEM_BYTES + letters } else { 0 };
+        let mut notes = Vec::from_iter(self.letters.values());
+        notes.sort_unstable();
+        let largest_notes: usize = notes.into_iter().rev().take(self.unnamed_rows).sum();
+        let unnamed = self.unnamed_rows * ITEM_BYTES + largest_notes + self.unnamed_letters;
         all.max().unwrap_or(0) + unnamed + TIMERS_OF_EVENT * self.timer_bytes
     }
 

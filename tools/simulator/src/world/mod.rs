@@ -108,6 +108,8 @@ pub struct World<'a> {
     coverage: Coverage,
     /// By epoch, the highest slice of outcomes that any executor has sent.
     furthest_slices: BTreeMap<Epoch, u32>,
+    /// By epoch, the most transactions in any batch that the order log has taken.
+    most_transactions: BTreeMap<Epoch, u32>,
     tally: Tally,
     trace: Trace,
 }
@@ -147,6 +149,7 @@ impl<'a> World<'a> {
             sizes: Sizes::new(scenario.timed_streams),
             coverage: Coverage::default(),
             furthest_slices: BTreeMap::new(),
+            most_transactions: BTreeMap::new(),
             tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),
             application,

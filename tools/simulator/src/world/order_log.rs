@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::Input;
+use ledgerline_protocol::batch::Batch;
 use ledgerline_protocol::{Claim, Epoch, LaneId, Receipt, Receipts, Results};
 
 use super::World;
@@ -94,6 +95,11 @@ impl World<'_> {
                 let hotfix = self.scenario.builds.get(number_of(claim.build)).copied().flatten();
                 self.history.hotfixes.extend(hotfix.map(|it| ((lane, *epoch), it)));
             }
+        } else if let Ok(Some(batch)) = Batch::decode(LEDGER, &record) {
+            let produced = batch.produced().iter().map(|it| it.stamp.count as usize);
+            let calls = batch.reads.len() + batch.group_calls.len();
+            let most = self.most_transactions.entry(batch.header.epoch).or_default();
+            *most = (*most).max((batch.events() + calls + produced.sum::<usize>()) as u32);
         }
         state.records.push(record);
         for (reader, offset) in std::mem::take(&mut state.waiting) {

@@ -309,8 +309,10 @@ impl World<'_> {
         }
     }
 
+    /// A slice has at least one new outcome of its batch, so any beyond that many are no progress.
     fn slices_through(&self, epoch: Epoch) -> u32 {
-        self.furthest_slices.range(..=epoch).map(|(_, slice)| slice).sum()
+        let most = |epoch| self.most_transactions.get(epoch).copied().unwrap_or(0);
+        self.furthest_slices.range(..=epoch).map(|(epoch, &slice)| slice.min(most(epoch))).sum()
     }
 
     fn snapshots_left(&self) -> u64 {

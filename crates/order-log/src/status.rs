@@ -129,3 +129,10 @@ pub enum Role {
     /// It has started, and waits for a leader to take it in or for all members to run.
     Recovering,
 }
+
+impl ServerStatus {
+    /// Whether it leads some lane that has not heard of this one.
+    pub(crate) fn leads_without_counting(&self, lane: Lane) -> bool {
+        self.lanes.iter().any(|copy| copy.role == Role::Leader && copy.lanes <= lane)
+    }
+}

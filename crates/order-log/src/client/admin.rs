@@ -116,18 +116,45 @@ impl Client {
         let earlier = earlier.ok_or_else(|| status.problems.join("; "))?.iter();
         let earlier = Vec::from_iter(earlier.map(|it| &it.members));
         let members = place_next(&earlier, servers, &self.zones, size);
-        if !absent.is_empty() && status.copies_of(lane).next().is_none() {
-            // An absent server may have founded a group with the ids of these empty copies.
-            for Member { name, .. } in members.iter().filter(|it| !absent.contains(&it.name)) {
-                let answer = self.shared.ask(name, Request::Report { lane, open: true }).await?;
-                let Response::Report(Some(copy)) = answer else { return Err(unexpected()) };
-                self.shared
-                    .ask(name, Request::Retire { lane, id: copy.id, set_aside: false })
-                    .await?;
-            }
+        if !absent.is_empty() {
+            self.renew_ids(&status, lane, &members, &absent).await?;
         }
         self.found(&status, (lane, lane + 1), members, absent).await?;
         Err(format!("not every member of lane {lane} has joined yet"))
+    }
+
+    /// Gives an unused lane's copies new ids, as an absent server may have founded a group with their
+    /// present ones. It leaves a group alone that can elect a leader.
+    async fn renew_ids(
+        &self,
+        status: &LogStatus,
+        lane: Lane,
+        planned: &[Member],
+        absent: &[String],
+    ) -> Result<(), String> {
+        let mut servers = status.servers.iter().flat_map(|report| &report.status);
+        let members = match status.best_copy(lane) {
+            None => planned,
+            Some((_, copy)) if servers.any(|it| it.leads_without_counting(lane)) => &copy.assigned,
+            Some(_) => return Ok(()),
+        };
+        // The status has waited for the absent server, so a founding may have come since.
+        let mut copies = Vec::new();
+        for Member { name, .. } in members.iter().filter(|it| !absent.contains(&it.name)) {
+            let answer = self.shared.ask(name, Request::Report { lane, open: true }).await?;
+            let Response::Report(Some(copy)) = answer else { return Err(unexpected()) };
+            copies.push((name, copy));
+        }
+        let is_live = |id| copies.iter().any(|(_, copy)| copy.id == id);
+        if copies.iter().any(|(_, copy)| copy.could_be_elected(is_live)) {
+            return Err(format!("not every member of lane {lane} has joined yet"));
+        }
+        if copies.iter().all(|(_, copy)| copy.last_record.is_none()) {
+            for (name, Report { id, .. }) in copies {
+                self.shared.ask(name, Request::Retire { lane, id, set_aside: false }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Has the most up-to-date copy found the lane's group, or else the first member that is there.

@@ -69,11 +69,13 @@ pub(super) struct Founding {
 }
 
 /// The founding that these reports and the arbiter allow. One on all servers needs no permission.
+/// If the lane `is_unused`, every voter is whole.
 pub(super) async fn founding(
     shared: &Shared,
     lane: Lane,
     latest: &Snapshot,
     reports: &Reports,
+    is_unused: bool,
 ) -> Result<Founding, Obstacle> {
     let stored = &latest.meta.last_membership;
     let pair = || voters(stored.membership()).map(|(id, node)| (id, &node.member.name));
@@ -83,7 +85,8 @@ pub(super) async fn founding(
     };
     let all = &both | &latest.assigned.iter().map(|server| server.name.clone()).collect();
     let present = &all & &reports.keys().cloned().collect();
-    let whole = pair().find(|&(id, name)| reports.get(name).is_some_and(|it| it.speaks_for(id)));
+    let whole = pair()
+        .find(|&(id, name)| reports.get(name).is_some_and(|it| is_unused || it.speaks_for(id)));
     let proposal = match (both.is_subset(&present), whole) {
         (true, Some((id, _))) => format!("{BOTH}, of which {id} is whole"),
         (true, None) => BOTH.to_owned(),

@@ -82,9 +82,7 @@ impl Shared {
     /// Whether some lane's leader has not heard of this lane. Every lane logs the new number of lanes
     /// before an added one is used, so this one has then never held a record.
     pub async fn is_uncounted(&self, lane: Lane) -> bool {
-        let shows_it = |status: &ServerStatus| {
-            status.lanes.iter().any(|copy| copy.role == Role::Leader && copy.lanes <= lane)
-        };
+        let shows_it = |status: &ServerStatus| status.leads_without_counting(lane);
         let servers = self.peers.all();
         let asked =
             servers.iter().map(|it| self.peers.call(&it.name, Request::Status, CALL_TIMEOUT));

@@ -40,6 +40,9 @@ enum Terms<'a> {
     LoseNothing,
     /// The group was created but has held no record, so empty disks have lost nothing.
     FinishCreation,
+    /// Likewise, and another lane shows that this one is unused, so these servers are not waited
+    /// for. They stay assigned, and join as learners. The caller has given all copies new ids.
+    FinishWithout(&'a [String]),
     /// These servers' disks count as lost, and all others must be whole. A trial founds nothing.
     Without {
         names: &'a [String],
@@ -209,8 +212,18 @@ async fn found_again(
     let mut is_whole = false;
     match terms {
         Terms::LoseNothing if is_pair => {
-            let founding = pair::founding(shared, lane, &latest, &reports).await?;
+            let founding = pair::founding(shared, lane, &latest, &reports, false).await?;
             (names, is_whole) = (founding.servers, founding.is_whole);
+        }
+        // The absent voter could found a group of its own with the third server.
+        Terms::FinishWithout(_) if is_pair && shared.config.arbiter.is_some() => {
+            let founding = pair::founding(shared, lane, &latest, &reports, true).await?;
+            (names, is_whole) = (founding.servers, true);
+        }
+        Terms::FinishWithout(absent) => {
+            names.extend(latest.assigned.iter().map(|server| server.name.clone()));
+            names.retain(|name| !absent.contains(name));
+            is_whole = true;
         }
         // One voter alone would commit on one disk.
         Terms::Without { names: gone, .. }
@@ -265,7 +278,7 @@ async fn found_again(
         return passing(format!("{name} is setting its copy of lane {lane} aside"));
     }
     let term = match terms {
-        Terms::AcceptDataLoss | Terms::Without { .. } => {
+        Terms::AcceptDataLoss | Terms::Without { .. } | Terms::FinishWithout(_) => {
             (term + 1).next_multiple_of(TERMS_PER_HISTORY)
         }
         _ => term + 1,
@@ -286,6 +299,7 @@ async fn found_again(
     match terms {
         Terms::AcceptDataLoss => tracing::warn!(lane, ?absent, "going on, accepting data loss"),
         Terms::Without { names, .. } => tracing::warn!(lane, ?names, "going on without servers"),
+        Terms::FinishWithout(absent) => tracing::info!(lane, ?absent, "finishing an unused lane"),
         _ if is_whole => tracing::info!(lane, "going on from a voter that has every commit"),
         _ => tracing::info!(lane, "all members run, and this copy is the most up to date"),
     }
@@ -320,10 +334,7 @@ async fn choose_creation(
 
 /// Whether this copy votes in a membership that still has a majority of live ids.
 fn could_be_elected(report: &Report, reports: &Reports) -> bool {
-    let is_live = |id| reports.values().any(|report| report.id == id);
-    let has_majority = |half: &Vec<_>| is_majority(&half.iter().copied().collect(), is_live);
-    report.voters.iter().flatten().any(|&id| id == report.id)
-        && report.voters.iter().all(has_majority)
+    report.could_be_elected(|id| reports.values().any(|report| report.id == id))
 }
 
 /// How long the election may take. Nobody votes for a candidate whose log is behind its own.
@@ -484,8 +495,16 @@ pub(super) async fn create(
     let lane = copy.lane;
     if copy.store.last().is_some() {
         let is_new = !copy.store.has_held_records();
-        let terms = if is_new { Terms::FinishCreation } else { Terms::LoseNothing };
-        return found_again(shared, copy, survey(shared, copy).await, terms, false).await.map(drop);
+        let mut terms = if is_new { Terms::FinishCreation } else { Terms::LoseNothing };
+        let reports = survey(shared, copy).await;
+        if is_new
+            && !absent.is_empty()
+            && reports.values().all(|report| report.last_record.is_none())
+            && shared.is_uncounted(lane).await
+        {
+            terms = Terms::FinishWithout(absent);
+        }
+        return found_again(shared, copy, reports, terms, false).await.map(drop);
     }
     snapshot.assigned.iter().for_each(|server| shared.peers.learn(server));
     let names = || snapshot.assigned.iter().map(|it| &it.name).filter(|it| !absent.contains(it));

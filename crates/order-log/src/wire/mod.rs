@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use link::{Channel, Failure, Link, Peers};
 
-use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, record};
+use crate::raft::{
+    Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, is_majority, record,
+};
 use crate::{History, Label, Lane, Member, Origin, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
@@ -245,6 +247,15 @@ pub(crate) struct Report {
     pub assigned: Vec<Member>,
     /// Whether it leads, and the assigned servers and no others are its voters.
     pub settled: bool,
+}
+
+impl Report {
+    /// Whether this copy votes in a membership that still has a majority of live ids.
+    pub fn could_be_elected(&self, is_live: impl Fn(RaftId) -> bool) -> bool {
+        let has_majority = |half: &Vec<_>| is_majority(&half.iter().copied().collect(), &is_live);
+        self.voters.iter().flatten().any(|&id| id == self.id)
+            && self.voters.iter().all(has_majority)
+    }
 }
 
 /// The committed records of a stretch of offsets, which begins where the last batch ended.

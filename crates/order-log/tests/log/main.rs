@@ -7,6 +7,7 @@
 mod basics;
 mod disks;
 mod failover;
+mod founders;
 mod harness;
 mod membership;
 mod mistakes;

@@ -20,7 +20,7 @@ use super::layer::LayerName;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::part::PartRecord;
 use super::uploads::Uploads;
-use super::{CheckpointStore, CheckpointStoreError, PARTS, Result};
+use super::{CheckpointStore, CheckpointStoreError, KnownResults, PARTS, Result};
 
 pub(super) const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
@@ -56,18 +56,20 @@ impl CheckpointStore {
         count: u64,
         epoch: Option<Epoch>,
     ) -> Result<Vec<Results>> {
-        let mut results = self.results_around(partition, count, epoch).await?;
+        let mut results =
+            self.results_around(partition, count, epoch, &KnownResults::default()).await?;
         results.retain(|results| results.end() > count);
         Ok(results)
     }
 
     /// As [`CheckpointStore::results_after`], with the earlier results that were read along with
-    /// those.
-    pub async fn results_around(
+    /// those. It notes the partition's segments that it has `passed`.
+    pub(super) async fn results_around(
         &self,
         partition: Partition,
         count: u64,
         epoch: Option<Epoch>,
+        passed: &KnownResults,
     ) -> Result<Vec<Results>> {
         for parcel in self.objects.outbox.parcels() {
             let holds =
@@ -76,7 +78,7 @@ impl CheckpointStore {
                 return self.read_segment(segment.clone()).await;
             }
         }
-        match self.results_in_parts(partition, count, epoch).await {
+        match self.results_in_parts(partition, count, epoch, passed).await {
             Err(error) if error.is_damage() => {
                 self.tail_around(partition, count).await?.ok_or(error)
             }
@@ -89,6 +91,7 @@ impl CheckpointStore {
         partition: Partition,
         count: u64,
         epoch: Option<Epoch>,
+        passed: &KnownResults,
     ) -> Result<Vec<Results>> {
         let newest = self.newest_manifest().await?;
         let mut counts = newest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
@@ -119,6 +122,9 @@ impl CheckpointStore {
                 part => part?,
             };
             for segment in part.into_iter().flat_map(|part| part.results) {
+                if segment.partition == partition && segment.counts.end <= end {
+                    passed.note(&segment);
+                }
                 let fits = found.is_empty()
                     || (segment.counts.start == next && bytes + segment.raw_bytes <= SEGMENT_BYTES);
                 if segment.partition == partition && segment.counts.contains(&next) && fits {
@@ -132,8 +138,7 @@ impl CheckpointStore {
             }
         }
         if !found.is_empty() {
-            let reads = stream::iter(found).map(|segment| self.read_segment(segment));
-            return reads.buffered(REQUESTS_AT_ONCE).try_concat().await;
+            return self.read_segments(found).await;
         }
         let (url, stream, index) = (self.url(), partition.stream.0, partition.index);
         let (kind, topic) = match partition.output {
@@ -177,6 +182,14 @@ impl CheckpointStore {
             }
         }
         Ok(())
+    }
+
+    pub(super) async fn read_segments(
+        &self,
+        segments: Vec<ResultsSegment>,
+    ) -> Result<Vec<Results>> {
+        let reads = stream::iter(segments).map(|segment| self.read_segment(segment));
+        reads.buffered(REQUESTS_AT_ONCE).try_concat().await
     }
 
     pub(super) async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use ledgerline_api::erased::{SLOTS, TableId};
-use ledgerline_checkpoints::{CheckpointStoreError, Delta};
+use ledgerline_checkpoints::{CheckpointStoreError, Delta, KnownResults};
 use ledgerline_protocol::{Epoch, ShardId};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
@@ -200,6 +200,23 @@ fn a_growing_table_is_rewritten_rarely_and_a_restart_reads_only_what_it_missed()
     assert!(files_under(&ledger.folder().join("layers")).len() <= 12);
     ledger.assert_restores(0..SLOTS, None, ledger.newest());
     ledger.assert_restores(1234..1236, None, ledger.newest());
+}
+
+#[test]
+fn one_search_and_one_more_call_find_results_that_lie_in_many_checkpoints() {
+    let mut ledger = Ledger::in_folder(1, 7);
+    ledger.run(40);
+    let (store, known) = (&ledger.checkpoint_store, KnownResults::default());
+    let recall = |numbers| wait(store.recall_results(PARTITION, numbers, &known));
+    assert_eq!(recall(7..150).unwrap()[0].first, 5);
+
+    // From here on, a search would find nothing.
+    files_under(&ledger.folder().join("parts")).iter().try_for_each(fs::remove_file).unwrap();
+    let rest = recall(10..150).unwrap();
+    let texts = rest.iter().flat_map(|results| results.iter().map(|(_, text)| text.to_vec()));
+    assert!(texts.eq((10..150).map(|number| number.to_string().into_bytes())));
+    fs::remove_dir_all(ledger.folder().join("data")).unwrap();
+    assert!(recall(10..150).unwrap_err().is_missing());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A posted request's way through its gateway.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -152,13 +153,20 @@ impl Gateway {
         allowance: &Allowance,
     ) -> Result<Vec<u8>, Failure> {
         let mut lines = Vec::new();
+        let ends =
+            BTreeMap::from_iter(pieces.iter().filter_map(|(count, results)| match *results {
+                LineResults::Stored { partition, first } => {
+                    Some((partition, first + u64::from(*count)))
+                }
+                LineResults::Text(_) => None,
+            }));
         for (count, results) in pieces {
             match results {
                 LineResults::Text(text) => text.read(|text| lines.extend_from_slice(text)),
                 LineResults::Stored { partition, first } => {
                     let first =
                         first.saturating_sub(planted!("a-stored-answer-is-off-by-one").into());
-                    let numbers = first..first + u64::from(count);
+                    let numbers = (first..first + u64::from(count), ends[&partition]);
                     let out = (&mut lines, allowance);
                     self.stored.write_lines(checkpoint_store, partition, numbers, out).await?;
                 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, KnownResults};
 use ledgerline_protocol::{Partition, Results};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -23,25 +23,29 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 pub(super) struct StoredAnswers {
     /// Newest first, and none is empty.
     segments: Mutex<VecDeque<Arc<[Results]>>>,
+    known: KnownResults,
     fetches: Semaphore,
 }
 
 impl StoredAnswers {
     pub fn new() -> StoredAnswers {
-        StoredAnswers { segments: Mutex::default(), fetches: Semaphore::new(FETCHES_AT_ONCE) }
+        let (segments, known) = Default::default();
+        StoredAnswers { segments, known, fetches: Semaphore::new(FETCHES_AT_ONCE) }
     }
 
     /// Appends the results with these numbers. It waits out an outage of the checkpoint store.
     /// Their size is unknown beforehand, so `allowance` is asked after every few MiB.
+    /// The rest of the answer lies before `answer_end`, and is read ahead.
     pub async fn write_lines(
         &self,
         checkpoint_store: &CheckpointStore,
         partition: Partition,
-        mut numbers: Range<u64>,
+        (mut numbers, answer_end): (Range<u64>, u64),
         (out, allowance): (&mut Vec<u8>, &Allowance),
     ) -> Result<(), Failure> {
         while !numbers.is_empty() {
-            let segment = self.segment_with(checkpoint_store, partition, numbers.start).await?;
+            let wanted = numbers.start..answer_end;
+            let segment = self.segment_with(checkpoint_store, partition, wanted).await?;
             let first = segment.partition_point(|results| results.end() <= numbers.start);
             segment[first].write_lines(numbers.clone(), out);
             numbers.start = segment[first].end();
@@ -56,12 +60,12 @@ impl StoredAnswers {
         &self,
         checkpoint_store: &CheckpointStore,
         partition: Partition,
-        number: u64,
+        wanted: Range<u64>,
     ) -> Result<Arc<[Results]>, Failure> {
         let holds = |segment: &[Results]| {
             let ends = segment.first().zip(segment.last());
             ends.is_some_and(|(first, last)| {
-                first.partition == partition && (first.first..last.end()).contains(&number)
+                first.partition == partition && (first.first..last.end()).contains(&wanted.start)
             })
         };
         let kept = || self.segments.lock().iter().find(|segment| holds(segment)).cloned();
@@ -73,7 +77,7 @@ impl StoredAnswers {
             if let Some(segment) = kept() {
                 return Ok(segment);
             }
-            match checkpoint_store.results_around(partition, number, None).await {
+            match checkpoint_store.recall_results(partition, wanted.clone(), &self.known).await {
                 Ok(results) if holds(&results) => {
                     let mut segments = self.segments.lock();
                     segments.truncate(KEPT_SEGMENTS - 1);
@@ -115,8 +119,12 @@ mod tests {
 
         let allowance = Allowance::new(0, &Arc::new(Semaphore::new(SHARE_BYTES)));
         let mut lines = Vec::new();
-        let written =
-            stored.write_lines(&checkpoint_store, partition, 0..100, (&mut lines, &allowance));
+        let written = stored.write_lines(
+            &checkpoint_store,
+            partition,
+            (0..100, 100),
+            (&mut lines, &allowance),
+        );
         assert!(matches!(written.await, Err(Failure::OutcomeUnknown(_))));
         assert!(lines.len() <= SHARE_BYTES + RESULT_BYTES, "{} bytes", lines.len());
     }

@@ -41,7 +41,8 @@ pub struct Settings {
     pub post_buffer_bytes: usize,
     /// The least time for which a lane remembers a client's key, from when it orders the request.
     pub key_window: Duration,
-    /// How much longer it keeps any key, for copies that are still on their way to it.
+    /// How much longer it keeps any key, for copies that are still on their way to it. Very slow
+    /// epochs lengthen this.
     pub key_grace: Duration,
     /// About how many requests, those with the latest times, a lane can still tell from new ones with
     /// the same times after it has forgotten their keys.

@@ -6,6 +6,7 @@
 
 pub(crate) mod answers;
 pub(crate) mod gateway;
+pub(crate) mod grace;
 pub(crate) mod lines;
 pub(crate) mod pending;
 pub(crate) mod posts;

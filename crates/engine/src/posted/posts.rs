@@ -13,6 +13,7 @@ use ledgerline_protocol::{Chunk, Epoch, Inquiry, LaneState, Post, PostOutcome, R
 use crate::KeyRecords;
 use crate::context::Context;
 use crate::posted::answers::Answers;
+use crate::posted::grace::Grace;
 use crate::posted::lines::Passage;
 use crate::posted::pending::{CopyId, Pending, id_of};
 use crate::posted::request_keys::{KeyTable, Placed};
@@ -33,6 +34,7 @@ const MOST_WAITERS: usize = 1 << 16;
 const MOST_OVERSHOOT: u64 = 1 << 20;
 
 pub(crate) struct Posts {
+    pub grace: Grace,
     keys: KeyTable,
     pending: Pending,
     seals: Seals,
@@ -47,9 +49,9 @@ pub(crate) struct Posts {
 
 impl Posts {
     pub(crate) fn new(keys: KeyTable, state: &LaneState) -> Posts {
-        let (pending, seals, running, unsaved) = Default::default();
+        let (grace, pending, seals, running, unsaved) = Default::default();
         let answers = Answers::new(state);
-        Posts { keys, pending, seals, running, answers, unsaved, has_refused: false }
+        Posts { grace, keys, pending, seals, running, answers, unsaved, has_refused: false }
     }
 
     /// `leads` says whether this replica's word on the lane's load counts.
@@ -288,6 +290,11 @@ impl Intake for Posts {
 
     fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
         draft.posted.retention = Retention::of(context.settings());
+        // Keys that filled the lane would stop it too.
+        if turn.head.state.keys.pieces() < context.settings().most_keys / 4 {
+            let Retention { grace_ms, .. } = &mut draft.posted.retention;
+            *grace_ms = self.grace.needed_ms().max(*grace_ms);
+        }
         if self.are_seals_due(turn, context) {
             draft.posted.seals = self.seals.take();
         }

@@ -16,7 +16,7 @@ use ledgerline_protocol::Epoch;
 
 /// The most that one batch or one stall moves the time, so that neither an outage nor a clock that
 /// leaps expires everything at once.
-const LONGEST_STEP: Duration = Duration::from_secs(60);
+pub(crate) const LONGEST_STEP: Duration = Duration::from_secs(60);
 
 /// If any table expires, even an idle ledger has a checkpoint this often.
 pub(crate) const IDLE_STEP: Duration = Duration::from_secs(30);

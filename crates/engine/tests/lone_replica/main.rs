@@ -2,6 +2,7 @@
 //! replay to get as far as the first run did, and no event to run under another's name.
 
 mod planning;
+mod slow_epochs;
 mod state_syncs;
 
 use std::cell::RefCell;

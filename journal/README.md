@@ -245,6 +245,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A lane of five copies committed on two disks](bug-lane-commits-on-two-of-five.md)
 - [A replica that lagged kept its lanes](bug-lagging-replica-keeps-its-lanes.md)
 - [A lane that was founded twice never resumed](bug-lane-created-twice.md)
+- [A new lane waited for its dead founder](bugs/new-lane-waits-for-its-founder.md)
+- [A retry sought its stored answer piece by piece](bugs/stored-answer-is-sought-piece-by-piece.md)
+- [Slow epochs made every posted request stale](bugs/slow-epochs-make-every-post-stale.md)
 - [A lane waited for a node that was running](bug-lane-waits-for-a-running-node.md)
 - [Lanes were added on log servers that were being removed](bug-lanes-on-leaving-servers.md)
 - [An old file gave new lanes too few copies](bug-lanes-with-few-copies.md)

@@ -166,6 +166,25 @@ impl By {
     }
 }
 
+/// May leave a script room for only a few more keys, or have it look up beside an overlong entry that
+/// it then deletes.
+pub fn approach_limits(script: &mut Script, dice: &mut Dice) {
+    if dice.one_in(3) {
+        // Either reason is right for a script that also repeats a unique value, so none may.
+        let mut cells = 0;
+        script.steps.retain(|step| {
+            cells += usize::from(matches!(step, Step::Set(_)));
+            !matches!(step, Step::Claim(..)) && (cells < 2 || !matches!(step, Step::Set(_)))
+        });
+        let spare = script.declared.len() as u64 + dice.within(0..=8);
+        script.declared.extend((spare..10_000).map(|id| (Key::Account(1_000 + id), Access::Read)));
+    } else if dice.one_in(3) {
+        script.declared.push((Key::Note(0, 1), Access::Both));
+        script.steps.insert(0, Step::Grow((0, 1), 1_100));
+        script.steps.push(Step::Delete(Key::Note(0, 1)));
+    }
+}
+
 type Changes = BTreeMap<Key, Option<Row>>;
 
 fn after<'a>(

@@ -174,9 +174,8 @@ impl Model {
             Ok(_) if is_condemned => return Ran::rejected("poison"),
             Ok(draft) => draft,
         };
-        let (ran, changes) = draft.run(
-            logic_for(script.id, self.application.version(), self.hotfix),
-        );
+        let (ran, changes) =
+            draft.run(logic_for(script.id, self.application.version(), self.hotfix));
         changes.into_iter().for_each(|(key, row)| self.set(key, row));
         ran
     }

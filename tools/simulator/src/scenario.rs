@@ -378,6 +378,13 @@ impl Scenario {
         self.with_pages()
     }
 
+    /// A short calm run with indexes and scopes, whose scripts come close to the limits on those.
+    pub fn at_limits_of_indexes(seed: u64) -> Scenario {
+        let mut scenario = Scenario::with_shape(seed, 2, 1).with_indexes().with_scopes();
+        scenario.workload.tests_limits = true;
+        Scenario { storm_events: 40, limits: Limits::default(), ..scenario.without_faults() }
+    }
+
     /// The same storm, which only one replica of each shard survives, and no flaw.
     pub fn with_lone_survivors(self) -> Scenario {
         Scenario { course: Course::Liveness, flaw: None, ..self }

@@ -4,7 +4,7 @@ use ledgerline_api::Application;
 
 use crate::application::Shape;
 use crate::dice::Dice;
-use crate::indexes::Indexes;
+use crate::indexes::{self, Indexes};
 use crate::model::Row;
 use crate::pages::{NOTE_NUMBERS, NoteScan};
 use crate::scopes::Scopes;
@@ -24,6 +24,8 @@ pub struct Workload {
     odd_percent: u64,
     /// Whether notes are ordered, many and busy, and clients read pages of them.
     pub has_pages: bool,
+    /// Whether some scripts come close to the limits on keys and on entries of indexes.
+    pub tests_limits: bool,
     scopes: Option<Scopes>,
     indexes: Indexes,
 }
@@ -37,6 +39,7 @@ impl Workload {
             most_steps: dice.pick(&[1, 2, 3, 6]),
             odd_percent: dice.pick(&[0, 5, 20]),
             has_pages: false,
+            tests_limits: false,
             scopes: None,
             indexes: Indexes::default(),
         }
@@ -80,6 +83,9 @@ impl Workload {
             scopes.change(&mut script, dice, (self.keys, |dice: &mut Dice| self.number(dice)));
         }
         self.indexes.change(&mut script, dice, |dice| self.number(dice));
+        if self.tests_limits {
+            indexes::approach_limits(&mut script, dice);
+        }
         if !dice.percent(self.odd_percent) {
             return Content::Script(script);
         }

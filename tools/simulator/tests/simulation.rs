@@ -159,6 +159,15 @@ fn indexes_equal_a_search_of_all_rows_beside_every_other_feature() {
 }
 
 #[test]
+fn entries_of_indexes_count_toward_an_events_keys_and_must_fit_at_each_look_up() {
+    let coverage = run_all((0..20).map(Scenario::at_limits_of_indexes));
+    for what in ["too_many_keys", "too_large"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 20, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn pages_equal_the_serial_run_under_faults_expiry_reconfigurations_and_deploys() {
     let coverage = run_all((0..800).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_pages();

@@ -259,7 +259,8 @@ pub async fn work_left() -> u64 {
         // With small limits a long request takes hundreds of epochs, and each of its pieces is a step.
         let unrun = (world.history.next_id() as u64).saturating_sub(world.witness.events_run());
         // After an outage, a snapshot waits behind the parts that were set aside. Only those are steps.
-        let (wanted, newest) = (world.clients.wanted_checkpoint.0, world.bucket.newest_checkpoint());
+        let (wanted, newest) =
+            (world.clients.wanted_checkpoint.0, world.bucket.newest_checkpoint());
         let set_aside = world.witness.newest_set_aside().filter(|_| newest < wanted);
         let unsaved = set_aside.map_or(0, |last| wanted - newest.min(last));
         // An event that gets its result may then be unpublished, and that must count as a step.

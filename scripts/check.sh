@@ -21,7 +21,7 @@ fi
 # The test binaries that start no Java and end within seconds. One that is not listed counts as slow.
 quick=(messages renewal consumer_groups sequences topic_store requests checkpointing state_store tables mesh forgery publisher batches transactions versions
   indexes emits output_partitions decoded lone_replica timers confluent
-  config backpressure hand_over admission embedded_order_log hosts contract parser tutorial reference model load verify)
+  config backpressure hand_over admission embedded_order_log hosts contract parser tutorial new reference model load verify)
 # These take longest, and so start first.
 longest=(cluster native lost_disks real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
   kafka_log divergence log results)
@@ -40,7 +40,7 @@ suite() {
     lib | bins | doc) "${test[@]}" "--$1" ;;
     few_seeds) "$built/simulate" 0..300 ;;
     franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
-    operations | independent | old-ledgers | formats) "checks/$1/run.sh" "$built/ledgerline" ;;
+    operations | independent | old-ledgers | formats | release) "checks/$1/run.sh" "$built/ledgerline" ;;
     power_cuts) checks/independent/run.sh --power-cuts "$built/ledgerline" ;;
     outputs_and_timers) checks/independent/run.sh --outputs "$built/ledgerline" ;;
     scopes_and_indexes) checks/independent/run.sh --scopes "$built/ledgerline" ;;
@@ -95,7 +95,7 @@ if command -v go >/dev/null; then
 else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
-run_suites operations independent "${longest[@]}" power_cuts outputs_and_timers scopes_and_indexes old-ledgers formats random_programs doc "${all[@]}" lib bins
+run_suites operations independent "${longest[@]}" power_cuts outputs_and_timers scopes_and_indexes old-ledgers formats release random_programs doc "${all[@]}" lib bins
 echo "These bugs are still open. The README's known issues describe them."
 checks/known-bugs/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
 echo "All checks passed in $SECONDS s."

@@ -26,7 +26,7 @@ echo '#include <zlib.h>' | cc -E - >/dev/null 2>&1 || missing+=(zlib1g-dev)
 echo '#include <openssl/ssl.h>' | cc -E - >/dev/null 2>&1 || missing+=(libssl-dev)
 command -v pkg-config >/dev/null || missing+=(pkg-config)
 if [ "${1:-}" != --build-only ]; then
-  command -v java >/dev/null || missing+=(default-jre-headless)
+  command -v javac >/dev/null || missing+=(default-jdk-headless)
   command -v curl >/dev/null || missing+=(curl)
   command -v kcat >/dev/null || missing+=(kcat)
   command -v pg_ctl >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/pg_ctl' >/dev/null || missing+=(postgresql)
@@ -49,6 +49,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl kcat strace unzip ShellCheck python3
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-devel perl maven curl kcat strace unzip ShellCheck python3
 TEXT
 exit 1

@@ -6,6 +6,7 @@ mod chaos;
 mod demo;
 mod floor;
 mod generate;
+mod new;
 mod progress;
 mod reports;
 mod verify;
@@ -31,6 +32,8 @@ struct Arguments {
 enum Command {
     /// Runs a throwaway ledger with live traffic, and shows its rate, its latency and its money
     Demo(demo::Demo),
+    /// Makes a Rust crate with a small application and its tests, to start your own from
+    New(new::New),
     #[command(flatten)]
     Engine(ledgerline::Command),
     /// Writes the starting tables that `bench` expects
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         let application = Arc::new(application.generating(tallyway::ENTRIES, aged::entries));
         match arguments.command {
             Command::Demo(command) => command.run(application).await,
+            Command::New(command) => command.run(),
             Command::Engine(command) => command.run(application).await,
             Command::Generate(command) => tokio::task::block_in_place(|| command.run(&application)),
             Command::Bench(command) => command.run().await,

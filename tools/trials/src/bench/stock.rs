@@ -26,14 +26,15 @@ use crate::load::fresh_seed;
 use crate::model::Answer;
 use crate::verify::kafka::stock_config;
 
-/// Of producers, and of consumers.
+/// Of producers, and of consumers. The files are copies of those in `examples/clients/kafka`,
+/// because a packaged crate has only its own folder.
 const SETTINGS: [&str; 2] = [
-    include_str!("../../../../examples/clients/kafka/librdkafka-producer.properties"),
-    include_str!("../../../../examples/clients/kafka/librdkafka-consumer.properties"),
+    include_str!("../../settings/librdkafka-producer.properties"),
+    include_str!("../../settings/librdkafka-consumer.properties"),
 ];
 const NATIVE_SETTINGS: [&str; 2] = [
-    include_str!("../../../../examples/clients/kafka/native/librdkafka-producer.properties"),
-    include_str!("../../../../examples/clients/kafka/native/librdkafka-consumer.properties"),
+    include_str!("../../settings/native/librdkafka-producer.properties"),
+    include_str!("../../settings/native/librdkafka-consumer.properties"),
 ];
 const PROGRAM_IS_DEAF: &str = "the client program takes no more input";
 /// In all, or in each group.
@@ -297,6 +298,18 @@ async fn feed_program(mut input: ChildStdin, books: Arc<Books>) -> Result<()> {
                 lines.extend_from_slice(json);
                 lines.push(b'\n');
             });
+        }
+    }
+}
+
+#[test]
+fn stock_clients_have_the_settings_that_users_are_given() {
+    let given = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/clients/kafka");
+    for (folder, settings) in [("", SETTINGS), ("/native", NATIVE_SETTINGS)] {
+        for (role, copy) in ["producer", "consumer"].into_iter().zip(settings) {
+            let file = format!("{given}{folder}/librdkafka-{role}.properties");
+            let original = std::fs::read_to_string(&file).unwrap();
+            assert!(copy == original, "copy {file} to tools/trials/settings{folder}");
         }
     }
 }

@@ -20,6 +20,6 @@ RUN apt-get update && \
 COPY --from=build /ledgerline /usr/local/bin/ledgerline
 USER 10001
 WORKDIR /var/lib/ledgerline
-EXPOSE 7070 7071 7072 7073
+EXPOSE 7070 7071 7072 7073 9092
 ENTRYPOINT ["ledgerline"]
 CMD ["--help"]

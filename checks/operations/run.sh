@@ -62,13 +62,15 @@ check_deployment() {
     echo "skipped: Compose"
   fi
   if command -v systemd-analyze >/dev/null; then
-    for unit in ledgerline ledgerline-log; do
-      sed "s|/usr/local/bin/ledgerline|$ledgerline|" "deploy/systemd/$unit@.service" >"$scratch/$unit@a.service"
-      systemd-analyze verify "$scratch/$unit@a.service"
+    for unit in deploy/systemd/*.service; do
+      instance=$scratch/$(basename "${unit/@/@a}")
+      sed "s|/usr/local/bin/ledgerline|$ledgerline|" "$unit" >"$instance"
+      systemd-analyze verify "$instance"
     done
   else
     echo "skipped: systemd"
   fi
+  "$python" -B checks/operations/units.py "$ledgerline" "$scratch/units"
 }
 
 up() {

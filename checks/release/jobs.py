@@ -45,10 +45,10 @@ def client(vectors: str) -> None:
 
 
 def trial() -> None:
-    size = ["--wallets", "10000"]
+    size, load = ["--wallets", "10000"], ["--rate", "1000", "--warmup", "1", "--seconds", "2"]
     run("ledgerline", "generate", *size, "--out", "tables")
     with served("ledgerline", Path("trial"), Path("tables")) as ledger:
-        run("ledgerline", "bench", "--config", ledger.config, *size, "--rate", "1000", "--seconds", "2")
+        run("ledgerline", "bench", "--config", ledger.config, *size, *load)
         print(run("ledgerline", "verify", "--config", ledger.config, "--from", "tables"))
 
 

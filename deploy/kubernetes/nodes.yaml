@@ -29,7 +29,7 @@ spec:
       containers:
         - name: node
           image: ledgerline
-          args: [node, --config, /etc/ledgerline/ledgerline.toml, --name, $(POD_NAME), --listen, "[::]:7070"]
+          args: [node, --config, /etc/ledgerline/ledgerline.toml, --name, $(POD_NAME), --listen, "[::]:7070", --kafka-listen, "[::]:9092"]
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: LEDGERLINE_LOG_FORMAT, value: json }
@@ -38,6 +38,7 @@ spec:
           ports:
             - { name: http, containerPort: 7070 }
             - { name: mesh, containerPort: 7071 }
+            - { name: kafka, containerPort: 9092 }
           readinessProbe:
             httpGet: { path: /readyz, port: http, scheme: HTTPS }
             periodSeconds: 2

@@ -9,6 +9,7 @@ spec:
   ports:
     - { name: http, port: 7070 }
     - { name: mesh, port: 7071 }
+    - { name: kafka, port: 9092 }
 ---
 # The same for the log servers.
 apiVersion: v1
@@ -22,7 +23,7 @@ spec:
     - { name: http, port: 7072 }
     - { name: log, port: 7073 }
 ---
-# For clients: any ready node takes any event.
+# For clients: any ready node takes any event. Kafka clients only bootstrap here, and then use the pods' names.
 apiVersion: v1
 kind: Service
 metadata: { name: ledgerline }
@@ -30,3 +31,4 @@ spec:
   selector: { app.kubernetes.io/name: ledgerline }
   ports:
     - { name: http, port: 7070 }
+    - { name: kafka, port: 9092 }

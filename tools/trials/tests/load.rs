@@ -1,6 +1,6 @@
 //! The generator makes the load that the contract describes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 
 use clap::ValueEnum;
@@ -128,4 +128,18 @@ fn aged_entries_are_retried_and_refunded_and_their_ids_give_back_their_numbers()
         }
     }
     assert!(retries > 10 && applied > refunds * 9 / 10, "{retries} {applied} {refunds}");
+}
+
+#[test]
+fn ordered_ids_rise_as_text_and_as_numbers_except_in_retries() {
+    let mut generator = Generator::new(Accounts::new(1_000).unwrap(), Load::STANDARD, 1).unwrap();
+    generator.order_ids();
+    let mut ids = Vec::from_iter((0..EVENTS).map(|number| {
+        let event = generator.next(number / 10);
+        (event.id(), event.id_numbers().0)
+    }));
+    let mut seen = HashSet::new();
+    ids.retain(|&id| seen.insert(id));
+    assert!(ids.len() as u64 > EVENTS * 99 / 100);
+    assert!(ids.is_sorted_by_key(|id| id.0) && ids.is_sorted_by_key(|id| id.1));
 }

@@ -27,8 +27,6 @@ const MIN_MERCHANTS: u64 = 8;
 const MAX_ACCOUNTS: u64 = 1 << 32;
 const POOR_BALANCE: u64 = 2_000;
 const POOR_DAILY_LIMIT: u64 = 20_000;
-const MERCHANT_BALANCE: u64 = 1_000_000;
-const FX_POSITION: u64 = 100_000_000_000_000;
 const ROWS_PER_WRITE: u64 = 50_000;
 
 /// How many accounts and aged entries there are, from which everything else about them follows.
@@ -40,6 +38,11 @@ pub struct Accounts {
 }
 
 impl Accounts {
+    /// What each merchant starts with.
+    pub const MERCHANT_BALANCE: u64 = 1_000_000;
+    /// The network's starting position in each currency.
+    pub const FX_POSITION: u64 = 100_000_000_000_000;
+
     /// This many wallets, and a merchant for every twenty, as in production.
     pub fn new(wallets: u64) -> Result<Accounts> {
         Self::with_merchants(wallets, (wallets / 20).max(MIN_MERCHANTS))
@@ -102,6 +105,16 @@ impl Accounts {
         CURRENCIES[(number % CURRENCY_COUNT) as usize]
     }
 
+    /// What wallet number `number` starts with.
+    pub fn balance(self, number: u64) -> u64 {
+        if number < self.rich_wallets() { self.rich_balance() } else { POOR_BALANCE }
+    }
+
+    /// What wallet number `number` may spend in a day.
+    pub fn daily_limit(self, number: u64) -> u64 {
+        if number < self.rich_wallets() { self.rich_daily_limit() } else { POOR_DAILY_LIMIT }
+    }
+
     /// Writes the starting tables into a folder: the accounts as CSV, and a recipe for any entries.
     pub fn write_tables(self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)
@@ -118,24 +131,22 @@ impl Accounts {
             push_text(line, ",", Self::currency(number));
             push_number(line, ",", balance);
         };
-        let (rich, rich_balance, rich_limit) =
-            (self.rich_wallets(), self.rich_balance(), self.rich_daily_limit());
         write_table(folder, "wallets", "id,currency,balance", self.wallets, |line, number| {
-            account(line, number, if number < rich { rich_balance } else { POOR_BALANCE });
+            account(line, number, self.balance(number));
         })?;
         write_table(folder, "merchants", "id,currency,balance", self.merchants, |line, number| {
-            account(line, number, MERCHANT_BALANCE);
+            account(line, number, Self::MERCHANT_BALANCE);
         })?;
         let header = "wallet,daily_limit,day,spent";
         write_table(folder, "limits", header, self.wallets, |line, number| {
             push_number(line, "", Self::id(number));
-            push_number(line, ",", if number < rich { rich_limit } else { POOR_DAILY_LIMIT });
+            push_number(line, ",", self.daily_limit(number));
             line.extend_from_slice(b",0,0");
         })?;
         let header = "currency,position,floor";
         write_table(folder, "fx_positions", header, CURRENCY_COUNT, |line, number| {
             push_text(line, "", Self::currency(number));
-            push_number(line, ",", FX_POSITION);
+            push_number(line, ",", Self::FX_POSITION);
             line.extend_from_slice(b",0");
         })
     }

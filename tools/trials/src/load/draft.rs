@@ -11,18 +11,23 @@ pub struct Draft {
     /// Its partition: by payer wallet, or for a refund by payment id.
     pub partition: u32,
     pub(super) id: u128,
-    pub(super) time_ms: u64,
-    pub(super) payer: Side,
-    pub(super) payee: Side,
+    /// Milliseconds since 1970.
+    pub time_ms: u64,
+    /// Who pays, and how much.
+    pub payer: Side,
+    /// Who is paid, and how much.
+    pub payee: Side,
     pub(super) payment: Option<u128>,
 }
 
 /// An account's number, and what the event takes from it or gives to it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Side {
+pub struct Side {
+    /// The number from which [`Accounts::id`] makes the id.
     pub account: u64,
     /// An index into the currencies.
     pub currency: u64,
+    /// Minor units.
     pub amount: u64,
 }
 
@@ -30,6 +35,12 @@ impl Draft {
     /// The event's id: a version 4 UUID.
     pub fn id(&self) -> [u8; 36] {
         uuid(self.id)
+    }
+
+    /// The UUIDs of the event and of the payment that it refunds, as numbers.
+    pub fn id_numbers(&self) -> (u128, Option<u128>) {
+        let number = |id| u128::from_be_bytes(uuid_bytes(id));
+        (number(self.id), self.payment.map(number))
     }
 
     /// The event as JSON on one line.
@@ -74,7 +85,8 @@ impl Draft {
         out.push(b'}');
     }
 
-    pub(super) fn crosses_currencies(&self) -> bool {
+    /// Whether the event has `fx`.
+    pub fn crosses_currencies(&self) -> bool {
         self.payer.currency != self.payee.currency
     }
 }

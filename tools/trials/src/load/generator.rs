@@ -42,6 +42,8 @@ pub struct Generator {
     shift: u64,
     latest: VecDeque<Draft>,
     refundable: VecDeque<Draft>,
+    /// How many ordered ids were made. `None` if ids are random.
+    ordered_ids: Option<u64>,
 }
 
 impl Generator {
@@ -58,12 +60,18 @@ impl Generator {
             shift: 0,
             latest: VecDeque::new(),
             refundable: VecDeque::new(),
+            ordered_ids: None,
         })
     }
 
     /// Goes on with the events of another seed, for the same busy accounts.
     pub fn draw_from(&mut self, seed: u64) {
         self.random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    }
+
+    /// Makes each new id greater than the last: the event's time, followed by a counter.
+    pub fn order_ids(&mut self) {
+        self.ordered_ids.get_or_insert(0);
     }
 
     /// The next event, which happens at `time_ms`. There are refunds only if time moves on.
@@ -126,7 +134,7 @@ impl Generator {
         let part = |side: Side| Side { amount: side.amount.div_ceil(divisor), ..side };
         Some(Draft {
             stream: Stream::Refunds,
-            id: self.random.random(),
+            id: self.new_id(time_ms),
             time_ms,
             payer: part(payment.payee),
             payee: part(payment.payer),
@@ -170,12 +178,19 @@ impl Generator {
         Draft {
             stream,
             partition: 0,
-            id: self.random.random(),
+            id: self.new_id(time_ms),
             time_ms,
             payer: Side { account: payer, currency: from, amount },
             payee: Side { account: payee, currency: to, amount: credited },
             payment: None,
         }
+    }
+
+    fn new_id(&mut self, time_ms: u64) -> u128 {
+        let Some(count) = &mut self.ordered_ids else { return self.random.random() };
+        *count += 1;
+        // A UUID's text begins with this number's lowest byte.
+        (u128::from(time_ms) << 80 | u128::from(*count)).swap_bytes()
     }
 
     fn wallet(&mut self) -> u64 {

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::accounts::RECIPE_FILE;
 pub use self::accounts::{Accounts, CURRENCIES};
 pub use self::aged::AgedEntry;
-pub use self::draft::Draft;
+pub use self::draft::{Draft, Side};
 pub use self::generator::Generator;
 
 /// A seed that no earlier run has used.

@@ -95,5 +95,5 @@ BEGIN
     UPDATE fx_positions SET position = position + fx_room[i] - fx_before[i] WHERE currency = i;
   END LOOP;
 END $$
--- Only a nested loop locks the merchants in the order of their ids.
-SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off;
+-- Only a nested loop locks the merchants in the order of their ids, and a plan made for an empty `entries` must not scan it.
+SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off SET enable_seqscan = off;

@@ -219,9 +219,10 @@ impl Builds {
         }
     }
 
-    /// Whether this shard is cleared, and its answers have long waited for the others to be.
-    pub fn has_long_awaited_others(&self, evidence: &Evidence) -> bool {
-        self.candidacy.standing == Standing::Cleared && evidence.receipt_wait >= RECEIPT_PATIENCE
+    /// Whether its answers have long waited for some shard, perhaps this one, to match later receipts.
+    pub fn has_long_awaited_name(&self, evidence: &Evidence) -> bool {
+        matches!(self.candidacy.standing, Standing::Trying | Standing::Cleared)
+            && evidence.receipt_wait >= RECEIPT_PATIENCE
     }
 
     /// Being cleared or named under a claim is a fact for good, so it counts however old it is.

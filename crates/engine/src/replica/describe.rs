@@ -1,6 +1,6 @@
 //! What a replica says of itself when asked: how far it is, and what it waits for.
 
-use ledgerline_protocol::{Candidacy, Epoch};
+use ledgerline_protocol::{Candidacy, Epoch, LaneId};
 
 use super::Replica;
 use crate::shard::Shard;
@@ -52,6 +52,11 @@ impl Replica {
     pub fn last_run(&self) -> Epoch {
         let Shard { context, batches, .. } = &self.shard;
         batches.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
+    }
+
+    /// The batches of its lanes that are running in slices, each with how many of those have ended.
+    pub fn sliced_batches(&self) -> impl Iterator<Item = ((Epoch, LaneId), usize)> {
+        self.shard.batches.slices().filter(|(_, slices)| *slices > 0)
     }
 
     /// [`Report::caught_up`], without the cost of a report.

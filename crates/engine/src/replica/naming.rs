@@ -53,8 +53,8 @@ impl Replica {
         };
         let was_shadowing = context.builds.is_shadowing();
         context.builds.review(&evidence, context.now);
-        // Another shard may have to match a receipt of an epoch that only a wider window has reached.
-        if context.builds.has_long_awaited_others(&evidence) {
+        // Some shard may have to match a receipt of an epoch that only a wider window has reached.
+        if context.builds.has_long_awaited_name(&evidence) {
             context.window_widened_to = context.begun;
         }
         if context.builds.is_shadowing() && !was_shadowing {

@@ -113,7 +113,11 @@ impl Batches {
         };
         let of_epoch = |&epoch: &Epoch| self.lanes.keys().map(move |&lane| (epoch, lane));
         let earlier = context.open.keys().flat_map(of_epoch).take_while(|&it| it < (epoch, lane));
+        // A widened window is of use only if its next epoch can be planned, which takes every lane.
+        let is_next = epoch <= context.window_widened_to
+            && earlier.clone().all(|batch| batch.0 == epoch || bytes(batch) == 0);
         epoch == context.done.next()
+            || is_next
             || earlier.map(bytes).fold(0, usize::saturating_add) < context.settings().ahead_bytes
     }
 
@@ -250,6 +254,14 @@ impl Batches {
             epoch = epoch.next();
         }
         Ok(())
+    }
+
+    /// For each batch that runs, how many slices of its outcomes have come with more to follow.
+    pub fn slices(&self) -> impl Iterator<Item = ((Epoch, LaneId), usize)> {
+        self.batches.iter().filter_map(|(&batch, stay)| match &stay.stage {
+            Stage::Running(_, dispatch) => Some((batch, dispatch.slices())),
+            _ => None,
+        })
     }
 
     pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {

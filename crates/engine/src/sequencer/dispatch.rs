@@ -57,6 +57,11 @@ impl Dispatch {
         self.executors.is_some()
     }
 
+    pub fn slices(&self) -> usize {
+        let executors = self.executors.iter().flatten();
+        executors.map(|it| it.bodies.len().saturating_sub(usize::from(it.next.is_none()))).sum()
+    }
+
     /// Takes the outcomes that have come, and returns them once they all have, and the batch's pages too.
     pub fn collect(
         &mut self,

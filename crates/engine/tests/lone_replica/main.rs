@@ -4,6 +4,7 @@
 mod planning;
 mod slow_epochs;
 mod state_syncs;
+mod successors;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -91,6 +92,9 @@ struct Bench {
     heads: Vec<(Epoch, u64, i64)>,
     /// How many records the lanes have together.
     logged: i64,
+    /// Those records, each with its offset.
+    records: Vec<(LaneId, i64, Bytes)>,
+    now: Duration,
     /// Whether the planner's work is kept in `plans`, and not given back.
     delays_plans: bool,
     plans: Vec<Finished>,
@@ -130,6 +134,8 @@ impl Bench {
             guard: Holding { held: held.to_vec(), ..Holding::default() },
             heads: vec![(Epoch(0), 0, 0); lanes.into()],
             logged: 0,
+            records: Vec::new(),
+            now: Duration::ZERO,
             delays_plans: false,
             plans: Vec::new(),
             applied: None,
@@ -170,6 +176,7 @@ impl Bench {
 
     fn log(&mut self, lane: LaneId, record: Bytes) -> Input {
         self.logged += 1;
+        self.records.push((lane, self.logged, record.clone()));
         Input::Log { lane, records: vec![(self.logged, record)], at_end: true }
     }
 
@@ -177,8 +184,8 @@ impl Bench {
     fn give(&mut self, input: Input) {
         let mut inputs = VecDeque::from([input]);
         while let Some(input) = inputs.pop_front() {
-            self.replica.handle(input, Duration::ZERO);
-            while let Some(output) = self.replica.poll(Duration::ZERO) {
+            self.replica.handle(input, self.now);
+            while let Some(output) = self.replica.poll(self.now) {
                 match output {
                     Output::Job(job) => match job.run_guarded(&self.guard) {
                         Some(it) if self.delays_plans && it.stage() == "plan" => {

@@ -58,6 +58,11 @@ impl Indexes {
         self.0 >> by as u8 & 1 == 1
     }
 
+    /// Whether a note's text is part of an entry, so that no note can be large.
+    pub fn hold_texts(self) -> bool {
+        self.has(By::Account)
+    }
+
     pub fn all(self) -> Vec<By> {
         Vec::from_iter(
             [By::Balance, By::Value, By::Number, By::Account]

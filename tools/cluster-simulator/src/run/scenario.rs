@@ -94,6 +94,7 @@ impl Scenario {
         scenario.workload.has_pages = arguments.pages;
         if arguments.indexes {
             scenario.workload.add_indexes(seed);
+            scenario.has_large_rows &= !scenario.workload.shape().indexes.hold_texts();
         }
         if arguments.scopes {
             scenario.workload.add_scopes(seed);

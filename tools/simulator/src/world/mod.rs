@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_protocol::{Claim, Epoch, Layout, NodeId, Partition};
+use ledgerline_protocol::{Claim, Epoch, LaneId, Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
 use self::bounds::Sizes;
@@ -106,10 +106,10 @@ pub struct World<'a> {
     history: History,
     sizes: Sizes,
     coverage: Coverage,
-    /// By epoch, the highest slice of outcomes that any executor has sent.
-    furthest_slices: BTreeMap<Epoch, u32>,
-    /// By epoch, the most transactions in any batch that the order log has taken.
-    most_transactions: BTreeMap<Epoch, u32>,
+    /// The most slices of each batch's outcomes that any replica has been seen with.
+    furthest_slices: BTreeMap<(Epoch, LaneId), usize>,
+    /// The most transactions in any batch that the order log has taken for an epoch and a lane.
+    most_transactions: BTreeMap<(Epoch, LaneId), usize>,
     tally: Tally,
     trace: Trace,
 }

@@ -88,10 +88,6 @@ impl World<'_> {
                 if payload.name.step == Step::Forward {
                     self.coverage.note("rows forwarded");
                 }
-                if payload.name.step == Step::Outcomes && payload.name.slice > 0 {
-                    let furthest = self.furthest_slices.entry(payload.name.epoch).or_default();
-                    *furthest = payload.name.slice.max(*furthest);
-                }
                 self.process(id).kept.insert(payload.name, payload);
             }
             MeshCommand::Resend(peer, names) => {

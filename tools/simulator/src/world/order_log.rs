@@ -98,8 +98,8 @@ impl World<'_> {
         } else if let Ok(Some(batch)) = Batch::decode(LEDGER, &record) {
             let produced = batch.produced().iter().map(|it| it.stamp.count as usize);
             let calls = batch.reads.len() + batch.group_calls.len();
-            let most = self.most_transactions.entry(batch.header.epoch).or_default();
-            *most = (*most).max((batch.events() + calls + produced.sum::<usize>()) as u32);
+            let most = self.most_transactions.entry((batch.header.epoch, lane)).or_default();
+            *most = (*most).max(batch.events() + calls + produced.sum::<usize>());
         }
         state.records.push(record);
         for (reader, offset) in std::mem::take(&mut state.waiting) {

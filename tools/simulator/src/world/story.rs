@@ -269,6 +269,7 @@ impl World<'_> {
         let (mut least_on_disks, mut most_slices) = (0, 0);
         loop {
             self.pass(GLANCE)?;
+            self.note_slices();
             let is_held = self
                 .live_processes()
                 .into_iter()
@@ -285,7 +286,7 @@ impl World<'_> {
                     (least, since, newest) = (left, self.now, self.history.newest_epoch());
                     least_replay = self.replay_left(newest);
                     least_on_disks = self.checkpoint_store.parts_on_disks();
-                    most_slices = self.slices_through(newest.next());
+                    most_slices = self.slices_through(newest);
                 }
                 // Only snapshots, reconfigurations and a full memory may wait for an outage's parts.
                 _ if awaits_store && self.checkpoint_store.parts_on_disks() < least_on_disks => {
@@ -296,8 +297,8 @@ impl World<'_> {
                 }
                 // With tiny limits one epoch takes hundreds of slices, each with new outcomes. Later
                 // epochs don't count, so this ends.
-                _ if self.slices_through(newest.next()) > most_slices => {
-                    (most_slices, since) = (self.slices_through(newest.next()), self.now);
+                _ if self.slices_through(newest) > most_slices => {
+                    (most_slices, since) = (self.slices_through(newest), self.now);
                 }
                 _ => check!(
                     self.now < since + PATIENCE,
@@ -310,9 +311,20 @@ impl World<'_> {
     }
 
     /// A slice has at least one new outcome of its batch, so any beyond that many are no progress.
-    fn slices_through(&self, epoch: Epoch) -> u32 {
-        let most = |epoch| self.most_transactions.get(epoch).copied().unwrap_or(0);
-        self.furthest_slices.range(..=epoch).map(|(epoch, &slice)| slice.min(most(epoch))).sum()
+    fn note_slices(&mut self) {
+        let replicas = self.processes.iter().flatten().map(|process| &process.replica);
+        for (batch, slices) in replicas.flat_map(|replica| replica.sliced_batches()) {
+            let most = self.most_transactions.get(&batch).copied().unwrap_or(0);
+            let furthest = self.furthest_slices.entry(batch).or_default();
+            *furthest = slices.min(most).max(*furthest);
+        }
+    }
+
+    /// The slices of the epochs up to `newest`, and of the first later one that has any.
+    fn slices_through(&self, newest: Epoch) -> usize {
+        let all = self.furthest_slices.iter().map(|(&(epoch, _), &slices)| (epoch, slices));
+        let last = all.clone().map(|it| it.0).find(|&epoch| epoch > newest).unwrap_or(newest);
+        all.filter(|&(epoch, _)| epoch <= last).map(|(_, slices)| slices).sum()
     }
 
     fn snapshots_left(&self) -> u64 {

@@ -42,7 +42,7 @@ Four fetchers keep the order log's fsyncs from holding up other partitions. A br
 ## The choice
 
 The defaults stay. On other brokers, at `453029c`, the longer intervals gave 212 after 172, while two brokers lost 30 and 43% of their time.
-One win and one loss in such noise decide nothing, so [sizing.md](../docs/sizing.md) only mentions the settings.
+One win and one loss in such noise decide nothing, so [sizing.md](../docs/how-to/sizing.md) only mentions the settings.
 
 We did not try a later publisher's hedge, or moving a lane to its faster replica. Nor did we pipeline the publisher: a broker takes a
 connection's requests one at a time, so it would gain little. That is reasoned.

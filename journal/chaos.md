@@ -14,7 +14,7 @@ These were reasoned, not measured.
 | The producer | Our own client, not idempotent, recording each attempt. "No more results than attempts" is then exact. | librdkafka. Its retries are hidden from the caller, and its idempotent mode does not go on after a broker loses acknowledged records. It still reads the topics back at the end. |
 | Splits | Relays in the `chaos` process, one for each node and destination. Those to Kafka rewrite the ports in metadata answers. | Network namespaces and `tc`, which need privileges that CI may lack. The relays cannot lose single packets; trials on separate machines do that. |
 | A full disk | `prlimit --fsize=0`. | A small tmpfs, which needs a mount. So the error is `EFBIG`, not `ENOSPC`. |
-| Power loss | Kill Kafka, and cut each broker's unsynced topics back to their lengths of up to a few seconds before. | Real power cuts alone, which need [separate machines](../docs/chaos.md#on-separate-machines). Only those test the nodes' own fsyncs. |
+| Power loss | Kill Kafka, and cut each broker's unsynced topics back to their lengths of up to a few seconds before. | Real power cuts alone, which need [separate machines](../tools/trials/CHAOS.md#on-separate-machines). Only those test the nodes' own fsyncs. |
 | "A failed node goes unnoticed" | While the fault lasts, a probe in each of the 64 partitions must get its result. | A bound on latency, which an overloaded machine would break. |
 
 A wrong guess: the first producer counted a refused connection as an attempt in doubt, and retried every 20 ms. One
@@ -104,4 +104,4 @@ requests in turn, so Kafka dropped the broker from one partition after another.
 | killed, and nobody was sidelined | nothing lost | nothing lost |
 
 Kafka elects the empty broker, as the last that was in sync, and the others truncate. No client can prevent that, and it is the same whenever a broker is down. So the nodes
-bring the sidelined broker back at once, and [the docs](../docs/brokers.md#what-two-copies-risk) say how to recover without a loss.
+bring the sidelined broker back at once, and [the docs](../docs/how-to/patch-kafka.md#replacing-a-brokers-disk) say how to recover without a loss.

@@ -1,7 +1,7 @@
 # Consumer groups are lane 0's state, and no table
 
 **The problem.** A ledger that [serves its own topics](kafka-server.md) must keep groups' offsets and generations as durably as events, and must fence a coordinator that has been replaced.
-[The plan](native-topics-plan.md) was a system table with a system stream, whose transactions would do the fencing.
+The first plan was a system table with a system stream, whose transactions would do the fencing.
 
 | option | for | against |
 | --- | --- | --- |

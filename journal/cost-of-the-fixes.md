@@ -3,7 +3,7 @@
 These runs compare `61cd04c`, from before the fixes, with `022fcc3`. Nothing was tuned.
 **Both kept up with 250,000 events/s, and every answer was verified. The fixes seem to add 50 to 65 ms at the median and 70 to 90 ms at the p99, and the log servers use half as much CPU again.**
 In the raw figures, the middle run's median rose from 146 to 211 ms, and the middle p99 from 254 to 346 ms. The two commits' ranges do not overlap. One run after the fixes had a p99 of 590 ms, which we cannot explain.
-Neither commit *held* the rate, which [means](../docs/benchmarks.md) a p99 under 150 ms. No earlier run in [the last series on one machine](runs/benchmarks-one-home.md) did so with fsynced sources either.
+Neither commit *held* the rate, which [means](../docs/reference/benchmarks.md) a p99 under 150 ms. No earlier run in [the last series on one machine](runs/benchmarks-one-home.md) did so with fsynced sources either.
 
 **The machine** was one AMD EPYC VM with 32 cores and 126 GiB, on a shared host. It ran every process, the load included, on one disk, and nothing else.
 The commits took turns, each with its own release build, Kafka and settings. Each run had a new ledger of 2 shards with two replicas, three brokers, fsynced sources, and the standard load on 40 million wallets.
@@ -43,16 +43,16 @@ CPU is in µs an event, and covers all processes of a kind, so the nodes' figure
 **Latency.** The acknowledgements can serve as a yardstick. Before the fixes, the results' p50 was 5 to 9 ms over theirs, and afterwards 53 to 60 ms. At the p99, that gap went from 11 to 17 ms to between 74 and 101.
 The middle gap grew by 50 ms at the median and by 71 at the p99. These are the lower estimates above, and the raw figures give the upper ones. They are differences of percentiles, and not the time of a stage.
 
-The likely causes are that [brokers now fsync results](bug-power-cut-erased-old-results.md), and that [a node reads its results back between two writes](bug-racing-writer-swallowed-results.md). We did not time either alone.
+The likely causes are that [brokers now fsync results](bugs/power-cut-erased-old-results.md), and that [a node reads its results back between two writes](bugs/racing-writer-swallowed-results.md). We did not time either alone.
 The gaps are close to those of [the earlier comparisons](#the-earlier-comparisons). A change of a few ms from the later fixes would not show.
 
-**CPU.** The log servers went from 5.5 to 8.1 µs an event in the middle run, and the ranges are far apart. The likely cause is that [each answer waits for a receipt in the order log](bug-replay-changes-results.md), since `f6e7d81` had no receipts and showed no such rise.
-The S3 server took about 0.5 µs more, perhaps because [nodes now read their checkpoints back](bug-damaged-base-goes-unnoticed.md).
+**CPU.** The log servers went from 5.5 to 8.1 µs an event in the middle run, and the ranges are far apart. The likely cause is that [each answer waits for a receipt in the order log](bugs/replay-changes-results.md), since `f6e7d81` had no receipts and showed no such rise.
+The S3 server took about 0.5 µs more, perhaps because [nodes now read their checkpoints back](bugs/damaged-base-goes-unnoticed.md).
 The ranges overlap for the brokers and for the nodes, so the nodes' rise of 6% with `b3a0765` did not recur. Their peak memory stayed at about 15,000 MiB in all.
 
 ## What is confounded
 
-- `61cd04c` runs Kafka 4.4.0 as published, and `022fcc3` a [mended](../docs/mending-kafka.md) 4.2.2 with longer timeouts. The version, the mend, the settings and our own code all changed together.
+- `61cd04c` runs Kafka 4.4.0 as published, and `022fcc3` a [mended](../docs/how-to/patch-kafka.md) 4.2.2 with longer timeouts. The version, the mend, the settings and our own code all changed together.
 - Three brokers and the log servers share one disk, so an added fsync probably costs more here than on separate machines.
 - The fixes may slow the acknowledgements too, and the yardstick would hide that cost. Their p50 was 119 to 141 ms before and 142 to 156 after, though the cores waited less for `022fcc3` in every pair.
 - Run 4 had the slowest acknowledgements and results at the p99, though its cores waited least. We did not measure the host's disk, and cannot tell whether the host or the fixes were the cause.

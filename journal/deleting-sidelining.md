@@ -1,9 +1,9 @@
 # Deleting sidelining
 
 **The problem.** [Sidelining](slow-brokers.md) held a slow broker out of sync with Kafka's throttles. It was measured with `replica.lag.time.max.ms=200`, where it cost a
-stall of 0.2 s. That setting proved to [lose records](bug-kafka-loses-acknowledged-records.md) and became 2,000. With it, a run on 28 machines with no fault stalled for 3.5 s
+stall of 0.2 s. That setting proved to [lose records](bugs/kafka-loses-acknowledged-records.md) and became 2,000. With it, a run on 28 machines with no fault stalled for 3.5 s
 in the second in which the nodes sidelined a broker. Another sidelined brokers again and again, and had a p99 of 2,703 ms. A
-[known bug](bug-sideline-keeps-a-healthy-broker-out.md) could also stall a triple whose brokers all ran.
+[known bug](bugs/sideline-keeps-a-healthy-broker-out.md) could also stall a triple whose brokers all ran.
 
 | option | for | against |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ The broker's check for duplicates becomes a conditional append. The early trials
 | --- | --- | --- |
 | Overlapping batches get `OUT_OF_ORDER_SEQUENCE` | read the end, and go on from there | `racing_publishers_…` |
 | That error can reflect uncommitted data | write only once the log's end has been counted up to; keep results until they are under it | the same, and `nothing_is_written_or_forgotten_…` in the engine |
-| A broker that forgot the producer takes any sequence | write only on an end asked for under 3 s ago ([50 s at most from a slow broker](bug-slow-broker-gets-no-results.md)), from the same leader, on the same connection | `a_publisher_that_wakes_…`, `publishing_goes_on_after_…` |
+| A broker that forgot the producer takes any sequence | write only on an end asked for under 3 s ago ([50 s at most from a slow broker](bugs/slow-broker-gets-no-results.md)), from the same leader, on the same connection | `a_publisher_that_wakes_…`, `publishing_goes_on_after_…` |
 | A power cut takes the tail, or everything | read ends every second; publish again from memory, then from checkpoints | `a_tail_lost_while_idle_…`, `new_results_never_land_…` |
 | Somebody else writes, or raises the producer's epoch | step over the records, or hold the partition; see [foreign-results](foreign-results.md) | `strangers.rs` |
 

@@ -12,7 +12,7 @@ The first two both knew the engine's rules of access, size and expiry, each for 
 | Judge the independent check by the Rust model | It would no longer be independent. |
 
 So Tallyway's Rust model stays. It knows that application's contract and no rule of the engine, so no feature is taught to it. The rigs stay too. They hold no model,
-and each does something that the others cannot; [docs/testing.md](../docs/testing.md#where-to-teach-a-new-feature) says what.
+and each does something that the others cannot; [CONTRIBUTING.md#testing](../CONTRIBUTING.md#where-to-teach-a-new-feature) says what.
 
 The change removed as many lines as it added (894 and 890, with the docs). The gain is one place to teach. The simulators draw the same scripts as before:
 60 seeds gave the same counts as cf65cf9.

@@ -5,7 +5,7 @@ Each section is a review that followed some documents word for word, and then ma
 ## The order log, reconfigurations and Kubernetes
 
 **How it was checked.** From the documents alone, on real processes, with events posted with and without keys, and afterwards a read of every acknowledged one.
-About forty runs followed the runbooks of `docs/order-log.md`, `docs/reconfiguration.md` and `docs/local-cluster.md`: with one lane and eight, groups of one, three and five,
+About forty runs followed the runbooks of `docs/concepts/order-log.md`, `docs/concepts/reconfiguration.md` and `docs/tutorials/local-cluster.md`: with one lane and eight, groups of one, three and five,
 more servers than a group, full disks, wrong clocks, two runbooks at once, commands killed half way, and stale files. The Kubernetes file ran with its own names, TLS and tokens,
 and every disk was replaced in turn by the probes while its name still led nowhere. Followed exactly, no runbook lost an event. One slip did, and three answers misled.
 
@@ -29,7 +29,7 @@ snapshot, where only reports read it. It costs at most one fsync a second for ea
 ## Writing applications
 
 **How it was checked.** From the tutorial and the API's comments alone, with small applications that make about ninety honest mistakes in keys, rows, purity,
-limits and versions. They ran in `Harness`, and those that concern the engine also embedded and on two shards of two replicas. `docs/poison.md` was followed for
+limits and versions. They ran in `Harness`, and those that concern the engine also embedded and on two shards of two replicas. `docs/how-to/poison-events.md` was followed for
 hangs and crashes in `declare` and `apply`, while clients retried with keys: all 215 acknowledged requests had run once. Keys from a `HashMap`, a `HashSet`, a `Cell`,
 a `Mutex` or a lazy static reached the right row or were rejected. These did not:
 

@@ -77,7 +77,7 @@ comes back, and lasts until the partition's leader changes or the node restarts.
 
 A broker acknowledges any batch whose sequences repeat those of a recent one, whatever it holds. So a forgery of the right size
 swallows the ledger's next batch. The acknowledgement then bears the forgery's time, and the publisher reads back whenever that is
-earlier than its own request can have arrived. A closer forgery passed, until the publisher came to [read back every batch](bug-racing-writer-swallowed-results.md).
+earlier than its own request can have arrived. A closer forgery passed, until the publisher came to [read back every batch](bugs/racing-writer-swallowed-results.md).
 
 If Kafka loses a marked tail, others fill it, and records are then deleted up to exactly the marked offset, the loss shows
 [only if the broker remembers the producer](not-promised.md).

@@ -32,4 +32,4 @@ It found nothing that loses an acknowledged event or applies one twice. It found
   the checkpoint. Comparing the log with Kafka at every start would close most of this gap; `order-log recover` does so on request.
 - Two bodies under one key are told apart by a 64-bit hash. A client that builds a collision misleads only itself.
 
-Both are in [the guarantees](../docs/guarantees.md#what-is-not-promised).
+Both are in [the guarantees](../docs/concepts/guarantees.md#what-is-not-promised).

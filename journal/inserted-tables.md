@@ -83,7 +83,7 @@ So a single node could gain 2 to 4%, before it paid for merging RocksDB's larger
 
 - Merging layers begins after 128 checkpoints, and goes on for good. Half of it is `entries`.
 - A merge of 128 deltas on four threads raised a node with 40M wallets by about 500 MiB, and one with 20M by about 200. So a node now gets one thread for each GiB of `memory_mib`.
-  With 1M wallets and 130,000 posted events/s offered on eight busy cores, verified, a node of 1,024 MiB peaked at 778, but may not have merged 128 deltas. One of 512, which took only 73,500/s, peaked at 567 while it merged. That is within the quarter more that [limits.md](../docs/limits.md) allows.
+  With 1M wallets and 130,000 posted events/s offered on eight busy cores, verified, a node of 1,024 MiB peaked at 778, but may not have merged 128 deltas. One of 512, which took only 73,500/s, peaked at 567 while it merged. That is within the quarter more that [limits.md](../docs/reference/limits.md) allows.
 - The one absent key in 8,000 that passes the filter asks every sorted run.
 - Compaction is put off, and not abolished. After 1,024 files, which is about twelve minutes at 500,000/s, each row is rewritten once, at about 1 µs. That was tested, and not timed.
 

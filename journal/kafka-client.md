@@ -53,4 +53,4 @@ still while fewer than `min.insync.replicas` are in sync; a test kills both foll
 Stock consumers ask `OffsetForLeaderEpoch` after they see a new leader. We put the last record's leader epoch in
 every fetch, as followers do, and the broker answers with the point where the logs part. That needs no extra state,
 and a restart is no special case. An older leader's records can resurface, which the last epoch alone does not show, so a position
-[remembers a few](bug-resurfaced-records-were-passed-over.md).
+[remembers a few](bugs/resurfaced-records-were-passed-over.md).

@@ -130,7 +130,7 @@ as that fills every connection. Five clients shared each run:
 | --- | --- |
 | librdkafka with its default timeouts | **61.1 s**; it logged `Timed out ProduceRequest in flight (after 61754ms)` |
 | the same, with only `socket.timeout.ms=5000` | 13.8 s |
-| librdkafka, franz-go and Java, with [our settings](../docs/kafka-clients.md) | 12.9, 11.7 and 11.8 s |
+| librdkafka, franz-go and Java, with [our settings](../docs/how-to/kafka-clients.md) | 12.9, 11.7 and 11.8 s |
 
 The original runs kept no client log, so that they had this cause is inferred from the same minute. Their HTTP clients sat out a 40 s timeout, which fits.
 
@@ -142,7 +142,7 @@ an offset that is out of range. With `NoResetOffset` it logged that error, waite
 
 Our client needed no change. Against 3.9.1, 96 of the 97 tests that `scripts/check-kafka-3.9.sh` then chose passed, among them `chaos` with killed brokers, TLS and SASL, and
 `local up` with quick fencing. `a_deposed_leader_gets_back_in_sync_...` failed while setting its scene: it pauses the last in-sync replica and expects another to lead, which
-takes Kafka 4's eligible leader replicas. The script skips it, and docs/kafka.md states the difference. We have no timings for 3.9.
+takes Kafka 4's eligible leader replicas. The script skips it, and docs/how-to/outside-kafka.md states the difference. We have no timings for 3.9.
 
 ## Wrong guesses
 

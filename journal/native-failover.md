@@ -1,6 +1,6 @@
 # Which nodes Kafka clients are sent to
 
-**The problem.** A Kafka client does not hedge. When a node that [serves topics](../docs/native-topics.md) fails, the client waits until it asks for metadata, and gets an answer that names another node.
+**The problem.** A Kafka client does not hedge. When a node that [serves topics](../docs/how-to/native-topics.md) fails, the client waits until it asks for metadata, and gets an answer that names another node.
 A stale answer costs franz-go 5 s, since it asks no more often. The mesh's own heartbeats take 3 s to give a peer up.
 
 ## Decisions
@@ -22,7 +22,7 @@ A zone's nodes and its log server were frozen with SIGSTOP for 7 s. A frozen pro
 
 | client | settings | machine's load | zone a: one node | zone b: two nodes |
 | --- | --- | --- | --- | --- |
-| Java | [as advised](../docs/native-topics.md#failover) | up to 147 on 32 cores | 0.78 | 0.78 |
+| Java | [as advised](../docs/how-to/native-topics.md#failover) | up to 147 on 32 cores | 0.78 | 0.78 |
 | Java | and `metadata.max.age.ms=100`, `retry.backoff.ms=20` | the same | 1.13 | 0.69 |
 | franz-go | as advised | the same | **1.72** | 0.63 |
 | franz-go | waits of 200 ms, and an overhead of 300 | the same | 0.94 | 1.17 |

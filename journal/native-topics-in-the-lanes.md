@@ -2,7 +2,7 @@
 
 **The problem.** Through an outside Kafka no run on separate machines held a p99 of 150 ms, and posted events on the same machines held 102. So a ledger without `[kafka]` serves its own topics.
 [The protocol](kafka-server.md), [the producers' table](producer-sequences.md) and [the store of records](topic-segments.md) came first, with a plan for the rest that was written from reading the engine.
-That plan is `journal/native-topics-plan.md` at f29426cf. This entry says what was built, and where the plan was wrong. Options were weighed by reasoning unless a number is given.
+That plan is the entry `native-topics-plan.md` at f29426cf. This entry says what was built, and where the plan was wrong. Options were weighed by reasoning unless a number is given.
 
 ## What held
 

@@ -1,6 +1,6 @@
 # Going through "What is not promised"
 
-At 9f36eb2 that list in docs/guarantees.md had thirteen entries, and several were losses that an accident could cause. **They got past the tests because
+At 9f36eb2 that list in docs/concepts/guarantees.md had thirteen entries, and several were losses that an accident could cause. **They got past the tests because
 they were listed:** a check from the documents alone does not test what the documents disclaim. This entry gives a verdict on each.
 
 ## The list

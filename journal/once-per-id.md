@@ -1,6 +1,6 @@
 # A resent event paid twice
 
-**The problem.** [librdkafka repeats events](bug-librdkafka-repeats-events.md), even with idempotence, and so does any sender that restarts. `Event::id` was only a label, so the README's own bank paid each copy.
+**The problem.** [librdkafka repeats events](bugs/librdkafka-repeats-events.md), even with idempotence, and so does any sender that restarts. `Event::id` was only a label, so the README's own bank paid each copy.
 Tallyway was safe by a table of its own, but answers a copy with a rejection, from which a sender cannot learn what became of the first.
 
 ## Where ids are kept

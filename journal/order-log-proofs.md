@@ -2,7 +2,7 @@
 
 **Problem.** [Every start drew a new Raft id](order-log-restarts.md), because a server could not tell its disk from a backup. That made each restart cost as much as a lost disk.
 With one server of three dead, killing another stopped the ledger until an operator acted. After a restart of all three, the lanes were founded again, and
-[waited for every crashed node](bug-dead-witness-allows-two-histories.md) and for Kafka. Two scripts showed each stall lasting their whole 45 s, and the independent check's four
+[waited for every crashed node](bugs/dead-witness-allows-two-histories.md) and for Kafka. Two scripts showed each stall lasting their whole 45 s, and the independent check's four
 steps `...+sleepers+kill-logs` were known to fail.
 
 **What a proof is.** A *note* of the id, its vote and its last durable entry, kept where no backup of the disk reaches. Two logs that share an entry share all before it,

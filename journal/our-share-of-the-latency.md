@@ -1,6 +1,6 @@
 # Our share of the latency
 
-**Problem.** Through Kafka, the median was 20 to 30 ms above that of [the floor](../docs/kafka-clients.md#what-kafka-alone-costs), and the goal is a p99 at most
+**Problem.** Through Kafka, the median was 20 to 30 ms above that of [the floor](../docs/how-to/benchmark.md#what-kafka-alone-costs), and the goal is a p99 at most
 30 ms above the floor's. **We took about 4 ms off the median, and did not reach that goal in these trials:** the gap at the p99 was 46 ms.
 
 All trials ran on separate AMD EPYC VMs: one triple of 4-core brokers, 4 shards of two 2-core nodes, three log servers, 1M wallets, fsynced sources and franz-go.
@@ -78,7 +78,7 @@ whenever a busy broker falls silent (`50c6722`). That is reasoned, and no test c
 
 ## Stalls with no fault
 
-Nodes now [log slow epochs](../docs/operations.md#ledgerlineslowepochs) (`1a2b5eb`). The engine notes each thing that comes for an epoch, and keeps the longest gap and what ended it.
+Nodes now [log slow epochs](../docs/reference/runbooks.md#ledgerlineslowepochs) (`1a2b5eb`). The engine notes each thing that comes for an epoch, and keeps the longest gap and what ended it.
 
 **We did not reproduce the stall of 1.1 s** that was seen once, with 750,000 posted events/s on 16 shards, nor that of 671 ms on one machine. We did not run those layouts again. What we found:
 

@@ -40,7 +40,7 @@ needs them before it comes to the event, and a stuck ledger orders nothing.
 - *"It fails now, so it never had a result."* That is false for a slow event, and after a release that brings a bug. An HTTP answer leaves no
   trace, so neither shows in Kafka. Hence the record of long calls that did return, and of each node's build.
 - *"Give the trial a larger stack, to be safe."* Then an event that needs a size between the two crashes the nodes and passes its trial. With
-  equal stacks that gap is only the engine's own few frames, and it errs towards refusing. That gap was [a bug too](bug-stack-overflow-passes-its-trial.md).
+  equal stacks that gap is only the engine's own few frames, and it errs towards refusing. That gap was [a bug too](bugs/stack-overflow-passes-its-trial.md).
 - *"The handshake is enough for a node that was given up."* With one shard, such a node needs no peer, and could finish the event by itself. So
   a node that returns from a long call also looks for new cases, and discards the outcome if there is one.
 - *"The operator just starts the nodes again."* `local up` waited for them to be ready, which they never are, and Ctrl-C then stopped them.

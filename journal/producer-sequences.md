@@ -1,7 +1,7 @@
 # A partition's table of producers
 
 **The problem.** With native topics the ledger must do what a broker does for an idempotent producer, on every replica alike, and through checkpoints and resizes. Kafka's own rules let librdkafka
-[lose its first batch](bug-librdkafka-loses-its-first-batch.md) and [write events twice](bug-librdkafka-repeats-events.md). In a throwaway trial, it lost its first events in 15 of 40 runs under Kafka's rule,
+[lose its first batch](bugs/librdkafka-loses-its-first-batch.md) and [write events twice](bugs/librdkafka-repeats-events.md). In a throwaway trial, it lost its first events in 15 of 40 runs under Kafka's rule,
 and in none if a new producer had to begin at sequence 0. It doubled 202 of 43,218 events when a gap got `OUT_OF_ORDER_SEQUENCE_NUMBER`, and none with `NOT_ENOUGH_REPLICAS`.
 
 The table is `protocol/src/topics/sequences.rs`, and the connection's half is `kafka-server/src/produce/flows.rs`. The options below were weighed by reasoning, and not measured.

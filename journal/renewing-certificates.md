@@ -29,7 +29,7 @@ The store's key had no such fallback at first, since S3 lets two keys be valid a
 
 ## A check by a reader who had not written it
 
-The promises were those of [the manual](../docs/security.md#renewing-certificates-and-secrets), and that no label holds anything from a row, a key or an event.
+The promises were those of [the manual](../docs/how-to/security.md#renewing-certificates-and-secrets), and that no label holds anything from a row, a key or an event.
 One secured cluster of two nodes, three log servers and a broker ran under a light load, on a machine that was far overloaded. Every post came on a new connection.
 Its authorities, certificates, four tokens and Kafka password were renewed in place and by a swapped symlink, in right and wrong orders. Then the broker got a new
 certificate, the old authorities were removed, and each process was restarted in turn.

@@ -97,7 +97,7 @@ compare every payload and part, so whatever depends on either shows as a disagre
 - A table that leaves gives its logged writes cells before its own memory is free, so a burst of rewrites costs more than without
   residence. An embedded ledger with `memory_mib = 1024` had every row rewritten twice, by events of 1,000 rows, once each way on a shared
   machine. With 3.5 million rows it peaked at 775 MiB, and at 662 with residence switched off. With seven million it was stopped at
-  1,484 and at 1,119. That is not fixed, and [limits.md](../docs/limits.md) says so.
+  1,484 and at 1,119. That is not fixed, and [limits.md](../docs/reference/limits.md) says so.
 - The first eviction gave cells only to what the logs held. A table that had left before has newer values in an older generation's
   cells. That was found by reading, and is now a planted bug.
 - The cells of an evicted table counted as unsaved. On an idle ledger they held back new events, and so the epoch that the next

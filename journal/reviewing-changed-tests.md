@@ -49,9 +49,9 @@ test, invariant or planted bug from 7e27b91 to 28a144e. **No test had lost stric
 | planted bugs of the simulator | Six patches followed the code, and resident tables take traffic from the paths that they break. | The same bugs, and as sensitive: all 48 planted bugs were caught, the last at seed 328. 38 were planted at be23215, and the rest at 28a144e. |
 | `the_busiest_nodes_messages_per_epoch_...` (7297cfe) | It compares means, after its medians had failed. | Accepted. It has no faults, its bounds and seed are the same, and it had failed because a count fell. It does pass a run that the medians failed, with little room: 1.44 against 1.5. Its author's planted regression gives 1.85, which the reviewer did not repeat. |
 | `a_ledger_owns_the_sources_of_its_interrupted_init_...` | It deletes the results topic before the second `init`. | As strict about sources. A new test shows that `init` is refused otherwise. |
-| simulator of real nodes: three corrections after failures | Results are not checked under a deliberate flaw. No log server is lost before the log exists. Forged batches are backdated. | Accepted. The first is as in the other simulator, and the documents already made both other assumptions. The seed that led to the third did lose a result, to a forger within one round trip, which is [not promised](../docs/guarantees.md). |
+| simulator of real nodes: three corrections after failures | Results are not checked under a deliberate flaw. No log server is lost before the log exists. Forged batches are backdated. | Accepted. The first is as in the other simulator, and the documents already made both other assumptions. The seed that led to the third did lose a result, to a forger within one round trip, which is [not promised](../docs/concepts/guarantees.md). |
 | simulator of real nodes: more faults | Limits on file size, large rows, and damage after a restore. | Stricter. "File too large" excuses a stop only where "No space left" did. |
-| simulator of real nodes: planted bugs (cafe6f1) | Three that it missed were deleted. | They are now named as [blind spots](../docs/cluster-simulation.md). Other tests cover the paths of two. **None is known to catch the third,** a post that is refused after it was handed to the next replica. |
+| simulator of real nodes: planted bugs (cafe6f1) | Three that it missed were deleted. | They are now named as [blind spots](../tools/cluster-simulator/README.md). Other tests cover the paths of two. **None is known to catch the third,** a post that is refused after it was handed to the next replica. |
 | the tests of the state store, poison, roles and heavy loads | Helpers became public, cases were added, and a consumer no longer commits. | As strict. No assertion or limit changed. |
 
 `chaos`'s two tests that treat every epoch as large do not reach strands or helper threads either, as no setting lowers those thresholds. The simulator does lower them.
@@ -222,7 +222,7 @@ These remain, and none is a wrong answer:
 | test | change | verdict |
 | --- | --- | --- |
 | the sidelining tests' load, and the stand-in for a ledger in `bench`'s tests | They write with `QueuedProducer`. | The old ones were wrong, since they blamed us for librdkafka's repeats. As strict: no assertion changed, and the producer still retries through every fault. |
-| `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail` | It excuses a repeat in a new producer epoch. | The old one was wrong. A loss, or a repeat within an epoch, still fails it. As first written it miscounted the load's own retries, which [is mended](bug-librdkafka-repeats-events.md). |
+| `librdkafka_sends_each_event_once_in_a_producer_epoch_while_brokers_fail` | It excuses a repeat in a new producer epoch. | The old one was wrong. A loss, or a repeat within an epoch, still fails it. As first written it miscounted the load's own retries, which [is mended](bugs/librdkafka-repeats-events.md). |
 | `lanes_change_under_load_and_every_key_keeps_its_first_answer` | It demands the first answer only for 120 s. | The old one demanded more than is promised. As strict within the window: the age is taken from before the first sending until after the last answer, and 40 keys must be checked at every change. |
 
 ## Unsafe topics, and transactions that are held
@@ -376,7 +376,7 @@ A reader who had not written these changes checked them.
 | --- | --- | --- |
 | the simulation's `expect_rest` | It watches once more after an idle checkpoint. | Accepted. The old check forbade what the next one demands. The excuse needs a table that expires and 30 s without an epoch, counts once, and the log must then stand still for as long as before. |
 | `more_servers_share_the_lanes_…` | Its election timeout is 2 s in place of 50 ms. | Accepted. A lane goes to its first choice only after five healthy seconds, as documented. The old test demanded that move even where heartbeats came 50 ms late, so it asserted the machine's speed. No leader fails in it, and its assertions and patience are unchanged. It no longer shows that move at the default timeout. |
-| `lose_a_lane_and_its_shards_disk` | It waited for the witness's deposition. | Undone. The old test was right, and the wait hid [a bug](bug-node-without-lanes-ran-unannounced.md). |
+| `lose_a_lane_and_its_shards_disk` | It waited for the witness's deposition. | Undone. The old test was right, and the wait hid [a bug](bugs/node-without-lanes-ran-unannounced.md). |
 | the same | It puts back only the old lane, and allowed a balance of 23 or 24. | The old one was wrong, as a transfer that got no answer may run. But the new one was looser. It now repeats that transfer and demands 24. |
 
 ## Receipts, and small reads after huge ones
@@ -397,13 +397,13 @@ A reader who had not written these changes checked them.
 | test | change | verdict |
 | --- | --- | --- |
 | `keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again` | It asks the store whether the keys are lost, and no longer expects a start to fail. | Accepted. The refusal was the bug. It still proves that the first files are gone and needed, and `a_ledger_starts_without_keys_…` covers the start. |
-| `a_burst_waits_for_a_full_disk` | Its bound was raised from 640 MiB to 1,024. | Undone. The peaks were [a bug](bug-kept-payloads-outrun-the-disk.md), which is fixed. |
+| `a_burst_waits_for_a_full_disk` | Its bound was raised from 640 MiB to 1,024. | Undone. The peaks were [a bug](bugs/kept-payloads-outrun-the-disk.md), which is fixed. |
 
 ## Two tests that failed on a busy machine
 
 Someone who wrote neither change read both.
 
-- **`chaos`'s last look at the brokers** [now bears a passing error](bug-chaos-fails-on-a-fenced-broker.md). The first form retried with a patience of its own, which the reader found looser. It now uses the wait that was there, as the reader proposed.
+- **`chaos`'s last look at the brokers** [now bears a passing error](bugs/chaos-fails-on-a-fenced-broker.md). The first form retried with a patience of its own, which the reader found looser. It now uses the wait that was there, as the reader proposed.
 - **`unmended_kafka_elects_a_bad_disk empty`** once gave no verdict. In one staging of each order, published Kafka left the partition without a leader if the empty broker returned last, and lost the events if that returned first or second.
   The script now starts it first, with the same workload and verdict, which the reader found as strict. With `mended`, the order is still left to chance.
 
@@ -443,11 +443,11 @@ A reader who had not written these changes checked them.
 | the suite `witnesses` | It was split into modules, and its repeats folded. | Accepted. A comparison of the sorted lines shows only helpers that take the same steps and make the same demands. |
 | the harness of `outages` | It has several lanes, and took any stop with the right words for a refused replay. | That was a little looser, as `Diverged` passed for `Changed`. It demands `Changed` again. |
 | `Warnings` in `checkpointing` | It keeps each line apart, with its thread's niceness. | Accepted. The test of priorities passes under `nice` and without root. From a niceness of 10 on, it may prove nothing. |
-| `request_keys/tests.rs` | It was rewritten for a new rule. | Undone, [with that rule](bug-lost-keys-keep-nodes-down.md). |
+| `request_keys/tests.rs` | It was rewritten for a new rule. | Undone, [with that rule](bugs/lost-keys-keep-nodes-down.md). |
 
 ## The wait for a replay, in `replaced_topics` and `outages`
 
-A reader who had not written these changes checked them. They came with [the wait for the batches that a replica finds at its start](bug-hotfix-answers-before-its-check.md).
+A reader who had not written these changes checked them. They came with [the wait for the batches that a replica finds at its start](bugs/hotfix-answers-before-its-check.md).
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -570,7 +570,7 @@ The parent had both gaps, for the time that one body takes. `*body = Reader(next
 
 ## Two cluster tests, and the replica that gives up its lanes
 
-A reader who had written none of these changes checked them at 60124e24. Nothing was run, so the timings in [the bug's entry](bug-lagging-replica-keeps-its-lanes.md) are its author's.
+A reader who had written none of these changes checked them at 60124e24. Nothing was run, so the timings in [the bug's entry](bugs/lagging-replica-keeps-its-lanes.md) are its author's.
 
 | test | change | verdict |
 | --- | --- | --- |

@@ -7,18 +7,18 @@ the checks of `chaos`, and the changes to `bench`.
 
 **Found and fixed:**
 
-- [A few thousand strangers](bug-a-flood-of-strangers-silences-the-probes.md) could still have Kubernetes kill a node.
-- [Busy readers](bug-busy-readers-hold-every-place.md) kept writers and probes out.
-- [An embedded ledger that had lost its three folders](bug-emptied-embedded-ledger-starts-afresh.md) started empty.
-- [`verify` trusted an old snapshot](bug-verify-trusts-an-old-snapshot.md), and [`chaos` did not check that `expired` is final](bug-chaos-passes-a-request-that-runs-after-expiring.md). On its own cluster, it also never required an answer to a request with a key.
+- [A few thousand strangers](bugs/a-flood-of-strangers-silences-the-probes.md) could still have Kubernetes kill a node.
+- [Busy readers](bugs/busy-readers-hold-every-place.md) kept writers and probes out.
+- [An embedded ledger that had lost its three folders](bugs/emptied-embedded-ledger-starts-afresh.md) started empty.
+- [`verify` trusted an old snapshot](bugs/verify-trusts-an-old-snapshot.md), and [`chaos` did not check that `expired` is final](bugs/chaos-passes-a-request-that-runs-after-expiring.md). On its own cluster, it also never required an answer to a request with a key.
 
 **Held:**
 
-- `expired` was final for all 819 requests in [five stagings](bug-expired-request-runs-later.md) with paused and killed processes. At 61cd04c, two of those stagings showed the bug 147 times.
+- `expired` was final for all 819 requests in [five stagings](bugs/expired-request-runs-later.md) with paused and killed processes. At 61cd04c, two of those stagings showed the bug 147 times.
 - In eleven other mixes of old and missing parts, an embedded ledger's folder was refused or had every event, unless its log and checkpoints had both been put back from one backup. A keyed retry did not run on the successor of a final export.
 - By reading: no 429 or 503 follows the sending of a request's events, so the clients' `NotApplied` is true. Seals and traces outlast a change of lanes and a start over.
 
-**Still open:** [more wrong times than there are traces](bug-wrong-clock-refuses-right-times.md). We found no cure in bounded memory that does not let a late copy run twice.
+**Still open:** [more wrong times than there are traces](bugs/wrong-clock-refuses-right-times.md). We found no cure in bounded memory that does not let a late copy run twice.
 
 **The sweep.** 1,000 new seeds of the cluster's simulator all passed on 9a852df, in 12 hours of simulated time: `700000..700600`, `710000..710200 --liveness` and `720000..720200 --change-lanes`.
 
@@ -30,8 +30,8 @@ the checks of `chaos`, and the changes to `bench`.
 Without a needed file or index of rows, `ledger.json` or the configuration's proposal, or with `order-log.json` cut, the nodes refused to start and named the object. A backup cures that, and going back by `disputed/` was seen to cure a lost file of rows, keys or results of the newest checkpoint.
 The objects that only Kafka's side writes, and commands that are killed at each step, were only read.
 
-**Found:** [an export that lacked events](bug-export-misses-events-without-the-log-mark.md), [a verdict without a trial](bug-new-case-inherits-a-verdict.md), [a corrupt manifest](bug-corrupt-manifest-stops-every-node.md),
-[corrupt old objects](bug-corrupt-old-object-is-in-the-way.md), [a lost identity](bug-lost-identity-goes-unnoticed.md) and [a request without an answer](bug-checkpoint-request-gets-no-answer.md).
+**Found:** [an export that lacked events](bugs/export-misses-events-without-the-log-mark.md), [a verdict without a trial](bugs/new-case-inherits-a-verdict.md), [a corrupt manifest](bugs/corrupt-manifest-stops-every-node.md),
+[corrupt old objects](bugs/corrupt-old-object-is-in-the-way.md), [a lost identity](bugs/lost-identity-goes-unnoticed.md) and [a request without an answer](bugs/checkpoint-request-gets-no-answer.md).
 
 **Held, by reading:** every deletion by `init`, `doctor`, `generate`, an export or the collector goes by a name or a record that proves it the ledger's own, and each command can be repeated after any step.
 
@@ -44,7 +44,7 @@ The objects that only Kafka's side writes, and commands that are killed at each 
 **Read.** The changes to the log servers and their client, apart from the wire format, all of `runtime/src/log`, the export's replay, and `order-log apply`, `order-log recover` and `layout apply`.
 The commands, the reserve of a full disk, the relay past an unreachable leader and the embedded log's note of its end were only read. That found nothing.
 
-**Fixed.** [One old lane gave two histories](bug-old-lane-without-a-witness.md), [a halted log was not replayed](bug-halted-log-is-not-replayed.md), and [new folders were not synced](bug-new-folders-were-not-synced.md).
+**Fixed.** [One old lane gave two histories](bugs/old-lane-without-a-witness.md), [a halted log was not replayed](bugs/halted-log-is-not-replayed.md), and [new folders were not synced](bugs/new-folders-were-not-synced.md).
 
 **Tests that had never been seen to fail.** Each now has, with its guard switched off.
 
@@ -56,7 +56,7 @@ The commands, the reserve of a full disk, the relay past an unreachable leader a
 | `a_node_that_slept_while_its_lane_was_retired_does_not_take_that_for_a_loss`, which is new | the look for a newer deal before a halt |
 | `a_retired_lane_is_trimmed_to_its_last_batch`, which is new | the trimming of retired lanes |
 
-**Still open: [the wait for a dead node](bug-dead-witness-allows-two-histories.md).** We worked out one way to narrow it, and did not build it. A sibling would append a record that names the silent node's deposition, and note its position in the store.
+**Still open: [the wait for a dead node](bugs/dead-witness-allows-two-histories.md).** We worked out one way to narrow it, and did not build it. A sibling would append a record that names the silent node's deposition, and note its position in the store.
 That node would have to depose anew before it read past the record, so a lane that still holds it need not wait. This helps only if the node died well before the log servers restarted. It needs a new kind of record, and somebody who decides that a node is silent.
 It also bounds nothing for a node without lanes, which is now a witness too. And with three log servers that share a fate with the nodes, as in a power cut, the wait would stay.
 
@@ -75,13 +75,13 @@ Where it was kept did not hold. Beside the two known issues, reading found three
 - An export's replay published results and recorded no digest of them anywhere that lasted.
 - A node forgot its oldest digests beyond 100,000, as in a long outage of the checkpoint store.
 
-[Receipts in the order log](bug-replay-changes-results.md) replace all of that. One thing remains as it was: `results accept-changes` concerns each node's *next* start, so it should be run while the nodes are stopped.
+[Receipts in the order log](bugs/replay-changes-results.md) replace all of that. One thing remains as it was: `results accept-changes` concerns each node's *next* start, so it should be run while the nodes are stopped.
 ## The ledger's side of Kafka
 
 **Read:** the source reader with its landmarks, trails and checks of transactions, the engine's queue and the batch format, the publisher and its link to the brokers, the audit of topics, and `topics replace`, `results release` and `skip-input`.
 
-**Found.** The guards against a damaged leader epoch each knew one shape of trail. [Five more ways](bug-high-leader-epoch-ran-an-event-twice.md) got past them, and one of those lost an event. The
-[hold on a healthy copy](bug-high-leader-epoch-held-a-healthy-copy.md) is fixed too. By reading, a replica could also order records that its sibling had passed with `skip-input`, if a later leader wrote them and its own copy was whole. The same fix covers that.
+**Found.** The guards against a damaged leader epoch each knew one shape of trail. [Five more ways](bugs/high-leader-epoch-ran-an-event-twice.md) got past them, and one of those lost an event. The
+[hold on a healthy copy](bugs/high-leader-epoch-held-a-healthy-copy.md) is fixed too. By reading, a replica could also order records that its sibling had passed with `skip-input`, if a later leader wrote them and its own copy was whole. The same fix covers that.
 
 **What held, by reading.** A trail survives a replay, and `topics replace` clears it. A position or a batch of the earlier release has none, and gains one with the next record. Nothing was found in the publisher or the commands.
 
@@ -96,11 +96,11 @@ We read what had changed in `engine`, `api` and `protocol`, all of the code for 
 
 Found and fixed:
 
-- [`poison reject` overlooked earlier answers](bug-answered-event-rejected-as-poison.md) in four ways. One was known, and another was reproduced on real processes.
-- [The check of placements](bug-edited-placement-hides-rows.md) left out the later keys of a huge epoch, and all keys that are only read.
-- [A build that left the earlier version out](bug-upgrade-misreads-rows.md) skipped the comparison of the rows that had come during the switch.
-- [A ledger that 61cd04c made](bug-older-ledger-misreads-rows.md) had no hash of its stored forms. Its first build is still trusted.
-- [A check of the simulation](bug-idle-checkpoint-fails-a-seed.md) failed a healthy run.
+- [`poison reject` overlooked earlier answers](bugs/answered-event-rejected-as-poison.md) in four ways. One was known, and another was reproduced on real processes.
+- [The check of placements](bugs/edited-placement-hides-rows.md) left out the later keys of a huge epoch, and all keys that are only read.
+- [A build that left the earlier version out](bugs/upgrade-misreads-rows.md) skipped the comparison of the rows that had come during the switch.
+- [A ledger that 61cd04c made](bugs/older-ledger-misreads-rows.md) had no hash of its stored forms. Its first build is still trusted.
+- [A check of the simulation](bugs/idle-checkpoint-fails-a-seed.md) failed a healthy run.
 
 What held:
 
@@ -120,8 +120,8 @@ Left as it is:
 **Read:** `tools/local` with the mend, beside the decompiled controller and start of Kafka 4.2.2; the `local` and `kafka` commands; sidelining; what changed in `doctor` and `deploy/`.
 
 **Found and fixed:**
-[an empty controller's vote](bug-empty-controller-breaks-kafka.md), [`kafka lost-disk` electing a replica that is behind](bug-lost-disk-elects-a-stale-replica.md),
-and [a broker that looks ready before it leads](bug-restarted-broker-refuses-writes.md). No page said how to upgrade, so [one now does](../docs/upgrading.md).
+[an empty controller's vote](bugs/empty-controller-breaks-kafka.md), [`kafka lost-disk` electing a replica that is behind](bugs/lost-disk-elects-a-stale-replica.md),
+and [a broker that looks ready before it leads](bugs/restarted-broker-refuses-writes.md). No page said how to upgrade, so [one now does](../docs/how-to/upgrade.md).
 
 **Tried, and held:** a `local` cluster of `61cd04c`, with two shards, one broker and 12,000 events, started on the new binary, and `verify` passed. The README's embedded example and the demo work as written, on other ports and folders. So does its cluster, though a starved machine could not hold the rate.
 

@@ -84,7 +84,7 @@ Patches had also gone stale unnoticed, as nothing ran them. `scripts/check.sh` n
   to unlock fairly, but did not prove that. Runs now have fixed addresses, and allocate the same with a trace as without.
 - Three failures among the first 600 seeds were the world's. It checked the results of an application that was flawed on purpose. It paused a log
   server before a new order log had been created, which needs them all. And it let a forgery under the ledger's producer id land within a round
-  trip of the ledger's own batch, which was then not promised to be noticed. That last one did lose a result, and [has been fixed since](bug-racing-writer-swallowed-results.md).
+  trip of the ledger's own batch, which was then not promised to be noticed. That last one did lose a result, and [has been fixed since](bugs/racing-writer-swallowed-results.md).
 
 ## Why the engine's simulation stays
 

@@ -10,7 +10,7 @@ orders a minute, and cannot repeat one.
 | The whole node on a simulated async runtime | Tests the shell too, repeatably. | RocksDB, the Kafka client and the thread pools would all need doubles inside production code. |
 | **The engine's state machines in a simulated world** | No hook in production code. Seconds of cluster time cost milliseconds. | The shell is a model, and the model can be wrong. |
 
-**Choice.** The last, beside tests on real processes; this was reasoned. [docs/testing.md](../docs/testing.md)
+**Choice.** The last, beside tests on real processes; this was reasoned. [CONTRIBUTING.md#testing](../CONTRIBUTING.md#testing)
 describes it. At f18d78b, seeds 0 to 99,999 all pass: 20 days of simulated time, 96 million events and
 1.9 million crashes, in 4 min 20 s and 92 CPU-minutes on a 32-core Xeon (Emerald Rapids) VM shared
 with builds. At 4343ada, with the patches brought up to date, the first 2,000 seeds catch all 16 planted bugs, 12 of them by seed 11.
@@ -59,7 +59,7 @@ Those five changes were reviewed apart from the work on the engine and the simul
 | --- | --- | --- |
 | 10530 | Yes. Only the client changed, and every read must still be answered. | Nothing. |
 | 7621 | Yes, but it excused all of the node's tickets, also those of epochs that it went on to run. | Only epochs inside the checkpoint that it starts from are excused now. |
-| 143 | Yes. But it is a real limit: a flaw shows only if two replicas run the event. | [guarantees.md](../docs/guarantees.md) says so. |
+| 143 | Yes. But it is a real limit: a flaw shows only if two replicas run the event. | [guarantees.md](../docs/concepts/guarantees.md) says so. |
 | 8333 | Yes. A broker's memory of a producer is its own, and a wiped one still forgets more than a real one would. | Nothing. |
 | 27901 | Yes. Tickets are finite, so the wait ends. | Nothing, but see below. |
 

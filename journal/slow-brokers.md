@@ -140,5 +140,5 @@ Ten of the 17 tests of sidelining failed in one run of all checks at `8287bdd`, 
 - **If a peer fails while a broker with a very slow disk is out, the triple stalls until the peer returns:** 22 to 27 s in three trials, though in the last the lag was only 85 MB. A disk of 100 operations a second cannot serve that load.
 - Two runs of `chaos` with slow brokers, of seeds 41 and 391, once had waits of 54 and 73 s. Their options were not noted, so we could not repeat them. With all faults of brokers, on eight overloaded cores, those seeds passed with waits of 39 and 35 s.
   In the longest stall that we traced, Kafka had dropped a broker with a slow disk, and another was wiped. So for 40 s only the leader was in sync, until the fault had ended and a second copy had caught up. The nodes had sidelined nobody.
-- While a broker is out, its triple has two copies, and [a second failure that takes a disk](../docs/brokers.md#what-two-copies-risk) can lose whole partitions, unless `kafka lost-disk` is run.
+- While a broker is out, its triple has two copies, and [a second failure that takes a disk](../docs/how-to/patch-kafka.md#replacing-a-brokers-disk) can lose whole partitions, unless `kafka lost-disk` is run.
 - A partition that takes no records stays in sync, because Kafka has no reason to drop it.

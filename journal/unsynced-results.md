@@ -1,6 +1,6 @@
 # Results are fsynced every 5,000 records
 
-**The problem.** `flush.messages=100` closed [a loss of old results](bug-power-cut-erased-old-results.md), but under load nearly every batch has 100 records, so every result waited for its followers' fsyncs.
+**The problem.** `flush.messages=100` closed [a loss of old results](bugs/power-cut-erased-old-results.md), but under load nearly every batch has 100 records, so every result waited for its followers' fsyncs.
 Measurements of `cf65cf9` on one machine, at 250,000 events/s, gave these p50 and p99 in ms:
 
 | as it was | results not fsynced | no read-back | no receipts | none of the three |

@@ -37,7 +37,7 @@ StatefulSets, and each pod is held in its zone by a disk that is claimed there. 
 
 ## An independent check
 
-A reader who had not written the zones checked the rules of [the manual](../docs/zones.md) on real processes, and found none broken.
+A reader who had not written the zones checked the rules of [the manual](../docs/how-to/zones.md) on real processes, and found none broken.
 
 - `init` judged 17 files rightly, with one to six log servers in one to five zones. So did `order-log apply`, `layout apply` and `zones apply` with files that named no zones, and `zones replace` refused a zone that ran.
 - With six log servers in zones of 3, 1, 1 and 1, each zone was killed in turn under posted load. Results flowed, `status` called the loss of each other zone unborne, and `doctor` failed. Without three zones' servers, it said that results do not flow.

@@ -70,6 +70,7 @@ run_suites() {
 cargo fmt --all --check
 scripts/layout.sh
 scripts/lint.sh
+scripts/docs.sh
 scripts/planted-bugs.sh --check
 if [[ $* == --fast ]]; then
   cargo clippy --release --locked --workspace --all-targets -- -D warnings
@@ -96,6 +97,6 @@ else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
 run_suites operations independent "${longest[@]}" power_cuts outputs_and_timers scopes_and_indexes old-ledgers formats random_programs doc "${all[@]}" lib bins
-echo "These bugs are still open. The README's known issues describe them."
+echo "These bugs are still open. docs/reference/known-issues.md describes them."
 checks/known-bugs/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
 echo "All checks passed in $SECONDS s."

@@ -48,13 +48,13 @@ Actions:
                       results, on topics of its own; measure it with `bench --floor`
   stop-floor
   bench ARGUMENTS     sends a load; the arguments go to `ledgerline bench`. For a stock client,
-                      see docs/kafka-clients.md. Latencies by the second go to run-N.json in --logs
+                      see tools/trials/README.md. Latencies by the second go to run-N.json in --logs
   stolen FROM SECONDS how busy this machine was, and how much of its time its host took, in so many
                       seconds from the `from=` of a run
   verify [ARGUMENTS]  checks all that was sent against a serial run; with --entries, add
                       `--sample-entries 50` to read only that share of them. After `bench --posted`,
                       it gathers the answers that the loaders recorded, so run it on all of them
-  chaos ARGUMENTS     records and checks a load while you break things; see docs/chaos.md
+  chaos ARGUMENTS     records and checks a load while you break things; see tools/trials/CHAOS.md
   sample [SECONDS]    from now on, adds each process's memory, files and bytes on disk to
                       samples-HOST.csv in --logs this often, and returns at once  [10]
   stop-sampling

@@ -1,4 +1,4 @@
-"""Backs a loaded ledger up while its processes fail, destroys it, and goes on from the backup by a runbook of docs/regions.md.
+"""Backs a loaded ledger up while its processes fail, destroys it, and goes on from the backup by a runbook of docs/how-to/failover.md.
 
 The clients and judges are those of outputs.py. What they saw of the old ledger, up to where the new one says that it took over, and all
 that they see of the new one, must be one serial run. So must exports of the backup's moments.

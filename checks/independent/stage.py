@@ -73,7 +73,7 @@ class Cluster(Configured):
 
 
 class Stage(Cluster):
-    """docs/chaos.md lists the orders. Each raises a RuntimeError if some process has stopped by itself."""
+    """tools/trials/CHAOS.md lists the orders. Each raises a RuntimeError if some process has stopped by itself."""
 
     def start(self, *flags):
         command = [self.binary, "chaos", "--driven", "--dir", self.folder, *map(str, flags)]

@@ -27,7 +27,7 @@ x-log-server: &log-server
 
 services:
   # One broker has no follower to forget and no other copy to erase, so it needs neither the mend nor
-  # the guard of docs/mending-kafka.md. Add both before you add a broker.
+  # the guard of docs/how-to/patch-kafka.md. Add both before you add a broker.
   kafka:
     image: apache/kafka:4.2.2
     ports: ["127.0.0.1:9092:9092"]

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Starts a Kafka broker, but on an empty disk only once that can erase none of the ledger's partitions.
-# It is for brokers that cannot be mended; see docs/mending-kafka.md. If it fails, have the supervisor run it again.
+# It is for brokers that cannot be mended; see docs/how-to/patch-kafka.md. If it fails, have the supervisor run it again.
 #
 #   start-broker.sh /etc/ledgerline/ledgerline.toml /etc/kafka/server.properties \
 #     /opt/kafka/bin/kafka-server-start.sh /etc/kafka/server.properties

@@ -1,7 +1,7 @@
 # Creates the topics and an empty ledger, or checks those that exist. Until it has run, nodes restart
 # and log servers wait. For starting tables, mount them and add `--from`.
 # Without `--fix-topics`, the nodes hold a producer's transactions until Kafka fsyncs its log of them.
-# Leave it out only if you may not change `__transaction_state`: see "Transactions" in docs/kafka.md.
+# Leave it out only if you may not change `__transaction_state`: see "Transactions" in docs/reference/outside-kafka.md.
 apiVersion: batch/v1
 kind: Job
 metadata: { name: ledgerline-init }

@@ -9,7 +9,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/operations.md#ledgerlinenodedown
+          runbook: docs/reference/runbooks.md#ledgerlinenodedown
 
       - alert: LedgerlineNodeNotReady
         expr: ledgerline_ready == 0
@@ -17,7 +17,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} runs, but is not ready."
-          runbook: docs/operations.md#ledgerlinenodenotready
+          runbook: docs/reference/runbooks.md#ledgerlinenodenotready
 
       - alert: LedgerlineShardAtRisk
         # Remove this one if shards have a single replica on purpose.
@@ -26,7 +26,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Shard {{ $labels.shard }} has only one ready replica."
-          runbook: docs/operations.md#ledgerlineshardatrisk
+          runbook: docs/reference/runbooks.md#ledgerlineshardatrisk
 
       - alert: LedgerlineStalled
         expr: min by (job) (ledgerline_waiting_seconds) > 10
@@ -34,7 +34,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No node can finish its epoch."
-          runbook: docs/operations.md#ledgerlinestalled
+          runbook: docs/reference/runbooks.md#ledgerlinestalled
 
       - alert: LedgerlineReplicaLagging
         expr: ledgerline_replica_lag_epochs > 100
@@ -42,7 +42,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is far behind the ledger."
-          runbook: docs/operations.md#ledgerlinereplicalagging
+          runbook: docs/reference/runbooks.md#ledgerlinereplicalagging
 
       - alert: LedgerlineSourceLagging
         expr: max by (job, topic) (ledgerline_source_lag_seconds) > 30
@@ -50,14 +50,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Events wait in {{ $labels.topic }} for over 30 s."
-          runbook: docs/operations.md#ledgerlinesourcelagging
+          runbook: docs/reference/runbooks.md#ledgerlinesourcelagging
 
       - alert: LedgerlineInputAboutToExpire
         expr: max by (job, subject) (ledgerline_alert{kind="input_at_risk"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Unread events in {{ $labels.subject }} have used a quarter of their retention."
-          runbook: docs/operations.md#ledgerlineinputabouttoexpire
+          runbook: docs/reference/runbooks.md#ledgerlineinputabouttoexpire
 
       - alert: LedgerlineSourceHeld
         expr: |
@@ -65,7 +65,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait."
-          runbook: docs/operations.md#ledgerlinesourceheld
+          runbook: docs/reference/runbooks.md#ledgerlinesourceheld
 
       - alert: LedgerlineOpenTransaction
         expr: max by (job, subject) (ledgerline_alert{kind="open_transaction"}) == 1
@@ -73,49 +73,49 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Events of {{ $labels.subject }} wait behind a producer's open transaction."
-          runbook: docs/operations.md#ledgerlineopentransaction
+          runbook: docs/reference/runbooks.md#ledgerlineopentransaction
 
       - alert: LedgerlineSourceLostTail
         expr: max by (job, subject) (ledgerline_alert{kind="source_lost_tail"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "Kafka has lost the last records of {{ $labels.subject }}."
-          runbook: docs/operations.md#ledgerlinesourcelosttail
+          runbook: docs/reference/runbooks.md#ledgerlinesourcelosttail
 
       - alert: LedgerlineProducerGap
         expr: max by (job, subject) (ledgerline_alert{kind="producer_gap"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.subject }} lacks records that a producer has numbered."
-          runbook: docs/operations.md#ledgerlineproducergap
+          runbook: docs/reference/runbooks.md#ledgerlineproducergap
 
       - alert: LedgerlineUnsafeTopic
         expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Topic {{ $labels.subject }} has a setting that can lose records."
-          runbook: docs/operations.md#ledgerlineunsafetopic
+          runbook: docs/reference/runbooks.md#ledgerlineunsafetopic
 
       - alert: LedgerlineUnsyncedTransactions
         expr: max by (job, subject) (ledgerline_alert{kind="unsynced_transactions"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "A power cut can undo producers' committed transactions."
-          runbook: docs/operations.md#ledgerlineunsyncedtransactions
+          runbook: docs/reference/runbooks.md#ledgerlineunsyncedtransactions
 
       - alert: LedgerlineCertificateExpiring
         expr: max by (job, instance, subject) (ledgerline_alert{kind="certificate_expiring"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "The certificate {{ $labels.subject }} on {{ $labels.instance }} expires soon."
-          runbook: docs/operations.md#ledgerlinecertificateexpiring
+          runbook: docs/reference/runbooks.md#ledgerlinecertificateexpiring
 
       - alert: LedgerlineCertificateExpired
         expr: max by (job, instance, subject) (ledgerline_alert{kind="certificate_expired"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "The certificate {{ $labels.subject }} on {{ $labels.instance }} has expired."
-          runbook: docs/operations.md#ledgerlinecertificateexpired
+          runbook: docs/reference/runbooks.md#ledgerlinecertificateexpired
 
       - alert: LedgerlineRenewalRefused
         expr: max by (job, instance, subject) (ledgerline_alert{kind="renewal_refused"}) == 1
@@ -123,21 +123,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot use the renewed {{ $labels.subject }}."
-          runbook: docs/operations.md#ledgerlinerenewalrefused
+          runbook: docs/reference/runbooks.md#ledgerlinerenewalrefused
 
       - alert: LedgerlineSourceNotTrimmed
         expr: max by (job, subject) (ledgerline_alert{kind="source_not_trimmed"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "Source {{ $labels.subject }} grows without limit."
-          runbook: docs/operations.md#ledgerlinesourcenottrimmed
+          runbook: docs/reference/runbooks.md#ledgerlinesourcenottrimmed
 
       - alert: LedgerlineForeignResults
         expr: max by (job, subject) (ledgerline_alert{kind="foreign_results"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "Somebody else writes to {{ $labels.subject }}."
-          runbook: docs/operations.md#ledgerlineforeignresults
+          runbook: docs/reference/runbooks.md#ledgerlineforeignresults
 
       - alert: LedgerlineResultsHeld
         expr: max by (job, subject) (ledgerline_alert{kind="results_held"}) == 1
@@ -145,21 +145,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No result is published to {{ $labels.subject }} until it is released."
-          runbook: docs/operations.md#ledgerlineresultsheld
+          runbook: docs/reference/runbooks.md#ledgerlineresultsheld
 
       - alert: LedgerlineTopicLost
         expr: max by (job, subject) (ledgerline_alert{kind="topic_lost"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Topic {{ $labels.subject }} was deleted, and is held until it is replaced."
-          runbook: docs/operations.md#ledgerlinetopiclost
+          runbook: docs/reference/runbooks.md#ledgerlinetopiclost
 
       - alert: LedgerlineResultsRefused
         expr: max by (job, subject) (ledgerline_alert{kind="results_refused"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Kafka refuses the results of {{ $labels.subject }}."
-          runbook: docs/operations.md#ledgerlineresultsrefused
+          runbook: docs/reference/runbooks.md#ledgerlineresultsrefused
 
       - alert: LedgerlineKafkaUnavailable
         expr: max by (job) (ledgerline_alert{kind="kafka_unavailable"}) == 1
@@ -167,7 +167,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A node cannot reach Kafka, or a partition lacks its brokers."
-          runbook: docs/operations.md#ledgerlinekafkaunavailable
+          runbook: docs/reference/runbooks.md#ledgerlinekafkaunavailable
 
       - alert: LedgerlineSlowBroker
         # Kafka may drop a slow broker from the in-sync replicas for moments, which ends the nodes' alert.
@@ -176,14 +176,14 @@ groups:
         annotations:
           summary: "Kafka's {{ $labels.subject }} is slow, and delays every partition that it holds."
           description: "If the other brokers of its partitions are in sync, stop it with `kafka-server-stop.sh` until it is repaired."
-          runbook: docs/operations.md#ledgerlineslowbroker
+          runbook: docs/reference/runbooks.md#ledgerlineslowbroker
 
       - alert: LedgerlineSplitStore
         expr: max by (job) (ledgerline_alert{kind="split_store"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "The nodes use different copies of the checkpoint store, so the order log is not trimmed."
-          runbook: docs/operations.md#ledgerlinesplitstore
+          runbook: docs/reference/runbooks.md#ledgerlinesplitstore
 
       - alert: LedgerlineWrongClock
         expr: max by (job, subject) (ledgerline_alert{kind="wrong_clock"}) == 1
@@ -191,35 +191,35 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.subject }} is more than 5 s off."
-          runbook: docs/operations.md#ledgerlinewrongclock
+          runbook: docs/reference/runbooks.md#ledgerlinewrongclock
 
       - alert: LedgerlineTimeHeldBack
         expr: max by (job, subject) (ledgerline_alert{kind="time_held_back"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
-          runbook: docs/operations.md#ledgerlinetimeheldback
+          runbook: docs/reference/runbooks.md#ledgerlinetimeheldback
 
       - alert: LedgerlineSchemaAwaited
         expr: max by (job, subject) (ledgerline_alert{kind="schema_awaited"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "Events wait, because {{ $labels.subject }} gets no answer from the schema registry."
-          runbook: docs/operations.md#ledgerlineschemaawaited
+          runbook: docs/reference/runbooks.md#ledgerlineschemaawaited
 
       - alert: LedgerlineSchemaMisfit
         expr: max by (job, subject) (ledgerline_alert{kind="schema_misfit"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "A record for an event of {{ $labels.subject }} did not fit its schema, and was published as JSON."
-          runbook: docs/operations.md#ledgerlineschemamisfit
+          runbook: docs/reference/runbooks.md#ledgerlineschemamisfit
 
       - alert: LedgerlineClientClock
         expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "A client sends an Idempotency-Time that is ahead, or from before the window."
-          runbook: docs/operations.md#ledgerlineclientclock
+          runbook: docs/reference/runbooks.md#ledgerlineclientclock
 
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.
@@ -229,7 +229,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has seen no checkpoint complete for 5 minutes."
-          runbook: docs/operations.md#ledgerlinecheckpointslate
+          runbook: docs/reference/runbooks.md#ledgerlinecheckpointslate
 
       - alert: LedgerlineBackpressure
         expr: max by (job) (ledgerline_backpressure) == 1
@@ -237,7 +237,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "New events are held back."
-          runbook: docs/operations.md#ledgerlinebackpressure
+          runbook: docs/reference/runbooks.md#ledgerlinebackpressure
 
       - alert: LedgerlineSlowEpochs
         expr: histogram_quantile(0.99, rate(ledgerline_epoch_seconds_bucket[5m])) > 0.5
@@ -245,28 +245,28 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Epochs take over 500 ms at {{ $labels.instance }}."
-          runbook: docs/operations.md#ledgerlineslowepochs
+          runbook: docs/reference/runbooks.md#ledgerlineslowepochs
 
       - alert: LedgerlinePoisonEvent
         expr: max by (job, subject) (ledgerline_alert{kind="poison_event"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "The application hangs or crashes on event {{ $labels.subject }}."
-          runbook: docs/operations.md#ledgerlinepoisonevent
+          runbook: docs/reference/runbooks.md#ledgerlinepoisonevent
 
       - alert: LedgerlineCheckpointStoreDamaged
         expr: max by (job) (ledgerline_alert{kind="checkpoint_store_damaged"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "The checkpoint store has lost rows, which only the running nodes hold."
-          runbook: docs/operations.md#ledgerlinecheckpointstoredamaged
+          runbook: docs/reference/runbooks.md#ledgerlinecheckpointstoredamaged
 
       - alert: LedgerlineStoredResultsLost
         expr: max by (job) (ledgerline_alert{kind="stored_results_lost"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "The checkpoint store has lost results that retries may ask for."
-          runbook: docs/operations.md#ledgerlinestoredresultslost
+          runbook: docs/reference/runbooks.md#ledgerlinestoredresultslost
 
       - alert: LedgerlineRolloutUnfinished
         expr: max by (job) (ledgerline_alert{kind="rollout_unfinished"}) == 1
@@ -274,14 +274,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Events wait, because no build runs in every shard."
-          runbook: docs/operations.md#ledgerlinerolloutunfinished
+          runbook: docs/reference/runbooks.md#ledgerlinerolloutunfinished
 
       - alert: LedgerlineStoredKeysLost
         expr: max by (job, subject) (ledgerline_alert{kind="stored_keys_lost"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.subject }} lacks idempotency keys that the checkpoint store has lost."
-          runbook: docs/operations.md#ledgerlinestoredkeyslost
+          runbook: docs/reference/runbooks.md#ledgerlinestoredkeyslost
 
       - alert: LedgerlineBackupBehind
         expr: max by (job, subject) (ledgerline_alert{kind="backup_behind"}) == 1
@@ -289,14 +289,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The backup {{ $labels.subject }} is behind."
-          runbook: docs/operations.md#ledgerlinebackupbehind
+          runbook: docs/reference/runbooks.md#ledgerlinebackupbehind
 
       - alert: LedgerlineTablesCorrupt
         expr: max by (job, subject) (ledgerline_alert{kind="tables_corrupt"}) == 1
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.subject }} has found its own tables corrupt."
-          runbook: docs/operations.md#ledgerlinetablescorrupt
+          runbook: docs/reference/runbooks.md#ledgerlinetablescorrupt
 
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
@@ -306,7 +306,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The application has rejected events as {{ $labels.reason }}."
-          runbook: docs/operations.md#ledgerlineapplicationfaults
+          runbook: docs/reference/runbooks.md#ledgerlineapplicationfaults
 
   - name: ledgerline-order-log
     rules:
@@ -316,7 +316,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Log server {{ $labels.instance }} does not answer."
-          runbook: docs/operations.md#ledgerlinelogserverdown
+          runbook: docs/reference/runbooks.md#ledgerlinelogserverdown
 
       - alert: LedgerlineLogServerNotReady
         expr: ledgerline_log_ready == 0
@@ -324,7 +324,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Log server {{ $labels.instance }} runs, but is not ready."
-          runbook: docs/operations.md#ledgerlinelogservernotready
+          runbook: docs/reference/runbooks.md#ledgerlinelogservernotready
 
       - alert: LedgerlineLaneAtRisk
         expr: sum by (job, lane) (ledgerline_log_counts) < max by (job, lane) (ledgerline_log_members)
@@ -332,7 +332,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Some log server of lane {{ $labels.lane }} does not count toward its majority."
-          runbook: docs/operations.md#ledgerlinelaneatrisk
+          runbook: docs/reference/runbooks.md#ledgerlinelaneatrisk
 
       - alert: LedgerlineLaneWithoutLeader
         expr: sum by (job, lane) (ledgerline_log_leader) == 0
@@ -340,7 +340,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Lane {{ $labels.lane }} has no leader, so the ledger waits."
-          runbook: docs/operations.md#ledgerlinelanewithoutleader
+          runbook: docs/reference/runbooks.md#ledgerlinelanewithoutleader
 
       - alert: LedgerlineOrderLogUnusable
         expr: ledgerline_alert{kind="order_log"} == 1
@@ -348,7 +348,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot use the order log."
-          runbook: docs/operations.md#ledgerlineorderlogunusable
+          runbook: docs/reference/runbooks.md#ledgerlineorderlogunusable
 
       - alert: LedgerlineLogServerLagging
         # An entry is one batch, and a busy lane takes 30 to 100 a second.
@@ -357,7 +357,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A log server is far behind in lane {{ $labels.lane }}."
-          runbook: docs/operations.md#ledgerlinelogserverlagging
+          runbook: docs/reference/runbooks.md#ledgerlinelogserverlagging
 
       - alert: LedgerlineFrequentElections
         # A rolling restart costs a lane up to six.
@@ -366,7 +366,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Lane {{ $labels.lane }} keeps changing its leader."
-          runbook: docs/operations.md#ledgerlinefrequentelections
+          runbook: docs/reference/runbooks.md#ledgerlinefrequentelections
 
       - alert: LedgerlineLogDiskFilling
         expr: predict_linear(ledgerline_log_disk_free_bytes[10m], 1800) < 0
@@ -374,11 +374,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of log server {{ $labels.instance }} will be full within 30 minutes."
-          runbook: docs/operations.md#ledgerlinelogdiskfilling
+          runbook: docs/reference/runbooks.md#ledgerlinelogdiskfilling
 
       - alert: LedgerlineLogDiskFull
         expr: ledgerline_log_disk_full == 1
         labels: { severity: critical }
         annotations:
           summary: "The disk of log server {{ $labels.instance }} is full."
-          runbook: docs/operations.md#ledgerlinelogdiskfull
+          runbook: docs/reference/runbooks.md#ledgerlinelogdiskfull

@@ -1,8 +1,8 @@
 # Benchmarks of version 0.1
 
-The order log was a Kafka topic then, and sources were not fsynced. [The current figures](../../docs/benchmarks.md) have a page of their own.
+The order log was a Kafka topic then, and sources were not fsynced. [The current figures](../../docs/reference/benchmarks.md) have a page of their own.
 
-The load is [Tallyway's standard one](../../docs/tallyway.md), with 40 million wallets and a new seed each time. Latency runs from an
+The load is [Tallyway's standard one](../../docs/reference/tallyway.md), with 40 million wallets and a new seed each time. Latency runs from an
 event's scheduled time until a consumer has its result. A rate is **held** if 99% take under 150 ms for 60 s or more. Clusters
 have two replicas, Kafka at replication 3, a fsynced order log, and checkpoints running. `verify` passed on every ledger on this page.
 Times are in ms, and a run was made once unless it is listed more often. [Earlier runs](earlier-runs.md) have a page of their own, and
@@ -93,7 +93,7 @@ And at `01a4a4a` on a Xeon VM, with the script's commands issued by hand:
 | --- | --- | --- | --- | --- | --- |
 | 10k | 20 | 24 | 35 | 39 | |
 | 250k | 60 | 34 | **52** | 144 | |
-| 250k | 60 | 50 | **85** | 119 | through four librdkafka producers and consumers; [one producer is slower](../../docs/kafka-clients.md) |
+| 250k | 60 | 50 | **85** | 119 | through four librdkafka producers and consumers; [one producer is slower](../../docs/how-to/kafka-clients.md) |
 | 400k | 60 | 42 | **81** | 108 | |
 | 500k | 60 | 73 | 1,237 | 1,868 | still behind from a stall in the warm-up; after that, no second was over 225 |
 | 500k | 60 | 246 | 1,327 | 1,524 | the same work took a quarter more CPU, and few cores were idle |

@@ -1,6 +1,6 @@
 # Benchmarks at 400 GB, and at a million a second on separate machines
 
-[docs/benchmarks.md](../../docs/benchmarks.md) describes the load and defines the terms. Times are in ms unless they have a unit. Every run was made once, and all are here.
+[docs/reference/benchmarks.md](../../docs/reference/benchmarks.md) describes the load and defines the terms. Times are in ms unless they have a unit. Every run was made once, and all are here.
 The commit is `f5463d6`, with the prebuilt RocksDB. It has [the new row storage](../images.md), and is older than [tracks](../tracks.md).
 
 | goal | reached |
@@ -98,7 +98,7 @@ These were new ledgers of 16 shards and 16 lanes with no Kafka, whose S3 servers
 **None of these was verified.** For the first three, `verify` ran out of memory on a 16 GB machine, having found nothing wrong in 54 million of 101 million events, and the recording was then lost.
 
 **The last run was not held.** The brokers had nearly filled their disks, and one S3 server's ran full about 20 s into it. No checkpoint completed after that, and in the last second the ledger stopped taking events, as it should once its unsaved changes
-reach [their bound](../../docs/checkpoints.md#when-the-checkpoint-store-fails) (inferred). The clients gave up after 30 s. Once we had made room, the ledger completed a checkpoint and went on by itself. Before the stall, three seconds had a p99 over 150, and the worst 220.
+reach [their bound](../../docs/how-to/repair-storage.md#when-the-checkpoint-store-fails) (inferred). The clients gave up after 30 s. Once we had made room, the ledger completed a checkpoint and went on by itself. Before the stall, three seconds had a p99 over 150, and the worst 220.
 We did not repeat the run.
 
 The top rate is a fifth below [the earlier one](benchmarks-scale.md#sixteen-shards), on other machines. Epochs queued at the same place: at 1,600,000/s they waited 69 ms to be lent, with the nodes' machines 47% busy.

@@ -1,7 +1,7 @@
 # Benchmarks on one server, after rows got one home
 
 These runs ask what one machine does now that [resident tables have left RocksDB](../images.md), [inserted tables have a short path](../inserted-tables.md) and
-[a shard has several executors](../a-million-a-second.md). [docs/benchmarks.md](../../docs/benchmarks.md) describes the load and defines the terms. Times are in ms.
+[a shard has several executors](../a-million-a-second.md). [docs/reference/benchmarks.md](../../docs/reference/benchmarks.md) describes the load and defines the terms. Times are in ms.
 
 | goal | reached | commit |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Benchmarks at 4, 12 and 16 shards
 
 These runs ask whether [the changes for one server](../a-million-a-second.md) cost a larger ledger anything, whether speculation and offers earn their keep, and what limits 16 shards.
-[docs/benchmarks.md](../../docs/benchmarks.md) describes the load and defines the terms. Times are in ms. [The last section](#twelve-shards-of-8-cores-with-tracks) has later runs, on other machines and with tracks.
+[docs/reference/benchmarks.md](../../docs/reference/benchmarks.md) describes the load and defines the terms. Times are in ms. [The last section](#twelve-shards-of-8-cores-with-tracks) has later runs, on other machines and with tracks.
 
 | question | answer |
 | --- | --- |
@@ -64,7 +64,7 @@ The last row shows that the new binary's lead over the old is within what the ho
 
 ### Where an epoch's time goes
 
-These are the means over all 32 nodes of [`ledgerline_stage_seconds`](../../docs/operations.md#metrics), with the new binary. The last column is the `uniform` load, which has almost no conflicts.
+These are the means over all 32 nodes of [`ledgerline_stage_seconds`](../../docs/reference/metrics.md), with the new binary. The last column is the `uniform` load, which has almost no conflicts.
 
 | offered | 1,250,000 | 1,750,000 | 2,100,000 | 2,500,000 | 2,500,000, uniform |
 | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Benchmarks with sidelining
 
-[docs/benchmarks.md](../../docs/benchmarks.md) describes the load, defines the terms and sums these runs up. Times are in ms.
+[docs/reference/benchmarks.md](../../docs/reference/benchmarks.md) describes the load, defines the terms and sums these runs up. Times are in ms.
 
 **The logs of the runs at `9399ed1` were lost** with the machine that held them. This page has the figures that we had noted by then, so it lacks
 medians, each run's stolen time, and plots. That commit is older than [the new row storage](../images.md), and than the last changes to sidelining.

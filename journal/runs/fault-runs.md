@@ -1,7 +1,7 @@
 # Fault runs
 
-These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
-[independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
+These are the runs behind [the guarantees](../../docs/concepts/guarantees.md), failures included. The `.py` programs belong to the
+[independent check](../../checks/independent), and [`chaos`](../../tools/trials/CHAOS.md) is our own. A number is a run's seed.
 
 ## The check repeated on 0b8b00b
 
@@ -26,7 +26,7 @@ Seven runs at a time had 13 minutes on a 32-core VM, half of them beside the ful
 
 - **53005.** One idempotent librdkafka producer reported five of its first sends as delivered, with no error and **no offset**. They were sent as the cluster started, before any broker was struck.
   They are not among the sources' records, so the ledger never saw them. All 82,001 accepted sends that had an offset are there, and ran once.
-  We suspect that a broker took a later batch as the producer's first, and that librdkafka then took the earlier one for written. The run was not traced, but [staging that](../bug-librdkafka-loses-its-first-batch.md) gave the same symptoms. It counts against B6 and B12.
+  We suspect that a broker took a later batch as the producer's first, and that librdkafka then took the earlier one for written. The run was not traced, but [staging that](../bugs/librdkafka-loses-its-first-batch.md) gave the same symptoms. It counts against B6 and B12.
 - **53003.** The nodes ended the sideline, and Kafka elected leaders 54 s after the cut. Results then stood still for two more minutes, in which `kafka restore` and an export timed out. The ledger went on by itself after that.
   The load average was about 500, but we did not establish that as the cause. Neither this run nor 53001 was repeated.
 - **The count.** A promise held if a run that covers it passed, and no open bug breaks it. The three failed runs also cover 31 of those 82, among them D54 and D55, which therefore held only in other runs.
@@ -119,7 +119,7 @@ The ledger had the prebuilt RocksDB and the mended Kafka 4.2.2. Rows marked * ra
 
 - **33017.** At a load average of about 480, a node that had been down restored its small tables ten times in a row, at 6 to 15 s each but for the last, and ran after 116 s. Its sibling served meanwhile.
   `layout apply` waited for it, and was approved just as the check's two minutes ended. The nodes then finished the change. By reading, the loop that reads keys repeats the loop that restores tables, each for as long as its rounds get shorter,
-  and restores have a low priority. It was seen once, and not run again. Both are [changed now](../bug-slow-restore-goes-round.md).
+  and restores have a low priority. It was seen once, and not run again. Both are [changed now](../bugs/slow-restore-goes-round.md).
 - **33011.** The broker with the second turn's damage was not back in sync for every partition after 45 s. The step does not record which partitions it led in the first turn, so that turn may have proved little.
 - **The count.** Of the 115 promises, 54 held within the limits of these runs, 14 were broken and 47 were not checked. These runs broke none, unless 33017 counts against B9.
   The README's open bugs, whose scripts were not run again, break B2, B6, B8, B9, B11, B12, D3, D6, D11, D12, D15, D41, D46 and D77.
@@ -164,12 +164,12 @@ and the mended Kafka 4.2.2. Four runs at a time shared a 32-core VM with other w
 | `embedded.py`; the promises that need a quiet cluster, and A4 to A6, by hand | | | held |
 | full and failing disks of an embedded ledger (D85) | | | **did not start**, twice, for a wrong import path |
 
-- **[A shard without a lane has no witness.](../bug-old-lane-without-a-witness.md)** All log disks came back old, and all nodes were wiped but one, which had run and answered the lost epochs. It read no lane, so nothing waited for it, and it proved nothing.
+- **[A shard without a lane has no witness.](../bugs/old-lane-without-a-witness.md)** All log disks came back old, and all nodes were wiped but one, which had run and answered the lost epochs. It read no lane, so nothing waited for it, and it proved nothing.
   If it had been killed, ten answered events vanished and their epochs were given out again, with no halt. If it had been paused, a client got an answer from the second history before the halt, which said "replicas disagree".
-- **31036.** The twin [replaced a running node's token](../bug-twin-stops-the-trimming.md) in the checkpoint store, and that node never wrote its own again. Nodes that restarted later took it for one on another copy of the store, and trimmed nothing.
+- **31036.** The twin [replaced a running node's token](../bugs/twin-stops-the-trimming.md) in the checkpoint store, and that node never wrote its own again. Nodes that restarted later took it for one on another copy of the store, and trimmed nothing.
   A script of 22 s shows the same false `split_store`, which ends when the twinned node restarts.
-- **Folders.** A log server and a node each make their own folder, and [never sync its parent](../bug-new-folders-were-not-synced.md). ext4 hides that, so only the trace shows it. Of the other names that a synced file depends on, 1,777 were synced, and the rest belong to caches and temporary files.
-- **Upgrading.** No page said how to upgrade from 61cd04c, as [one now does](../../docs/upgrading.md). Every process must be stopped first. `unsafe_topic` is then right, since the results topics lack `flush.messages=100`, and `init --fix-topics` ends it.
+- **Folders.** A log server and a node each make their own folder, and [never sync its parent](../bugs/new-folders-were-not-synced.md). ext4 hides that, so only the trace shows it. Of the other names that a synced file depends on, 1,777 were synced, and the rest belong to caches and temporary files.
+- **Upgrading.** No page said how to upgrade from 61cd04c, as [one now does](../../docs/how-to/upgrade.md). Every process must be stopped first. `unsafe_topic` is then right, since the results topics lack `flush.messages=100`, and `init --fix-topics` ends it.
 - **31027.** Without Kafka the judge knows only the events that were answered. One request was in doubt when its ledger ended, and had run, which is allowed. Its row was the only objection.
 - **The count.** Of the 115 promises, 90 held within the limits that their lines state, 24 were broken and one, D85, was not checked. These runs broke B1, B2, B11, B12, D1, D10, D16, D26, D66 and D90.
   The open bugs of that commit, whose scripts were not run again, also break B6 to B9, D6, D11, D12, D15, D41, D46, D53, D58, D77 and D80. D94 held only as far as it can without containers.
@@ -205,7 +205,7 @@ and the mended Kafka 4.2.2. Four runs at a time, and briefly six, shared a 32-co
 | by hand, under load: 19 rounds in which a log majority restarts while nodes are dead, stopped, paused or wiped | 23051 | 3,400 | held, once those nodes were back or given up |
 | the same run, and 25 more tries: all log disks come back old, and all nodes are wiped but one witness | | | **failed** with a paused witness; held in all 5 tries with a killed one |
 
-- **Two histories, with two shards.** Only the lanes of [the witness's own shard](../bug-dead-witness-allows-two-histories.md) waited for it, and the other shard's lanes took new batches. On waking, it sent the payloads that it had kept of the lost epochs.
+- **Two histories, with two shards.** Only the lanes of [the witness's own shard](../bugs/dead-witness-allows-two-histories.md) waited for it, and the other shard's lanes took new batches. On waking, it sent the payloads that it had kept of the lost epochs.
   In 18 of 21 tries the ledger halted with "replicas disagree", which names the wrong cause, and in the one that went on to put the newer disks back, `order-log recover` refused. In 2 of the 11 tries with one lost and one new event,
   the payloads fitted: before the halt, a client got 200 for an epoch and position that another had been given, with a balance that lacked the other's payment.
 - **23011.** One replica of each shard was paused while the log servers restarted. Nothing was answered for 120 s, and `status` named those replicas and the way out. That is the cost of the same fix.
@@ -250,15 +250,15 @@ These attacked the fixes that earlier attacks had led to, on the same commit.
 
 | fix | attack | outcome |
 | --- | --- | --- |
-| [ending segments on a full log disk](../bug-full-order-log-stays-full.md) | 12 lanes on three disks that hovered at full, through 8 power cuts, and twice filled to the last byte | held: results resumed within 4 s, and the balance matched all 3,451 answers. A first run had no verdict, as a copy of its mounts in another namespace kept a cut disk failing |
-| [elections for idle partitions](../bug-mended-partitions-stay-leaderless.md) | a partition's first record, then all brokers crash; one stays down, and one returns empty, without that partition, or from before the record | held: nothing was lost. With the empty disk, 129 idle partitions waited for the third broker |
-| [a witness above the high watermark](../bug-stuck-high-watermark-outlasted-a-restart.md) | the same fetch under ACLs, by a user who may only read the topic | held |
-| [a leader epoch that is too high](../bug-flipped-leader-epoch-dropped-events.md) | a flip in the last batch but one of an epoch, on a broker that has crashed | **broken**: the next batch is held, and stays held on a healthy copy, so only a new topic helps. Nothing is skipped |
-| [the look for lost files](../bug-damaged-checkpoint-store.md) | a node that is stopped and woken all the time | **broken**, and [fixed](../bug-healthy-store-called-damaged.md) |
-| [the second check of placements](../bug-edited-placement-hides-rows.md) | a rare key that is stored between the rolling restart and `version activate` | no row was hidden, but the check came only after the activation: a node exited, and the old build could no longer run |
-| [an embedded ledger's digests](../bug-replay-changes-results.md) | six power cuts just after an answer, each followed by a build with other logic | held |
-| [asking the log before a checkpoint is discarded](../bug-halt-adopts-faulty-checkpoint.md) | a real disagreement, whose halt is lifted while every log server is down | held: the nodes waited, and then went on |
-| [`kafka restore` and a stale broker](../bug-restore-trusts-a-stale-broker.md); [a reused leader epoch](../bug-restored-kafka-skipped-new-events.md) | only read | nothing found |
+| [ending segments on a full log disk](../bugs/full-order-log-stays-full.md) | 12 lanes on three disks that hovered at full, through 8 power cuts, and twice filled to the last byte | held: results resumed within 4 s, and the balance matched all 3,451 answers. A first run had no verdict, as a copy of its mounts in another namespace kept a cut disk failing |
+| [elections for idle partitions](../bugs/mended-partitions-stay-leaderless.md) | a partition's first record, then all brokers crash; one stays down, and one returns empty, without that partition, or from before the record | held: nothing was lost. With the empty disk, 129 idle partitions waited for the third broker |
+| [a witness above the high watermark](../bugs/stuck-high-watermark-outlasted-a-restart.md) | the same fetch under ACLs, by a user who may only read the topic | held |
+| [a leader epoch that is too high](../bugs/flipped-leader-epoch-dropped-events.md) | a flip in the last batch but one of an epoch, on a broker that has crashed | **broken**: the next batch is held, and stays held on a healthy copy, so only a new topic helps. Nothing is skipped |
+| [the look for lost files](../bugs/damaged-checkpoint-store.md) | a node that is stopped and woken all the time | **broken**, and [fixed](../bugs/healthy-store-called-damaged.md) |
+| [the second check of placements](../bugs/edited-placement-hides-rows.md) | a rare key that is stored between the rolling restart and `version activate` | no row was hidden, but the check came only after the activation: a node exited, and the old build could no longer run |
+| [an embedded ledger's digests](../bugs/replay-changes-results.md) | six power cuts just after an answer, each followed by a build with other logic | held |
+| [asking the log before a checkpoint is discarded](../bugs/halt-adopts-faulty-checkpoint.md) | a real disagreement, whose halt is lifted while every log server is down | held: the nodes waited, and then went on |
+| [`kafka restore` and a stale broker](../bugs/restore-trusts-a-stale-broker.md); [a reused leader epoch](../bugs/restored-kafka-skipped-new-events.md) | only read | nothing found |
 
 ## With real power cuts, after the fixes
 
@@ -295,13 +295,13 @@ Every node, log server, broker and the S3 server was a process of its own. Up to
 | the 20 cuts of `init`, each with an empty folder for its export | | | passed |
 
 - **The second 13024 is open.** Sixteen wrong bytes in a data block of RocksDB went unnoticed at the node's start. It met them just after it began to run, and exited. Its next start set the tables aside and ran again within 2 s.
-  No answer was wrong, and [the state store's page](../../docs/state-store.md) describes this, as it did before the fixes. But the step excuses no exit, and D58 holds only if something restarts the node.
+  No answer was wrong, and [the state store's page](../../crates/state/README.md) describes this, as it did before the fixes. But the step excuses no exit, and D58 holds only if something restarts the node.
 - **D35.** With Kafka down and `posted_backlog_events = 4000`, two requests again got 504, and none got 429.
-- **In the first 13001,** the ledger had written the results in time, and in the end every record had its result. [The shipped consumer settings](../bug-shipped-consumers-jumped-to-the-end.md) now stop a partition whose last results
+- **In the first 13001,** the ledger had written the results in time, and in the end every record had its result. [The shipped consumer settings](../bugs/shipped-consumers-jumped-to-the-end.md) now stop a partition whose last results
   a cut took, and the check ignored that error. It now retries at its offset, as the documents say. The later runs had that change.
 - **In the first 13024,** the step wrote a `[kafka]` section without brokers for its copy, which was refused before the fixes too. It now leaves the section out. That `init` then waits two minutes for
-  [the old ledger's retries](../bug-starting-over-runs-a-retry-again.md), as a copy without Kafka cannot be told from a successor.
-- **The cases by hand** met two refusals that are deliberate: of [an export that is not final](../bug-starting-over-loses-late-events.md), and of [another ledger's folder](../bug-out-folder-overwritten.md).
+  [the old ledger's retries](../bugs/starting-over-runs-a-retry-again.md), as a copy without Kafka cannot be told from a successor.
+- **The cases by hand** met two refusals that are deliberate: of [an export that is not final](../bugs/starting-over-loses-late-events.md), and of [another ledger's folder](../bugs/out-folder-overwritten.md).
 - **Not run:** Kafka 3.9, unmended brokers, and D15, D49, D67, D80, D90, D93, D94 and A3 to A7.
 
 ## With real power cuts, before the fixes
@@ -313,7 +313,7 @@ VM that also ran builds and other tests, at load averages of 80 to 480. **One ru
 | check | seed | events accepted | verdict |
 | --- | --- | --- | --- |
 | power cuts with Kafka and S3, 8 steps: everything, Kafka, in a checkpoint, a change of lanes and a topic's replacement, and beside a sideline; 82 disks cut | 12001 | 179,000 | passed |
-| `cluster.py` with Kafka, 13 steps: full disks, a paused and a wiped broker, a split, restored log disks, a foreign writer and lost tails | 12002 | 293,000 | **failed** `applied_once` and `progress`, [through a fault in the check](../bug-a-change-of-leader-fails-the-independent-check.md) |
+| `cluster.py` with Kafka, 13 steps: full disks, a paused and a wiped broker, a split, restored log disks, a foreign writer and lost tails | 12002 | 293,000 | **failed** `applied_once` and `progress`, [through a fault in the check](../bugs/a-change-of-leader-fails-the-independent-check.md) |
 | power cuts of Kafka, after each of which one broker comes back empty; 15 disks cut | 12003 | 130,000 | **failed**: Kafka erased acknowledged events and committed transactions, which breaks B6, B11 and B12 |
 | power cuts with S3 and no Kafka, 12 drawn steps; 85 disks cut | 12004 | 86,000 | passed |
 | power cuts of the embedded ledger, 12 drawn steps | 12005 | 8,700 | passed |
@@ -344,7 +344,7 @@ These runs had a planted fault, and had to fail.
 | `power_cuts.py --lying log` | 12102 | failed at the first cut, where the nodes halted the ledger over its lost records |
 | `checkpoints-leave-out-deletes.patch`, under the short form of `tools/fuzz` | 12202 | failed, as a read saw a deleted row |
 | `a-track-keeps-a-stale-copy.patch`, under the same | 12202 | failed, with a wrong result |
-| a producer that reaches no broker, under `cluster.py` as it was at 61cd04c; and as it is now | 12107 | **passed**, which [is fixed](../bug-a-check-passes-with-idle-clients.md); failed, and named the producer |
+| a producer that reaches no broker, under `cluster.py` as it was at 61cd04c; and as it is now | 12107 | **passed**, which [is fixed](../bugs/a-check-passes-with-idle-clients.md); failed, and named the producer |
 | `--rate 50`, at which only the transactional producer sends, under each of those two | 12103 | both failed, as it left some partition without a new event for 120 s, so this showed no difference |
 
 ## With tracks and lanes that change
@@ -595,7 +595,7 @@ Seed 503 never started, because the check was given one setting twice.
 collected, restore it from a backup". The rest of the record, its last snapshot included, kept every promise. In a separate trial on
 4 and 12 shards, a copy was paused for 6 s just after it had pinned its checkpoint, while the nodes wrote bases. Two of eight copies
 then missed a file, although their pins were still there. So a pin does not keep every file that its reader has chosen, and this reader
-does not start again, though [the checkpoint store promises both](../../docs/checkpoints.md#what-is-deleted). Seven exports that were paused alike all
+does not start again, though [the checkpoint store promises both](../../crates/checkpoints/README.md#what-is-deleted). Seven exports that were paused alike all
 finished, and so did about 80 copies that were not paused.
 
 Before that step, 507's manifests, deltas and order log were twice seen to go, in 7 and 60 s. Its later steps, among them a resize from
@@ -619,7 +619,7 @@ Each seed was run once, and none failed. The first six runs shared 16 cores of o
 | --- | --- | --- | --- |
 | `cluster.py`, all 30 faults and operations | 401 | 960,000 | passed |
 | the same, with `--sync-inputs` and 3 replicas | 402 | 960,000 | passed |
-| the same, with [the paths of large epochs](../../docs/chaos.md#the-faults) forced | 403 | 910,000 | passed |
+| the same, with [the paths of large epochs](../../tools/trials/CHAOS.md#the-faults) forced | 403 | 910,000 | passed |
 | `embedded.py` | 404 | 270,000 drawn | passed |
 | `chaos --changes --rate 20000 --wallets 1000000` | 405 | 3.4 million | passed |
 | `edges.py`: web pages, odd batches, and reads during a stall | 406 | 220 | passed; reads were refused within 15.6 s |
@@ -659,7 +659,7 @@ These too were run from the documents alone. All passed.
   `memory_mib = 768`, a node grew from 411 to 1,312 MiB in nine minutes. Reads now wait too, which
   `reads_cannot_fill_memory_while_the_checkpoint_store_is_out_and_are_answered_once_it_is_back` holds.
 - At 79a0de1 a node still grew by about 8 MiB a minute. Each lane's queue of reads was bounded by their number and not by their
-  bytes, and kept every try of every read. [It now has a share of the memory](../../docs/large-tables.md#memory).
+  bytes, and kept every try of every read. [It now has a share of the memory](../../docs/concepts/storage.md#memory).
 
 ## Earlier
 

@@ -11,7 +11,7 @@ The named ranges were not run whole without a bug, as `scripts/planted-bugs.sh` 
 
 **Three were not caught.**
 
-- `a-forgotten-time-hides-all-earlier-ones` passed all its 2,000 seeds. The likely reason is [traces](../bug-wrong-clock-refuses-right-times.md), which now decide most such refusals.
+- `a-forgotten-time-hides-all-earlier-ones` passed all its 2,000 seeds. The likely reason is [traces](../bugs/wrong-clock-refuses-right-times.md), which now decide most such refusals.
   A test in `crates/protocol/tests/dealing.rs` was seen to fail with it, and the patch now names that.
 - `a-retired-lane-is-not-published` passed its 100 seeds, and the next 37. Why is not known. A new test has Kafka lose a retired lane's results. It passes without the bug and fails with it, and the patch now names it.
 - `a-restore-crosses-configurations` passed the first 60 of its 1,000 seeds, and there was no time for more. It once took seed 445.

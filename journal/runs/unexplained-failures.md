@@ -10,7 +10,7 @@ Each of these happened once while the bugs of 61cd04c were being fixed, on a 32-
 | a long run on mended brokers | Four producers stopped, and no in-sync set grew for 150 s. | Slow disks delay the metadata of unmended brokers alike. The producers' stop did not recur. |
 | `no_committed_record_is_lost_or_changed_and_progress_resumes` | A log server had ended by itself, and logged nothing. | A signal from outside would fit. It passed when run again, and the rig now prints the exit status. |
 
-The log servers' chaos test once gave no result for 300 s on starved cores, at 61cd04c with seed 760456913027546. That is not explained either, though [copies that choked the order log](../bug-copies-choke-the-order-log.md) would fit.
+The log servers' chaos test once gave no result for 300 s on starved cores, at 61cd04c with seed 760456913027546. That is not explained either, though [copies that choked the order log](../bugs/copies-choke-the-order-log.md) would fit.
 That seed was run once more on 61cd04c and on 9a852df, each on two cores of a machine at a load average of 170 to 250. Both passed, and the longest wait for a result was 19 and 18 s. A seed fixes the faults and not their timing, so that proves nothing further.
 
 ## Tests that fail on a starved machine
@@ -30,14 +30,14 @@ These were written down before 61cd04c and never diagnosed. This is what is know
 
 | what happened | what is known now |
 | --- | --- |
-| `verify` once found a record without a result, [with unsynced sources](benchmarks-sidelining.md). | Probably a fixed bug. A [stuck high watermark](../bug-stuck-high-watermark-outlasted-a-restart.md) has since been reproduced, and withholds results just so. Kafka could also [lose acknowledged records](../bug-kafka-loses-acknowledged-records.md). The run was not repeated. |
-| Two chaos tests and a test of a Kafka client each failed once at a load of over 200. Their names were not kept. | Two fixed bugs made such tests fail under load: [librdkafka's repeats](../bug-librdkafka-repeats-events.md), and [a sideline that was rightly refused](../bug-chaos-condemns-a-refused-sideline.md). Nothing is left to repeat. |
+| `verify` once found a record without a result, [with unsynced sources](benchmarks-sidelining.md). | Probably a fixed bug. A [stuck high watermark](../bugs/stuck-high-watermark-outlasted-a-restart.md) has since been reproduced, and withholds results just so. Kafka could also [lose acknowledged records](../bugs/kafka-loses-acknowledged-records.md). The run was not repeated. |
+| Two chaos tests and a test of a Kafka client each failed once at a load of over 200. Their names were not kept. | Two fixed bugs made such tests fail under load: [librdkafka's repeats](../bugs/librdkafka-repeats-events.md), and [a sideline that was rightly refused](../bugs/chaos-condemns-a-refused-sideline.md). Nothing is left to repeat. |
 | A race test saw [rows vanish](../store-ingestion.md) in 2 of 1,060 runs. | Those runs used range deletions, which restores no longer do. One more run of that test, on two overloaded cores, passed, which proves nothing further. |
 | Seed 1311 of real nodes [lacked 23 results](../images.md). | The test's fault: it looked in a checkpoint that was older than those results. Delaying a copy on purpose gave the same failure in 4 of 131 seeds. What delayed it then is unknown, and the commit is lost. |
 | Ten of 17 [tests of sidelining](../slow-brokers.md) failed at a load of 400. | Six or more are explained by brokers that were starved. The rest are **still unexplained,** and were not tried again. |
-| Two embedded ledgers [no longer answered](benchmarks-one-home.md) `verify`, perhaps on a full disk. | Not reproduced in 4 tries that filled the disk of a running ledger. It stayed alive, refused events with 503, and resumed within a second of having room. But `POST /v1/checkpoints` [got no answer](../bug-checkpoint-request-gets-no-answer.md) while the disk was full, which would fit a `verify` that asks for the final tables. |
+| Two embedded ledgers [no longer answered](benchmarks-one-home.md) `verify`, perhaps on a full disk. | Not reproduced in 4 tries that filled the disk of a running ledger. It stayed alive, refused events with 503, and resumed within a second of having room. But `POST /v1/checkpoints` [got no answer](../bugs/checkpoint-request-gets-no-answer.md) while the disk was full, which would fit a `verify` that asks for the final tables. |
 | `chaos` [crashed while exiting](../chaos.md), once. | The exit handlers in which it crashed are now skipped. It was not tried again. |
-| [Some ten tests](../failures-under-load.md) failed under load, and so did [a run of the heavy suite](../kafka-edges-review.md), with no output kept. | **Unknown.** Three causes were found then, and [a clash of inodes](../bug-simulator-confuses-inodes.md) since. The heavy suite came within 6 MiB of its bound on memory, so its failure may have been a real one. |
+| [Some ten tests](../failures-under-load.md) failed under load, and so did [a run of the heavy suite](../kafka-edges-review.md), with no output kept. | **Unknown.** Three causes were found then, and [a clash of inodes](../bugs/simulator-confuses-inodes.md) since. The heavy suite came within 6 MiB of its bound on memory, so its failure may have been a real one. |
 | `bench` stalled for 5 to 9 s under backpressure. | Explained and fixed in 89797f3: checkpoints ran at a low priority. |
 | A p99 of 8.2 s [during the first merge of layers](../inserted-tables.md), and some stalls of about a second. | Real, and only half explained. It is a matter of speed, as those runs passed `verify`. It was not tried again. |
 
@@ -55,10 +55,10 @@ Alone, that seed passed in 60 s. It was then run with every process on one core 
 
 So the later build is slower when starved, and its longest waits were mostly for receipts. It did not stall, and reading found no way for receipts or a full disk's wait to stop that run.
 One guess was left: a publisher wrote only upon an end that it had asked for in the last 3 s, so a broker that always took longer to answer stopped all of a shard's results.
-That was [a real bug, which is fixed](../bug-slow-broker-gets-no-results.md). Without the logs, that it struck this run is only likely.
+That was [a real bug, which is fixed](../bugs/slow-broker-gets-no-results.md). Without the logs, that it struck this run is only likely.
 
 Three more chaos tests failed in that same check, which shared a slow machine with other work. In each, a request to Kafka timed out or was refused, which starved brokers would explain.
-Since then `chaos` [repeats its own requests](../bug-chaos-fails-on-a-fenced-broker.md), and `topics replace` [waits for a silent broker](../bug-commands-give-up-on-a-busy-broker.md).
+Since then `chaos` [repeats its own requests](../bugs/chaos-fails-on-a-fenced-broker.md), and `topics replace` [waits for a silent broker](../bugs/commands-give-up-on-a-busy-broker.md).
 
 | test | seed | what happened |
 | --- | --- | --- |

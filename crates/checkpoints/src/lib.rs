@@ -270,7 +270,7 @@ impl CheckpointStore {
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(
                 "the ledger is halted: {reason}. Follow \"When old disks come back\", under \"Losing \
-                 a majority\" in docs/order-log.md"
+                 a majority\" in docs/how-to/recover-order-log.md"
             ),
             reason => format!(
                 "the ledger is halted: {reason}\nOnce the cause is fixed and every node is stopped, \

@@ -285,7 +285,7 @@ impl Identity {
         ensure!(
             !self.configuration.has_ended,
             "the ledger was ended by `snapshot export --final`, and never runs again. Follow \
-             \"Starting over\" in docs/operations.md to go on with a new one"
+             \"Starting over\" in docs/how-to/start-over.md to go on with a new one"
         );
         Ok(())
     }

@@ -12,7 +12,7 @@ const USUAL_REPLICATION: usize = 3;
 
 /// What is wrong with a cluster's configuration that lacks them.
 pub const NO_LOG_SERVERS: &str = "the configuration lists no [[log_servers]], which hold a cluster's \
-    order log. Add three, as docs/order-log.md shows";
+    order log. Add three, as docs/how-to/deploy-cluster.md shows";
 
 /// The shape of a cluster's order log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -142,7 +142,7 @@ pub fn check_topics(
         ensure!(
             old == new,
             "the file has {new} where the ledger has {old}, and that cannot be changed. Correct \
-             [streams], or follow \"Starting over\" in docs/operations.md"
+             [streams], or follow \"Starting over\" in docs/how-to/start-over.md"
         );
     }
     Ok(())

@@ -178,14 +178,14 @@ pub enum Stop {
     /// A batch came to something else than this same build's receipt says.
     #[error(
         "{0}. The application is not deterministic, or a machine is faulty; \"When a replay gives \
-         other results\" in docs/applications.md has the steps"
+         other results\" in docs/how-to/disagreements.md has the steps"
     )]
     Changed(String),
     /// This build differs from the one that answers for the ledger. Only this node must stop.
     #[error(
         "this build disagrees with the ledger: {0}. It has answered nothing that differs. The \
          ledger goes on wherever the build that answered last runs, so start that one here. Release \
-         changed logic as a new version; see \"Deploying a build\" in docs/applications.md"
+         changed logic as a new version; see \"Deploying a build\" in docs/how-to/deploy-application.md"
     )]
     Disagrees(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.

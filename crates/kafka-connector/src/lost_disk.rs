@@ -40,7 +40,7 @@ pub async fn give_up_disks(
         ensure!(
             rights.allow(Operation::Alter),
             "nothing was changed, because Kafka denies `Alter` on the cluster. Fix: allow it with \
-             kafka-acls.sh (docs/security.md)"
+             kafka-acls.sh (docs/reference/outside-kafka.md)"
         );
     }
     let mut rescue = Rescue {

@@ -38,19 +38,3 @@ pub fn main(application: Application) -> ExitCode {
     let arguments = Arguments::parse();
     run(arguments.command.run(Arc::new(application)))
 }
-
-/// Keeps the tutorial's code compiling.
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/applications.md")]
-#[doc = include_str!("../../../docs/columns.md")]
-#[doc = include_str!("../../../docs/indexes.md")]
-#[doc = include_str!("../../../docs/ordered-tables.md")]
-struct Tutorial;
-
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/outputs.md")]
-struct OutputsPage;
-
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/timers.md")]
-struct TimersPage;

@@ -61,7 +61,7 @@ pub enum ReadError {
     #[error(
         "lane {lane} of the order log has lost committed records: offset {wanted} was reached \
          earlier, but the log now ends at {end} or holds other records there. A majority of its \
-         disks was lost or restored from a backup; see docs/order-log.md"
+         disks was lost or restored from a backup; see docs/how-to/recover-order-log.md"
     )]
     Lost {
         /// The lane that was read.

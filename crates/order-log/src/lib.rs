@@ -8,7 +8,7 @@
 //! that starts is a new member which happens to hold much of the log already. The leader adds it as a
 //! learner and, once it has caught up, swaps it for its former id. If too many ids are gone for
 //! that, the group is founded again on the most up-to-date log, once every member runs.
-//! docs/order-log.md explains the whole design.
+//! crates/order-log/README.md explains the whole design.
 
 #[macro_use]
 extern crate ledgerline_planted;

@@ -1,4 +1,4 @@
-//! The bounds on an epoch's bytes. `docs/limits.md` explains them to users.
+//! The bounds on an epoch's bytes. `docs/reference/limits.md` explains them to users.
 
 use ledgerline_api::erased::MAX_TRANSACTION_BYTES;
 

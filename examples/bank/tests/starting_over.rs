@@ -1,4 +1,4 @@
-//! "Starting over" in docs/operations.md, step by step. These transfers have no ids, so one that
+//! "Starting over" in docs/how-to/start-over.md, step by step. These transfers have no ids, so one that
 //! runs twice or never shows in the balances.
 
 use std::fs;

@@ -1,4 +1,4 @@
-//! What a movement declares and does. Comments number the rules as `docs/tallyway.md` does.
+//! What a movement declares and does. Comments number the rules as `docs/reference/tallyway.md` does.
 
 use std::fmt::Display;
 

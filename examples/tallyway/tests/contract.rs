@@ -1,4 +1,4 @@
-//! Tallyway as `docs/tallyway.md` describes it, checked through the test harness.
+//! Tallyway as `docs/reference/tallyway.md` describes it, checked through the test harness.
 
 use std::collections::BTreeSet;
 use std::fs;

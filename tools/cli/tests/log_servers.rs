@@ -1,4 +1,4 @@
-//! Looking after the log servers of a real cluster, as docs/order-log.md tells an operator to.
+//! Looking after the log servers of a real cluster, as docs/how-to/recover-order-log.md tells an operator to.
 
 use std::fs;
 use std::path::PathBuf;

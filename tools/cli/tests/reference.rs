@@ -31,9 +31,10 @@ fn assert_current(page: &str, text: &str) {
 
 #[test]
 fn the_command_reference_is_current() {
-    let mut page = format!("{NOTICE}\n# Commands\n");
+    let mut page =
+        format!("{NOTICE}\n# Commands\n\nThis is what `--help` prints for each command.\n");
     describe_command(&[], &mut page);
-    assert_current("docs/commands.md", &page);
+    assert_current("docs/reference/commands.md", &page);
 }
 
 fn describe_command(words: &[&str], page: &mut String) {
@@ -58,10 +59,31 @@ fn the_configuration_reference_is_current() {
         "{NOTICE}\n# Configuration\n\n\
          One file describes a whole ledger, and is the same on every machine. An unknown field is an \
          error.\nA secret is written as `{{ file = \"PATH\" }}` or `{{ env = \"NAME\" }}`. \
-         [deploy/](../deploy) has whole examples.\n"
+         [deploy/](../../deploy) has whole examples.\n"
     );
     describe_sections("Config", "", &items, &mut page);
-    assert_current("docs/configuration.md", &page);
+    assert_current("docs/reference/configuration.md", &page);
+}
+
+#[test]
+fn the_alert_reference_is_current() {
+    let rules = fs::read_to_string(root().join("deploy/prometheus/alerts.yaml")).unwrap();
+    let mut page = format!(
+        "{NOTICE}\n# Alerts\n\n\
+         Load [alerts.yaml](../../deploy/prometheus/alerts.yaml) into Prometheus to get these alerts. \
+         Each name links to its runbook.\n\n\
+         | Alert | Severity | Fires after | Summary |\n| --- | --- | --- | --- |\n"
+    );
+    for rule in rules.split("- alert: ").skip(1) {
+        let field = |name| rule.lines().find_map(|line| line.trim().strip_prefix(name));
+        let (name, wait) = (rule.lines().next().unwrap(), field("for: ").unwrap_or("0s"));
+        let severity = field("labels: { severity: ").unwrap().trim_end_matches(" }");
+        let summary = field("summary: ").unwrap().trim_matches('"');
+        let summary = summary.replace("{{ $labels.", "`$").replace(" }}", "`");
+        let runbook = format!("runbooks.md#{}", name.to_lowercase());
+        page += &format!("| [{name}]({runbook}) | {severity} | {wait} | {summary} |\n");
+    }
+    assert_current("docs/reference/alerts.md", &page);
 }
 
 #[test]
@@ -87,7 +109,8 @@ fn each_pods_disk_is_claimed_in_the_zone_that_the_configuration_names() {
 #[test]
 fn every_alert_has_a_runbook_and_a_test() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
-    let (guide, rules) = (read("docs/operations.md"), read("deploy/prometheus/alerts.yaml"));
+    let (guide, rules) =
+        (read("docs/reference/runbooks.md"), read("deploy/prometheus/alerts.yaml"));
     let tests =
         read("deploy/prometheus/alerts.test.yaml") + &read("deploy/prometheus/order-log.test.yaml");
     let alerts: Vec<_> =
@@ -96,7 +119,7 @@ fn every_alert_has_a_runbook_and_a_test() {
     assert_eq!(alerts, runbooks.filter(|name| name.starts_with("Ledgerline")).collect::<Vec<_>>());
     for alert in alerts {
         assert!(tests.contains(alert), "{alert} has no test");
-        let link = format!("docs/operations.md#{}\n", alert.to_lowercase());
+        let link = format!("docs/reference/runbooks.md#{}\n", alert.to_lowercase());
         assert!(rules.contains(&link), "{alert} does not link to its runbook");
     }
 }

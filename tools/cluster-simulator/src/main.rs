@@ -6,7 +6,7 @@
 //! the traffic, the faults and the order in which all threads run, so a failure replays exactly.
 //!
 //! Each seed gets a real process of its own, which `seeds.rs` starts and `run/` is the inside of.
-//! `docs/testing.md` describes a run.
+//! `README.md` describes a run.
 
 #[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 mod run;

@@ -1,4 +1,4 @@
-//! One script under way in the serial model, by the rules of docs/applications.md and docs/limits.md.
+//! One script under way in the serial model, by the rules of docs/concepts/applications.md and docs/reference/limits.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -11,7 +11,7 @@
 //! assert_eq!(Scenario::from_seed(7).run().unwrap().trace_digest, summary.trace_digest);
 //! ```
 //!
-//! `docs/testing.md` describes a run, and says which check holds which promise.
+//! `README.md` describes a run, and says which check holds which promise.
 
 #![expect(missing_docs, reason = "much of `shared` is plain, and serves two other tools")]
 

@@ -1,5 +1,5 @@
-//! What scripts emit, and what the serial run puts into each output, by the rules of docs/outputs.md
-//! and docs/change-feed.md.
+//! What scripts emit, and what the serial run puts into each output, by the rules of docs/how-to/outputs.md
+//! and docs/reference/change-feed.md.
 
 use std::collections::BTreeMap;
 

@@ -32,7 +32,7 @@ struct First {
     deadline: LedgerTime,
 }
 
-/// The first event of each id, by the rules of docs/applications.md.
+/// The first event of each id, by the rules of docs/reference/results.md.
 #[derive(Default)]
 pub struct Firsts(BTreeMap<(StreamId, u64), First>);
 

@@ -105,14 +105,14 @@ struct Pending {
 }
 
 impl Pending {
-    /// Its columns, as docs/timers.md has them.
+    /// Its columns, as docs/reference/columns.md has them.
     fn row(&self) -> Vec<u8> {
         let event = serde_json::to_string(&self.script).expect("it is plain");
         postcard::to_stdvec(&(1u8, self.due.0, event)).expect("it is plain")
     }
 }
 
-/// The scripts that have yet to run, by the rules of docs/timers.md.
+/// The scripts that have yet to run, by the rules of docs/how-to/holds.md.
 #[derive(Default)]
 pub struct Schedule {
     /// How many streams have timers.

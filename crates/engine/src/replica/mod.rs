@@ -401,7 +401,7 @@ impl Replica {
             Stop::Diverged(reason) => context.tell_everyone(Message::Diverged(reason.clone())),
             // A peer may be the one whose words explain the halt.
             Stop::Changed(reason) => context.tell_everyone(Message::Diverged(format!(
-                "{reason}; see \"When a replay gives other results\" in docs/applications.md"
+                "{reason}; see \"When a replay gives other results\" in docs/how-to/disagreements.md"
             ))),
             _ => {}
         }

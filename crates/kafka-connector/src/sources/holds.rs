@@ -49,7 +49,7 @@ impl Holds {
         let message = format!(
             "{name} lacks the records that producer {producer_id} numbered {numbers:?}, which belong \
              before offset {offset}. Unless that producer reported them as failed, Kafka has lost \
-             them. Send again the events that have no result, and see docs/mending-kafka.md"
+             them. Send again the events that have no result, and see docs/how-to/patch-kafka.md"
         );
         let alert = Alert { kind: "producer_gap".into(), subject: short(name), message };
         let mut gaps = self.producer_gaps.lock();
@@ -185,7 +185,7 @@ impl Holds {
             "{name} waits at offset {offset} for a producer to commit or abort its transaction. \
              Reading goes on by itself once that ends. If it outlasts the producer's \
              `transaction.timeout.ms`, Kafka may have lost the marker of a transaction that was \
-             committed, so read \"LedgerlineOpenTransaction\" in docs/operations.md before you \
+             committed, so read \"LedgerlineOpenTransaction\" in docs/reference/runbooks.md before you \
              abort it"
         );
         self.raise(name, "open_transaction", message);

@@ -83,7 +83,7 @@ impl Checkup {
         Ok(())
     }
 
-    /// Checks the rights that docs/security.md lists.
+    /// Checks the rights that docs/reference/outside-kafka.md lists.
     pub async fn rights(
         &mut self,
         client: &Client,
@@ -160,7 +160,7 @@ impl Checkup {
 fn denied(operation: Operation, resource: &str, harm: &str) -> String {
     format!(
         "Kafka denies `{operation:?}` on {resource}, so {harm}. Fix: allow it with kafka-acls.sh \
-         (docs/security.md)"
+         (docs/reference/outside-kafka.md)"
     )
 }
 

@@ -22,7 +22,7 @@ pub async fn check_unused(client: &Client, name: &str) -> Result<()> {
         client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
         "topic `{name}` has been written to, probably by another ledger, and this one needs it \
          unused. Give a second ledger another `topic_prefix` under [kafka]. To replace the other \
-         ledger, follow \"Starting over\" in docs/operations.md",
+         ledger, follow \"Starting over\" in docs/how-to/start-over.md",
     );
     Ok(())
 }

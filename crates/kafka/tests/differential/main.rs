@@ -21,7 +21,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 /// The oracle's classes move from release to release. Earlier brokers also store the formats of
-/// Zstandard from before 1.0, for which docs/kafka.md says that a batch is held.
+/// Zstandard from before 1.0, for which docs/reference/outside-kafka.md says that a batch is held.
 const KAFKA: &str = "4.4-unmended";
 const TOPIC: &str = "odd";
 const FAULT: &str = "fault";

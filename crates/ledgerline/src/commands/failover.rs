@@ -46,7 +46,7 @@ pub(super) async fn fence(
             has_ended || consent.accept_data_loss,
             "the backup does not hold its ledger's end, so it may lack acknowledged events. Nothing \
              was fenced. To lose none, end that ledger with `snapshot export --final` while `backup \
-             follow` runs. If it is out of reach, pass --accept-data-loss. See docs/regions.md"
+             follow` runs. If it is out of reach, pass --accept-data-loss. See docs/how-to/failover.md"
         );
         let mut lease = Duration::ZERO;
         if !has_ended && !consent.old_ledger_stopped {

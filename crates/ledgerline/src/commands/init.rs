@@ -241,7 +241,7 @@ impl Init {
                 || !past.is_continued_by(kafka, self.start),
             "these tables are from a ledger that had not ended, so it may have acknowledged events \
              that they lack. To replace that ledger, end it with `snapshot export --final`, as \
-             \"Starting over\" in docs/operations.md says. To restore a backup or make a copy \
+             \"Starting over\" in docs/how-to/start-over.md says. To restore a backup or make a copy \
              without its later events, pass --accept-missing-events"
         );
         Ok(())

@@ -61,7 +61,7 @@ pub enum Version {
         #[arg(long, value_name = "SECONDS", default_value_t = reconfiguration::USUAL_INDEX_PAUSE.as_secs())]
         max_index_pause_s: u64,
     },
-    /// Confirms, for a ledger that 61cd04c made, that the application's types are those that it ran.
+    /// Confirms, for a ledger of the earliest builds, that the application's types are those that it ran.
     ConfirmUnchanged {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]

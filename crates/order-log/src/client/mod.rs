@@ -39,7 +39,7 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 const FENCE_HOLDS_FOR: Duration = Duration::from_secs(2);
 const TRIM_PATIENCE: Duration = Duration::from_secs(10);
 const FULL: &str = "the order log is full, so new events wait; look at the log servers' status for \
-                    a full disk, and see \"A full disk\" in docs/order-log.md";
+                    a full disk, and see \"A full disk\" in docs/how-to/recover-order-log.md";
 
 /// How a client finds the log.
 #[derive(Clone)]

@@ -103,7 +103,7 @@ impl LogStatus {
         if self.lanes.is_empty() && self.servers.iter().all(|report| report.status.is_ok()) {
             problems.push(
                 "no log server holds a lane: the order log has not been created yet, or every \
-                 disk is lost; see docs/order-log.md"
+                 disk is lost; see docs/how-to/recover-order-log.md"
                     .to_owned(),
             );
         }

@@ -340,7 +340,7 @@ fn waiting_for(lane: Lane, absent: &[String]) -> String {
     format!(
         "lane {lane} has no majority, and waits for log server {}; start it, on an empty folder \
          if its disk is lost. If it is gone for good, run `order-log recover --without {}`, as \
-         docs/order-log.md describes",
+         docs/how-to/recover-order-log.md describes",
         absent.join(" and "),
         absent.join(" --without ")
     )
@@ -358,7 +358,7 @@ fn check_disks(lane: Lane, membership: &Membership, reports: &Reports) -> Result
     Err(Obstacle::Lost(format!(
         "lane {lane} has lost a majority of its disks, those of log server {}, and committed \
          records may be lost with them; put the disks back, or recover the order log accepting \
-         data loss, as docs/order-log.md describes",
+         data loss, as docs/how-to/recover-order-log.md describes",
         Vec::from_iter(lost).join(" and ")
     )))
 }
@@ -375,7 +375,7 @@ fn check_other_disks(
     Err(Obstacle::Lost(format!(
         "the copy of lane {lane} on log server {} is empty or damaged, so going on without {} \
          could lose committed records; put either disk back, or follow \"Losing a majority\" in \
-         docs/order-log.md",
+         docs/how-to/recover-order-log.md",
         lost.member.name,
         given_up.join(" and ")
     )))

@@ -118,7 +118,7 @@ fn a_partition_that_takes_no_results_holds_back_events_only_for_a_while() {
     assert_eq!(story.handle(recalled), "write 0: 0..500");
 }
 
-/// docs/kafka.md promises that the checkpoints keep a published result for so long.
+/// docs/concepts/storage.md promises that the checkpoints keep a published result for so long.
 #[test]
 fn by_default_results_count_as_flushed_only_after_twelve_minutes() {
     let mut story = Story::at(5, Settings::default());

@@ -169,7 +169,7 @@ pub async fn grant_lease(
 #[derive(Debug, thiserror::Error)]
 #[error(
     "the ledger has a lease of {0} s from the backup {1}, and can have no other. See \"The lease\" in \
-     docs/regions.md"
+     docs/how-to/failover.md"
 )]
 struct OtherTerms(u64, String);
 

@@ -168,13 +168,13 @@ pub(super) fn findings(
     let lost = those(|lane| lane.majority_lost).map(|lanes| {
         format!(
             "The order log has lost a majority of its disks in {lanes}, so the ledger waits. Put \
-             the disks back, or follow \"Losing a majority\" in docs/order-log.md."
+             the disks back, or follow \"Losing a majority\" in docs/how-to/recover-order-log.md."
         )
     });
     let missing = those(|lane| lane.missing).map(|lanes| {
         format!(
             "No log server holds {lanes} of the order log. A new ledger's nodes create them. \
-             Otherwise put the disks back, or follow \"Losing a majority\" in docs/order-log.md."
+             Otherwise put the disks back, or follow \"Losing a majority\" in docs/how-to/recover-order-log.md."
         )
     });
     let stuck = those(|lane| !lane.has_majority() && !lane.majority_lost && !lane.missing);
@@ -183,7 +183,7 @@ pub(super) fn findings(
             "The order log has no leader with a majority in {lanes}, so the ledger waits. Start \
              every log server: after a majority has lost power, a lane needs all its members once. \
              If one is gone for good, `order-log recover --without NAME` goes on without it; see \
-             \"Losing a majority\" in docs/order-log.md."
+             \"Losing a majority\" in docs/how-to/recover-order-log.md."
         )
     });
     let idle = listed(unused.iter().filter(|it| !it.has_majority()).map(|it| it.lane));
@@ -191,7 +191,7 @@ pub(super) fn findings(
         format!(
             "The order log has no leader with a majority in {lanes}, which the layout does not use. \
              No event waits for that, but a change of the lanes or of the log servers does. See \
-             \"Losing a majority\" in docs/order-log.md."
+             \"Losing a majority\" in docs/how-to/recover-order-log.md."
         )
     });
     let remarks = servers.iter().flat_map(|server| {

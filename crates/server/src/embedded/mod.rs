@@ -61,7 +61,7 @@ pub struct Options {
     /// Publishes these tables' changes, each to `TABLE.changes`. It is remembered.
     #[arg(long, value_name = "TABLES", value_delimiter = ',')]
     pub change_feed: Vec<String>,
-    /// Confirms, for a ledger that 61cd04c made, that the application's types are those that it ran.
+    /// Confirms, for a ledger of the earliest builds, that the application's types are those that it ran.
     #[arg(long)]
     pub application_unchanged: bool,
 }

@@ -213,7 +213,7 @@ fn whatever_looks_like_a_table_and_is_not_loaded_is_refused() {
         assert!(refusal.starts_with(&stray.0[..4]) && refusal.contains("is not a table file"));
     }
     let harmless =
-        [".wallets.csv.swp", ".old/wallets.csv", "load_wallets.py", "events.jsonl", "docs/a.md"];
+        [".wallets.csv.swp", ".old/wallets.csv", "load_wallets.py", "events.jsonl", "notes/a.md"];
     let files = [("wallets.csv", &csv[..])].into_iter().chain(harmless.map(|it| (it, &b"x"[..])));
     assert_eq!(wallets(&Vec::from_iter(files)).unwrap(), WALLETS[..1]);
 }

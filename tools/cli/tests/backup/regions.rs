@@ -1,4 +1,4 @@
-//! The runbooks of docs/regions.md, with their commands read from there.
+//! The runbooks of docs/how-to/failover.md, with their commands read from there.
 
 use std::fs;
 use std::time::Duration;
@@ -18,7 +18,7 @@ const PRODUCED: usize = 1_000_000;
 
 /// The commands under a heading, with a folder in the place of the bucket.
 fn commands<const COUNT: usize>(heading: &str) -> [String; COUNT] {
-    let page = include_str!("../../../../docs/regions.md");
+    let page = include_str!("../../../../docs/how-to/failover.md");
     let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
     let commands = section.split("ledgerline ").skip(1).map(|rest| {
         rest.split(['`', '\n']).next().unwrap().replace("s3://far-away/payments", "backup")

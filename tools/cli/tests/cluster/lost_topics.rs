@@ -1,4 +1,4 @@
-//! Topics that somebody deletes, and the runbook "LedgerlineTopicLost" in docs/operations.md.
+//! Topics that somebody deletes, and the runbook "LedgerlineTopicLost" in docs/reference/runbooks.md.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -227,8 +227,9 @@ fn commands_wait_for_a_broker_that_is_silent_for_a_while() {
 
 /// The commands of "Starting over", without their `--config`.
 fn runbook() -> Vec<Vec<String>> {
-    let (_, text) =
-        include_str!("../../../../docs/operations.md").split_once("\n## Starting over").unwrap();
+    let (_, text) = include_str!("../../../../docs/how-to/start-over.md")
+        .split_once("\n## Starting over")
+        .unwrap();
     let steps = text.lines().take_while(|line| !line.starts_with('#'));
     let commands =
         steps.filter_map(|line| line.split_once(". Run `ledgerline ")?.1.split('`').next());

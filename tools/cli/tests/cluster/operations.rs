@@ -11,7 +11,11 @@ use crate::stock::{PATIENCE, Producer};
 use crate::{BINARY, eventually};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yaml");
-const GUIDE: &str = include_str!("../../../../docs/operations.md");
+const GUIDE: &str = concat!(
+    include_str!("../../../../docs/reference/metrics.md"),
+    include_str!("../../../../docs/reference/runbooks.md"),
+    include_str!("../../../../docs/how-to/recover-order-log.md")
+);
 const PARTITIONS: u32 = ledgerline_trials::Stream::Transfers.partitions();
 const WEEK_SECONDS: f64 = 7.0 * 86_400.0;
 

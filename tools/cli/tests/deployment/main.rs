@@ -1,4 +1,4 @@
-//! Checking a deployment: `doctor`, and the rights that docs/security.md lists.
+//! Checking a deployment: `doctor`, and the rights that docs/reference/outside-kafka.md lists.
 
 mod doctor;
 mod guard;

@@ -1,4 +1,4 @@
-//! The rights that docs/security.md lists suffice, and a missing one changes nothing.
+//! The rights that docs/reference/outside-kafka.md lists suffice, and a missing one changes nothing.
 
 use ledgerline_config::Config;
 use ledgerline_kafka::{BatchWriter, Client, Compression, TopicPartition};

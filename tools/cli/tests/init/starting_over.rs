@@ -1,4 +1,4 @@
-//! "Starting over" in docs/operations.md, without Kafka.
+//! "Starting over" in docs/how-to/start-over.md, without Kafka.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -82,7 +82,7 @@ fn a_consumer_that_names_its_zone_reads_there() {
 #[test]
 fn a_node_has_every_metric_of_its_listener_that_the_guide_names() {
     let site = Site::embedded();
-    let guide = include_str!("../../../../docs/operations.md");
+    let guide = include_str!("../../../../docs/reference/metrics.md");
     let names =
         Vec::from_iter(guide.split('`').filter(|it| it.starts_with("ledgerline_listener_")));
     assert!(!names.is_empty());

@@ -13,7 +13,7 @@ import javassist.expr.MethodCall;
 import javax.tools.ToolProvider;
 
 /**
- * Writes copies of Kafka's jars that do not lose acknowledged records. docs/mending-kafka.md says how the originals do.
+ * Writes copies of Kafka's jars that do not lose acknowledged records. docs/how-to/patch-kafka.md says how the originals do.
  *
  * <p>Usage, in an empty folder beside the other sources: java -cp 'LIBS/*' Mend.java LIBS OUT
  */

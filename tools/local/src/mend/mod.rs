@@ -1,7 +1,7 @@
 //! Mends Kafka's jars, so that its brokers keep the records that they have acknowledged.
 //!
 //! `Mend.java` edits a few classes, and adds those beside it. It refuses any jar whose checksum it
-//! does not know. docs/mending-kafka.md says what goes wrong without it.
+//! does not know. docs/how-to/patch-kafka.md says what goes wrong without it.
 
 use std::fs;
 use std::path::{Path, PathBuf};

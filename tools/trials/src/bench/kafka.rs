@@ -60,7 +60,7 @@ pub enum KafkaClient {
         /// Settings of the producers that override those, as `NAME=VALUE`.
         settings: Vec<String>,
     },
-    /// A program and its arguments, which speaks as `docs/kafka-clients.md` describes.
+    /// A program and its arguments, which speaks as `tools/trials/README.md` describes.
     Program(Vec<String>),
 }
 

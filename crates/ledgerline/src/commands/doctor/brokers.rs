@@ -17,7 +17,7 @@ use super::report::{Kind, Server, Severity, Timing};
 use super::{Exam, PATIENCE, SAMPLING_PAUSE, SAMPLING_TIME, Sample, patiently, sample};
 use crate::Application;
 
-/// As many as docs/kafka-clients.md advises, each with one request in flight.
+/// As many as docs/how-to/kafka-clients.md advises, each with one request in flight.
 const PRODUCERS: usize = 4;
 const BATCH_BYTES: usize = 4 << 10;
 const MOST_PARTITIONS: u32 = 128;
@@ -30,7 +30,7 @@ const NO_ELIGIBLE_LEADERS: &str = "\
     mended brokers. Fix: on Kafka 4, run `kafka-features.sh upgrade --feature eligible.leader.replicas.version=1`";
 const NOT_MENDED: &str = "\
     are not mended, and Apache Kafka as published can lose events that it has acknowledged. Fix: run \
-    `kafka mend` on their jars (docs/mending-kafka.md), or use native topics in place of Kafka. Or have \
+    `kafka mend` on their jars (docs/how-to/patch-kafka.md), or use native topics in place of Kafka. Or have \
     senders take only an event's result as its acknowledgement, and set \
     `allow_event_loss_by_unmended_brokers = true` under [kafka]";
 
@@ -159,7 +159,7 @@ fn check_timeouts(exam: &Exam, settings: &Settings) {
         if let Some(ms) = ms.filter(|ms| *ms < least) {
             let message = format!(
                 "brokers have {name}={ms}, which invites two bugs by which Kafka loses acknowledged \
-                 events. Fix: set it to {least}, and see docs/mending-kafka.md"
+                 events. Fix: set it to {least}, and see docs/how-to/patch-kafka.md"
             );
             exam.find(Severity::Warning, message);
         }
@@ -173,14 +173,14 @@ fn check_speed_settings(exam: &Exam, config: &KafkaConfig, settings: &Settings) 
     if let Some(count) = number("num.replica.fetchers").filter(|count| is_synced && *count < 3) {
         let message = format!(
             "brokers have num.replica.fetchers={count}, so followers fsync many partitions in turn. \
-             Fix: see \"Which brokers hold what\" in docs/kafka.md"
+             Fix: see \"Which brokers hold what\" in docs/how-to/outside-kafka.md"
         );
         exam.find(Severity::Slow, message);
     }
     if let Some(ms) = number("broker.heartbeat.interval.ms").filter(|ms| *ms >= 1000) {
         let message = format!(
             "brokers have broker.heartbeat.interval.ms={ms}, so one that fails stalls its partitions \
-             for seconds. Fix: see \"When a broker fails\" in docs/kafka.md"
+             for seconds. Fix: see \"When a broker fails\" in docs/how-to/outside-kafka.md"
         );
         exam.find(Severity::Warning, message);
     }

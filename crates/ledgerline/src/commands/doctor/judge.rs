@@ -1,4 +1,4 @@
-//! From measurements to findings, and to an estimate of the p99. docs/doctor.md states the model,
+//! From measurements to findings, and to an estimate of the p99. docs/how-to/benchmark.md states the model,
 //! and journal/estimating-the-p99.md has the runs that its numbers come from.
 
 use ledgerline_config::Config;
@@ -130,7 +130,7 @@ fn name_slow_groups(report: &mut Report, log: &[Kind]) {
         "use local NVMe, or another disk that fsyncs in about 1 ms, and share it with nothing";
     let closer = "put all servers in one region, and run `doctor` from there";
     let more_brokers = "add brokers, three at a time, or give them faster disks. \"Which brokers \
-                        hold what\" in docs/kafka.md says why";
+                        hold what\" in docs/how-to/outside-kafka.md says why";
     let all = &[Kind::Node, Kind::LogServer, Kind::Broker][..];
     let mut rules = vec![
         (&[Kind::Broker][..], FSYNC, SLOW_FSYNC_MS, "a broker's fsync", fast_disks),

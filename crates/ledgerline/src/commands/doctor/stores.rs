@@ -60,7 +60,7 @@ pub(super) async fn check(exam: &Exam, location: &CheckpointsConfig) -> Result<(
     exam.report().unchecked.push(match location.url.contains("://") {
         true => format!(
             "whether {} fsyncs a write before it confirms it. If it does not, a power cut can lose \
-             checkpoints. Amazon S3 does; SeaweedFS by default does not (docs/checkpoints.md)",
+             checkpoints. Amazon S3 does; SeaweedFS by default does not (docs/how-to/deploy-cluster.md)",
             location.url
         ),
         false => format!("whether the disk under {} really stores what it fsyncs", location.url),

@@ -47,14 +47,14 @@ fn await_lanes(
             !lanes.iter().any(|lane| lane.missing),
             "the order log has lost every copy of a lane. Put the log servers' folders back in \
              {dir}, or save the last checkpoint's tables as \"Losing a majority\" in \
-             docs/order-log.md describes. The servers are still running"
+             docs/how-to/recover-order-log.md describes. The servers are still running"
         );
         ensure!(
             !lanes.iter().any(|lane| lane.majority_lost),
             "the order log has lost a majority of its disks. Put the log servers' folders back in \
              {dir}. Failing that, stop any nodes, run `order-log recover --config {} \
              --accept-data-loss`, and repeat this command; \"Losing a majority\" in \
-             docs/order-log.md says what that can lose. The servers are still running",
+             docs/how-to/recover-order-log.md says what that can lose. The servers are still running",
             file.display()
         );
         ensure!(

@@ -46,7 +46,7 @@ pub struct Up {
     /// A line for the [tuning] section of a new cluster's ledgerline.toml; may be repeated
     #[arg(long, value_name = "NAME=VALUE")]
     tune: Vec<String>,
-    /// Confirms, for a cluster that 61cd04c made, that the application's types are those that it ran
+    /// Confirms, for a cluster of the earliest builds, that the application's types are those that it ran
     #[arg(long)]
     application_unchanged: bool,
 }

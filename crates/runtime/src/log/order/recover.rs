@@ -51,7 +51,7 @@ pub async fn recover(
         ensure!(
             checkpoint_store.check_not_halted().await.is_err(),
             "the ledger is not halted. If a lane has lost a majority of its disks, follow \"Losing a \
-             majority\" in docs/order-log.md, which says when to pass --accept-data-loss"
+             majority\" in docs/how-to/recover-order-log.md, which says when to pass --accept-data-loss"
         );
     }
 
@@ -75,7 +75,7 @@ pub async fn recover(
     let epoch = checked.map_err(|error| match error.downcast::<Loss>() {
         Ok(loss) => anyhow!(
             "{loss}. Going on could contradict that, so the ledger stays halted. The tables of epoch \
-             {safe} are safe. \"When old disks come back\" in docs/order-log.md says how to put newer \
+             {safe} are safe. \"When old disks come back\" in docs/how-to/recover-order-log.md says how to put newer \
              disks back, and when only \"Starting over\" is left"
         ),
         Err(other) => other,

@@ -42,7 +42,7 @@ const SLOWEST_SIBLING_POLL: Duration = Duration::from_secs(2);
 const UNCHECKED: &str = "the order log has resumed after a restart of its servers, and takes no events \
                          until it has been checked against Kafka and the checkpoint store; bring \
                          back every results partition and the store, as \"When old disks come back\" \
-                         in docs/order-log.md describes";
+                         in docs/how-to/recover-order-log.md describes";
 const WITHOUT_KAFKA: &str =
     "if Kafka is gone for good, run `snapshot export` with --accept-missing-results";
 

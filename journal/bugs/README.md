@@ -1,0 +1,193 @@
+# Bugs
+
+Each file says how one bug showed, its cause, the fix, what that costs, and the test. The open ones are among the
+[known issues](../../docs/reference/known-issues.md). [Three comparisons](../cost-of-the-fixes.md) measure what the fixes cost together.
+
+## In Kafka, and in our use of it
+
+- [A release named a sequence that was ahead of its place](a-release-names-a-later-sequence.md)
+- [Aborted events ran, and committed ones vanished, on brokers that users bring](aborted-events-ran-on-users-brokers.md)
+- [A power cut just after formatting left a broker unable to start](broker-cannot-start-after-formatting.md)
+- [One flipped bit, or one old disk, erased a source on all three brokers](damaged-broker-erases-a-source.md)
+- [A copy with a damaged leader epoch won the election, and its partition took no more writes](damaged-leader-epoch-wins-the-election.md)
+- [A batch in a format of Zstandard from before 1.0 holds its partition](early-zstandard-holds-a-partition.md)
+- [One empty broker disk erased a whole source](empty-broker-erases-a-source.md)
+- [One empty controller disk brought all of Kafka down](empty-controller-breaks-kafka.md)
+- [`init --fix-topics` ended with 0 and left `__transaction_state` unsynced](fix-topics-left-transactions-unsynced.md)
+- [One flipped bit in a batch's leader epoch dropped events](flipped-leader-epoch-dropped-events.md)
+- [A partition stayed held on a healthy copy, after a batch had run under a damaged leader epoch](high-leader-epoch-held-a-healthy-copy.md)
+- [An event ran again, or not at all, after damage to a batch's leader epoch](high-leader-epoch-ran-an-event-twice.md)
+- [After starting over, the sources were never trimmed](inherited-sources-never-trimmed.md)
+- [Kafka loses acknowledged records with no crash: two bugs in `Partition.makeLeader`](kafka-loses-acknowledged-records.md)
+- [Aborted events ran, and committed ones vanished, on the Kafka that we install](kafka-skips-transaction-markers.md)
+- [librdkafka reported events as delivered that Kafka never had](librdkafka-loses-its-first-batch.md)
+- [`kafka lost-disk` could elect a replica that lacked acknowledged events](lost-disk-elects-a-stale-replica.md)
+- [After a whole triple had stopped, mended Kafka left healthy partitions without a leader](mended-partitions-stay-leaderless.md)
+- [An event ran again after the sign of its batch's leader epoch had flipped](negative-leader-epoch-ran-an-event-twice.md)
+- [A power cut erased results that were over 12 minutes old](power-cut-erased-old-results.md)
+- [A writer that raced under the ledger's producer id swallowed a batch of results](racing-writer-swallowed-results.md)
+- [A restarted broker said that it led, and refused writes](restarted-broker-refuses-writes.md)
+- [`kafka restore` said that no broker was sidelined, and left its records](restore-trusts-a-stale-broker.md)
+- [After Kafka was restored from a backup, new events were skipped](restored-kafka-skipped-new-events.md)
+- [`results release` reported success, and the same hold came back](results-release-returned-to-its-hold.md)
+- [An earlier leader's records came back, and were passed over](resurfaced-records-were-passed-over.md)
+- [The consumer settings that we ship skipped results after a power cut](shipped-consumers-jumped-to-the-end.md)
+- [A quota ended every node, and a backlog raised a critical alert](legal-answers-end-a-node.md)
+- [With no node running, a sideline keeps a healthy broker out of sync](sideline-keeps-a-healthy-broker-out.md)
+- [When a peer failed, Kafka elected the sidelined broker](sidelined-broker-is-elected.md)
+- [A broker that always took 3 s to answer got no results](slow-broker-gets-no-results.md)
+- [A broker that always took 2 s to answer held every transaction](slow-broker-holds-transactions.md)
+- [A results partition behind a stuck high watermark waited for ever once its node had restarted](stuck-high-watermark-outlasted-a-restart.md)
+- [Events ran twice where a leader epoch began without a landmark](trails-that-differ-ran-events-twice.md)
+- [Events ran again after two batches were damaged to claim the same leader epoch](two-damaged-leader-epochs-ran-events-twice.md)
+- [One unsafe topic setting kept every restarted node down](unsafe-topic-kept-nodes-down.md)
+- [One results partition that could not be written stopped every source of its shard](unwritable-results-stopped-all-sources.md)
+
+## In the order log, and in changes of the layout
+
+- [`layout apply` gave up on one error from S3](apply-gives-up-on-s3-error.md)
+- [`layout apply` waited for ever for a node that was removed](apply-waits-for-removed-node.md)
+- [A timer with an old file undid a resize](balance-undoes-resize.md)
+- [A cancelled resize left half-loaded folders](cancelled-resize-leaves-folders.md)
+- [The order log drowned in copies of its own batches](copies-choke-the-order-log.md)
+- [Clients saw two histories while the only witness was down](dead-witness-allows-two-histories.md)
+- [Old folders passed for whole on the machines that a move had left](moved-log-servers-leave-their-proofs.md)
+- [Four faults that native topics were left with](native-topics-leftovers.md)
+- [A file that was edited for a resize kept the nodes down](edited-file-keeps-nodes-down.md)
+- [A node on an empty disk erased the only proof that the order log had lost answered events](empty-disk-erases-its-deposition.md)
+- [A full order log stopped the ledger for good](full-order-log-stays-full.md)
+- [A log server that was given up got new lanes](given-up-server-gets-lanes.md)
+- [Starting over from a halted ledger gave up events that the order log still held](halted-log-is-not-replayed.md)
+- [A balance that raced a cancel ruined the ledger](impossible-layout-approved.md)
+- [A lane of five copies committed on two disks](lane-commits-on-two-of-five.md)
+- [A replica that lagged kept its lanes](lagging-replica-keeps-its-lanes.md)
+- [A lane that was founded twice never resumed](lane-created-twice.md)
+- [A lane waited for a node that was running](lane-waits-for-a-running-node.md)
+- [Lanes were added on log servers that were being removed](lanes-on-leaving-servers.md)
+- [An old file gave new lanes too few copies](lanes-with-few-copies.md)
+- [A Kafka that answered late missed another lane's loss](late-kafka-misses-a-lost-batch.md)
+- [A log server that the nodes could not reach stalled the ledger](leader-out-of-reach.md)
+- [A local cluster that was stopped while it shrank never came back](local-shrink-never-returns.md)
+- [A power cut soon after a first start could empty every new log server](new-folders-were-not-synced.md)
+- [A newer log disk was overwritten by restored ones](newer-log-disk-overwritten.md)
+- [A node without lanes answered clients while the store said that no lane need wait for it](node-without-lanes-ran-unannounced.md)
+- [One lane came back old, and the nodes of other shards could not prove it](old-lane-without-a-witness.md)
+- [A replay could wait for ever to hear that it had reached its lane's end](replay-misses-the-lanes-end.md)
+- [A name that came back at another address stalled the ledger](returning-name-stalls.md)
+- [The export of a halted ledger ran an event that had been rejected as poison](salvage-forgets-a-verdict.md)
+- [A second cluster's `order-log apply` stalled the first](second-cluster-stalls-first.md)
+- [One log server's restart on slow disks made the ledger wait for a dead node](slow-election-waits-for-a-dead-node.md)
+- [A second process under a node's name stopped all trimming](twin-stops-the-trimming.md)
+- [A lane that was not in use held the ledger up](unused-lanes-hold-the-ledger-up.md)
+
+## In commands
+
+- [`POST /v1/checkpoints` got no answer while the disk was full](checkpoint-request-gets-no-answer.md)
+- [`topics replace` and `init` gave up on a broker that was silent for five seconds](commands-give-up-on-a-busy-broker.md)
+- [`doctor` blamed the network of a host that stalls](doctor-blames-the-network.md)
+- [An embedded ledger's lost `ledgerline.toml` could not be written again](embedded-file-cannot-be-written-again.md)
+- [An embedded ledger that had lost its three folders started empty, in silence](emptied-embedded-ledger-starts-afresh.md)
+- [A binary could not load its own export](export-does-not-load.md)
+- [An export beside restored log disks made a recoverable loss permanent](export-forks-a-restored-log.md)
+- [An export lacked answered events if the store had lost `order-log.json`](export-misses-events-without-the-log-mark.md)
+- [Starting over lost results that a power cut had taken from Kafka](export-trusts-stale-marks.md)
+- [An export that could not write never ended](export-waits-for-ever.md)
+- [Exports from a backup of the checkpoint store ruined the real one](exports-from-a-backup-trim-the-log.md)
+- [`--from` a folder without tables made an empty ledger](from-folder-without-tables.md)
+- [A failed `init` with several locations could not be repeated](init-with-locations-not-repeatable.md)
+- [A repeated `init` failed with "already holds a ledger"](late-request-fails-a-repeated-init.md)
+- [A ledger was made in a location that held other data](ledger-made-in-a-used-location.md)
+- [`local down` on a moved folder reported success, and stopped nothing](local-down-misses-a-moved-folder.md)
+- [A node on an abandoned copy of the checkpoint store ruined the real one](node-on-old-copy-of-store.md)
+- [`--out` overwrote tables that were not its own](out-folder-overwritten.md)
+- [A build that every node would refuse could end an older ledger](refused-build-ends-an-older-ledger.md)
+- [Starting over lost the events that were acknowledged after its export](starting-over-loses-late-events.md)
+- [A keyed retry ran again on a ledger that had started over](starting-over-runs-a-retry-again.md)
+- [A node's status could not be read](status-cannot-be-read.md)
+- [`status` and `doctor` called a stopped ledger ready, when another had its port](status-trusts-another-ledger.md)
+
+## In storage, and with another build
+
+- [A deploy waited for itself](a-narrow-window-blocks-a-new-build.md)
+- [One flipped bit in the newest manifest stopped every node for good](corrupt-manifest-stops-every-node.md)
+- [One corrupt old object stopped collection, hid other results, or ended nodes](corrupt-old-object-is-in-the-way.md)
+- [A cluster's node exited when it found its tables corrupt after its start](corrupt-tables-stop-a-node.md)
+- [A flipped bit in a large base raised no alert](damaged-base-goes-unnoticed.md)
+- [Small damage to the checkpoint store was hidden, or made fatal](damaged-checkpoint-store.md)
+- [One bad block in a spill file dropped rows from a checkpoint](damaged-spill.md)
+- [An edited `placed_by` hid the rows of rare keys](edited-placement-hides-rows.md)
+- [An embedded order log that had lost its end started in silence](embedded-log-loses-its-end.md)
+- [Deleting `HALTED` adopted the faulty replica's checkpoint](halt-adopts-faulty-checkpoint.md)
+- [A slow node called a healthy checkpoint store damaged](healthy-store-called-damaged.md)
+- [A build with changed logic answered a new read before its replay was refused](hotfix-answers-before-its-check.md)
+- [A lost `ledger.json` went unnoticed until no node could start](lost-identity-goes-unnoticed.md)
+- [A lost file of idempotency keys kept every node from starting](lost-keys-keep-nodes-down.md)
+- [A lost file of results raised no alert](lost-results-go-unnoticed.md)
+- [A replay went unchecked once the store had lost its count of accepted changes](lost-waivers-skip-the-check.md)
+- [A ledger that 61cd04c made let any later build misread its rows](older-ledger-misreads-rows.md)
+- [A hotfix under the same version changed answered results](replay-changes-results.md)
+- [A restarted node never rejoined under a load with idempotency keys](restarted-node-rereads-its-keys.md)
+- [A restarted node on a busy machine restored ten times before it ran](slow-restore-goes-round.md)
+- [A forgotten node wrote its parts into a ledger that had started over](spares-reach-another-history.md)
+- [A new version read old rows as other values](upgrade-misreads-rows.md)
+- [`results accept-changes` on a running ledger let a later hotfix change results](waiver-outlives-its-start.md)
+
+## In the HTTP API, its clients, and other ports
+
+- [A few thousand strangers still kept `/healthz` unanswered](a-flood-of-strangers-silences-the-probes.md)
+- [Busy connections with the `read` token kept writers and probes out for good](busy-readers-hold-every-place.md)
+- [A key with an escaped comma read another row, or none](comma-in-a-key.md)
+- [A keyed request ran twice, as one copy had waited in the listen backlog](copy-in-the-backlog-runs-again.md)
+- [Unfinished bodies on `/v1/decisions` took a node to four times its memory](decision-bodies-escape-the-memory-bound.md)
+- [A request was said to have expired, a read found no trace of it, and then it ran](expired-request-runs-later.md)
+- [With Kafka down and the backlog full, requests got 504 after 30 s, and not 429](full-backlog-answers-504.md)
+- [The Java client said `NotApplied` of an event that was applied](java-client-says-not-applied.md)
+- [A line break in one result shifted the answers of its batch](line-break-in-a-result.md)
+- [Strangers who sent one byte kept `/healthz` unanswered](one-byte-locks-out-the-probes.md)
+- [Four connections with the `read` token had every post refused](readers-starve-the-writers.md)
+- [A large read that was refused could cost a large post a 504](refused-read-takes-the-posts-share.md)
+- [A stranger without a certificate deposed the order log's leaders](strangers-force-elections.md)
+- [Silent strangers made log servers exit, with the advice to empty their folders](strangers-use-up-the-files.md)
+- [Unfinished TLS handshakes took more than a quarter of a node's memory](tls-strangers-outgrow-memory.md)
+- [A web page could read and delete the checkpoints of `local up`](web-page-reaches-local-s3.md)
+- [After one clock had been ahead, every request with the right time was refused as expired](wrong-clock-refuses-right-times.md)
+
+## In the engine: poison events, time and memory
+
+- [An event that had been answered was rejected as poison](answered-event-rejected-as-poison.md)
+- [Payloads that are kept for peers outran a slow disk](kept-payloads-outrun-the-disk.md)
+- [A new poison case could inherit the verdict of a lost one](new-case-inherits-a-verdict.md)
+- [An embedded ledger with checkpoints every 20 ms passed its memory](piled-up-deltas-outgrow-memory.md)
+- [A poison event with a backlog behind it could not be rejected](poison-behind-a-backlog.md)
+- [A poison event behind a slow one could not be rejected](poison-behind-a-slow-event.md)
+- [Of several events that hung on tracks, only the earliest could be rejected](poison-on-several-tracks.md)
+- [`poison reject` denied an event that `status` had just named](poison-reject-during-a-start.md)
+- [An event that ate all memory could not be rejected](poison-that-eats-memory.md)
+- [An event that ended the process was never named](poison-that-ends-the-process.md)
+- [A restore of rows that compress well outgrew the node's memory](restore-outgrows-memory.md)
+- [After a short stall of a broker, results waited for the checkpoint store](short-stall-made-results-need-the-store.md)
+- [An event that overflowed the stack by a little passed its trial](stack-overflow-passes-its-trial.md)
+- [A stall added minutes to the ledger's time, so rows expired early](stall-expires-rows-early.md)
+- [Large rows in one conflict group exhausted the memory of a node with many cores](tracks-exhaust-memory.md)
+
+## In the tests and checkers
+
+- [A change of leader made the independent check blame the ledger for a producer's repeat](a-change-of-leader-fails-the-independent-check.md)
+- [The independent check passed with a producer that delivered nothing](a-check-passes-with-idle-clients.md)
+- [A test of `bench` hung in place of failing](a-failed-bench-test-hangs.md)
+- [After `full-disk`, the checks excused an exit however much later it came](a-full-disk-excuses-any-later-exit.md)
+- [`bench` ran out of files with the `--clients` that the documents advise](bench-runs-out-of-files.md)
+- [`chaos` called a rightly refused `kafka sideline` a broken promise](chaos-condemns-a-refused-sideline.md)
+- [`chaos` failed when Kafka fenced a broker under one of its own requests](chaos-fails-on-a-fenced-broker.md)
+- [`chaos` passed a request that ran after it was said to have expired](chaos-passes-a-request-that-runs-after-expiring.md)
+- [`chaos` passed a ledger that answered nothing over HTTP](chaos-passes-without-http.md)
+- [The test of `doctor` outran a slow broker](doctors-test-outruns-a-slow-broker.md)
+- [The simulation took an idle checkpoint for a log that keeps growing](idle-checkpoint-fails-a-seed.md)
+- [A test took a key that had outlived its window for a double run](key-outlives-its-window-in-a-test.md)
+- [Our tests and documents believed that librdkafka sends each event once](librdkafka-repeats-events.md)
+- [A seed of real nodes did not replay, though its digests were equal](simulator-confuses-inodes.md)
+- [`verify` condemned a correct `too_large`](verify-condemns-too-large.md)
+- [`verify` passed ledgers that had lost results, or everything](verify-passes-wrong-ledgers.md)
+- [`verify --recording` ran out of files and memory](verify-runs-out-of-files.md)
+- [`verify` passed a ledger that had lost everything, given an old snapshot](verify-trusts-an-old-snapshot.md)
+- [`wake-after-the-trim` always failed after `retire-lanes`](wake-after-the-trim-fails-after-retired-lanes.md)

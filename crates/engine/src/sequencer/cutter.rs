@@ -35,6 +35,9 @@ const MOST_DOUBLINGS: u32 = 4;
 /// A full batch waits only this long, so that lanes hear of an epoch before they begin the next.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(2);
 
+/// A lone node cuts a burst into batches of no fewer events than this.
+const BURST_BATCH_EVENTS: usize = 4096;
+
 /// While requests wait for keys to be forgotten, an epoch moves the time on this often.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -95,6 +98,8 @@ struct UnderWay {
     digest: u64,
     record: Bytes,
     events: usize,
+    /// How many of those are still in their intakes' backlogs.
+    queued_events: usize,
     is_repeated: bool,
 }
 
@@ -321,17 +326,39 @@ impl Sequencer {
         };
         // Waiting makes batches larger, unless they are full.
         let mut least = context.settings().epoch_interval;
-        // Intakes keep what is under way. Counting that would follow a large batch with tiny ones.
-        let cut_events: usize = self.under_way.iter().map(|batch| batch.events).sum();
-        let is_full = self.intakes.queued_events() >= cut_events + self.batch_events;
+        let is_full = self.uncut_events() >= self.room_events(context);
         // One request can fill a batch, and every lane pays for the epoch that it begins.
-        if is_full && context.settings().hurries_full_batches && context.is_busy() {
+        let hurries = context.settings().hurries_full_batches && context.is_busy();
+        if is_full && (hurries || splits_bursts(context)) {
             least = least.min(HURRIED_INTERVAL);
         }
         let interval = if is_full { least } else { pace.interval };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.
         let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
         Some(wanted_at.max(context.begun_at + interval + stagger))
+    }
+
+    /// Some intakes keep what is under way. Counting that would follow a large batch with tiny ones.
+    fn uncut_events(&self) -> usize {
+        let cut_events = self.under_way.iter().map(|batch| batch.queued_events).sum();
+        self.intakes.queued_events().saturating_sub(cut_events)
+    }
+
+    /// How many events the next batch may take.
+    ///
+    /// One thread declares a batch and one plans it, so several small epochs finish sooner than one
+    /// large one. They grow with the unfinished events, which they spread evenly over two thirds of
+    /// the epochs that may be in flight.
+    fn room_events(&self, context: &Context) -> usize {
+        if !splits_bursts(context) {
+            return self.batch_events;
+        }
+        let logged: usize = context.open.values().map(|it| it.trace.events as usize).sum();
+        let under_way: usize = self.under_way.iter().map(|batch| batch.events).sum();
+        let lanes = usize::from(context.layout().lanes);
+        let unfinished = logged / lanes + under_way + self.uncut_events();
+        let share = unfinished * 3 / 2 / context.epochs_in_flight() as usize;
+        share.max(BURST_BATCH_EVENTS).min(self.batch_events)
     }
 
     /// From when on `epoch` should end in a checkpoint. One must be saved before the next begins,
@@ -377,8 +404,9 @@ impl Sequencer {
             context.note_arrival(epoch, Awaited::Takeover(self.lane, last_author));
         }
 
-        let room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
-        let turn = self.turn(head, pace, context);
+        let room =
+            Room { events: self.room_events(context), bytes: context.settings().batch_bytes };
+        let (turn, queued_before) = (self.turn(head, pace, context), self.intakes.queued_events());
         let draft = self.intakes.cut(room, &turn, context);
         self.last_turn = context.complete;
         let (record, digest) = Batch::encode(context.setup.ledger, header, draft.sections());
@@ -387,8 +415,16 @@ impl Sequencer {
             self.appended_at = context.now;
         }
         let events = room.events.saturating_sub(draft.room.events);
-        self.under_way.push_back(UnderWay { header, digest, record, events, is_repeated: false });
+        let queued_events = (events + self.intakes.queued_events()).saturating_sub(queued_before);
+        let batch = UnderWay { header, digest, record, events, queued_events, is_repeated: false };
+        self.under_way.push_back(batch);
     }
+}
+
+/// On a lone node, a further epoch costs no messages between nodes.
+fn splits_bursts(context: &Context) -> bool {
+    let layout = context.layout();
+    context.settings().hurries_full_batches && (layout.shards, layout.replicas) == (1, 1)
 }
 
 /// Begins an epoch, and tells the other sequencers. Siblings learn of it with the batch's

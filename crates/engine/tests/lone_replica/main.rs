@@ -1,6 +1,7 @@
 //! How far a replica gets while its guard holds calls back. A verdict on a poison event needs a
 //! replay to get as far as the first run did, and no event to run under another's name.
 
+mod bursts;
 mod planning;
 mod state_syncs;
 

@@ -203,7 +203,10 @@ impl KafkaLink {
                 Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
                     let (signature, value) =
                         (record.header(SIGNATURE_HEADER), record.value.unwrap_or_default());
-                    if sieves[route].is_result(record.offset as u64, signature, value) {
+                    // Only the ledger writes to its own topics, and the sieve would parse each result again.
+                    if self.target.is_native
+                        || sieves[route].is_result(record.offset as u64, signature, value)
+                    {
                         answers.push(Answer::parse(value));
                     }
                 })?,

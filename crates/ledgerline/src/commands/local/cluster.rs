@@ -39,6 +39,8 @@ const MEMORY_PER_BROKER_MIB: u64 = 2048;
 const LEAST_IO_THREADS: usize = 4;
 /// Over loopback, and with cores to spare for the brokers, epochs can be more frequent.
 const SHORT_EPOCH_INTERVAL_MS: u64 = 7;
+/// Without brokers, which pay for each epoch's results, they can be more frequent still.
+const SHORTEST_EPOCH_INTERVAL_MS: u64 = 3;
 const SHORT_FETCH_INTERVAL_MS: u64 = 2;
 /// A broker flushes all its partitions in one burst, so here that is left to the write-back process.
 const SELDOM_FLUSH: &str = "log.flush.interval.ms=600000";
@@ -234,7 +236,10 @@ impl Cluster {
         tuning.cores.get_or_insert((cores / self.nodes.len()).max(2));
         let has_spare_cores = cores >= MANY_CORES.max(4 * self.nodes.len());
         if has_spare_cores {
-            tuning.epoch_interval_ms.get_or_insert(SHORT_EPOCH_INTERVAL_MS);
+            tuning.epoch_interval_ms.get_or_insert(match self.shape.brokers {
+                0 => SHORTEST_EPOCH_INTERVAL_MS,
+                _ => SHORT_EPOCH_INTERVAL_MS,
+            });
         }
         let secured = self.shape.secure.then(|| TestFiles::at(SECRETS_FOLDER));
         let config = Config {

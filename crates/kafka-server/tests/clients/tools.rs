@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::process::Command;
+use std::time::Duration;
 
 use ledgerline_config::security::{Grant, Role};
 use ledgerline_kafka::{
-    BatchWriter, Client, Compression, Consumer, Content, OffsetOf, Position, Scratch,
-    TopicPartition,
+    BatchWriter, Client, Compression, Consumer, ConsumerOptions, Content, OffsetOf, Position,
+    Scratch, TopicPartition,
 };
 use ledgerline_security::TestFiles;
 use serde_json::Value;
@@ -170,4 +171,34 @@ fn our_own_client_produces_and_follows_the_results() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let ends = runtime.block_on(async { tokio::time::timeout(PATIENCE, story).await }).unwrap();
     assert_eq!((values, ends), (vec![Some(b"event".to_vec())], vec![0, 1, 0, 0, 0, 0]));
+}
+
+#[test]
+fn our_own_consumer_does_not_rest_while_a_full_answer_leaves_partitions_out() {
+    let (stage, mut writer) = (Stage::start(), BatchWriter::default());
+    // A first fetch has room for only one of these.
+    writer.push(None, Some(&vec![b'e'; 400 << 10]), &[]);
+    let batch = writer.finish(None, Compression::None);
+    let story = async {
+        let (client, indexes) = (Client::new([stage.address()]), 0..PARTITIONS as i32);
+        for partition in indexes.clone().map(|index| TopicPartition::new(SOURCE, index)) {
+            let connection = client.connect_to_leader(&partition).await.unwrap();
+            connection.produce_one(&partition, batch.clone()).await.unwrap();
+        }
+        while client.offsets(RESULTS, OffsetOf::End).await.unwrap().contains(&0) {}
+        let options = ConsumerOptions { pace: Duration::from_secs(3600), ..Default::default() };
+        let (consumer, mut deliveries) = Consumer::start(&client, options);
+        let mut unread = BTreeSet::from_iter(indexes);
+        for &index in &unread {
+            consumer.assign(&TopicPartition::new(RESULTS, index), Position::at(0));
+        }
+        while !unread.is_empty() {
+            let delivery = deliveries.next().await;
+            assert!(matches!(delivery.content, Content::Records(it) if it.is_at_end()));
+            unread.remove(&delivery.partition.index);
+        }
+    };
+    // On one thread, no fetch begins before all partitions are assigned.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(PATIENCE, story).await }).unwrap();
 }

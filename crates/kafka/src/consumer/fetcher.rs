@@ -14,8 +14,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{ConsumerOptions, Content, Cursor, Delivery, Shared};
 use crate::{
-    BrokerId, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Result,
-    TopicPartition,
+    BrokerId, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Fetched,
+    Result, TopicPartition,
 };
 
 /// How long a broker holds a fetch when it has nothing. A partition that is assigned, or whose
@@ -188,10 +188,12 @@ impl Fetcher {
             Err(error) if error.is_too_large() => self.fetch_apart(&plan.partitions).await?,
             outcomes => outcomes?,
         };
-        let backlog = outcomes.iter().any(|outcome| {
-            matches!(outcome, Ok(FetchOutcome::Records(fetched))
-                if fetched.next != fetched.from && fetched.next.offset < fetched.last_stable_offset)
-        });
+        let any = |holds: fn(&Fetched) -> bool| {
+            outcomes.iter().any(|it| matches!(it, Ok(FetchOutcome::Records(it)) if holds(it)))
+        };
+        // A full response may have all of some partitions' records, and none of the others'.
+        let backlog =
+            any(|it| it.next != it.from) && any(|it| it.next.offset < it.last_stable_offset);
 
         self.fetch_bytes =
             if backlog { self.fetch_bytes.saturating_mul(2) } else { FIRST_FETCH_BYTES };

@@ -13,7 +13,7 @@ use ledgerline_engine::Threads;
 /// The other cores declare, plan, execute and save meanwhile.
 const CORES_PER_THREAD: usize = 2;
 /// Waking a thread costs about as much as working on a few hundred rows.
-const LEAST_ROWS_PER_TASK: usize = 2048;
+const LEAST_ROWS_PER_TASK: usize = 512;
 
 type Run<'a> = &'a (dyn Fn(usize) + Sync);
 

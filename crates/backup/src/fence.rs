@@ -21,13 +21,15 @@ use crate::{Backup, now_ms, of_backup};
 const BEGUN: &str = "fence-begun.json";
 pub(crate) const FENCE: &str = "fence.json";
 const LEASE: &str = "lease.json";
+const LEASE_ENDED: &str = "lease-ended.json";
 /// For how long a follower may write after it began a look that found no fence.
 pub(crate) const CLEARANCE: Duration = Duration::from_secs(5);
 /// No two clocks are compared, but one may run faster than another.
 const CLOCK_MARGIN: f64 = 1.1;
 
+/// A document whose existence is its whole meaning.
 #[derive(Serialize, Deserialize)]
-struct Begun {
+struct Marker {
     time_ms: u64,
 }
 
@@ -66,7 +68,7 @@ impl Backup {
 
     /// Whether anybody has begun to fence it by now.
     pub async fn is_fence_begun(&self) -> Result<bool> {
-        Ok(self.files.find::<Begun>(BEGUN).await.map_err(of_backup)?.is_some())
+        Ok(self.files.find::<Marker>(BEGUN).await.map_err(of_backup)?.is_some())
     }
 
     /// Refuses a backup whose fence is half made. Its end may yet move, and its ledger yet answer.
@@ -82,7 +84,12 @@ impl Backup {
 
     /// Fences it, and meanwhile waits out a `lease` that was renewed just before. It can be repeated.
     pub async fn raise_fence(&mut self, lease: Duration) -> Result<()> {
-        self.files.create(BEGUN, Files::encode(&Begun { time_ms: now_ms() })).await?;
+        self.files.create(BEGUN, Files::encode(&Marker { time_ms: now_ms() })).await?;
+        // This and `end_lease` each write before they read, so at least one sees the other.
+        ensure!(
+            lease.is_zero() || !self.has_lease_ended().await?,
+            "the lease has just been ended. Stop the old ledger, and pass --old-ledger-stopped"
+        );
         tokio::time::sleep(lease.max(CLEARANCE).mul_f64(CLOCK_MARGIN)).await;
 
         let point = self.points().await?.pop().context("the backup has no moment")?;
@@ -103,8 +110,31 @@ impl Backup {
 
     /// The lease without which its ledger answers nothing, if it has one.
     pub async fn lease(&self) -> Result<Option<Duration>> {
+        if self.has_lease_ended().await? {
+            return Ok(None);
+        }
         let lease = self.files.find::<Lease>(LEASE).await.map_err(of_backup)?;
         Ok(lease.map(|lease| Duration::from_secs(lease.seconds)))
+    }
+
+    /// Whether [`Self::end_lease`] was ever called.
+    pub async fn has_lease_ended(&self) -> Result<bool> {
+        Ok(self.files.find::<Marker>(LEASE_ENDED).await.map_err(of_backup)?.is_some())
+    }
+
+    /// Once this has succeeded, no fence relies on a lease, so the ledger may be released from it.
+    /// It is permanent, because a paused follower could still record the lease afterwards.
+    pub async fn end_lease(&self) -> Result<()> {
+        if !self.is_fence_begun().await? {
+            self.files.create(LEASE_ENDED, Files::encode(&Marker { time_ms: now_ms() })).await?;
+        }
+        ensure!(
+            !self.is_fence_begun().await?,
+            "{} is fenced, so another ledger may have taken over. The old one keeps its lease, and \
+             must not answer again",
+            self.url()
+        );
+        Ok(())
     }
 
     /// Records that every node of its ledger is bound by such a lease.

@@ -12,8 +12,9 @@
 //! indexes/      their parts' and layers' documents
 //! data/ topics/ their files, under the names that they have in the ledger's store
 //! documents/    the identity, configurations and verdicts, in bundles that chunks and points name
-//! lease.json    the lease that binds the ledger's nodes, if any
+//! lease*.json   the lease that binds the ledger's nodes, if any, and that it has ended
 //! fence*.json   that it is fenced, and where it ends
+//! heir.json     which ledger has taken over
 //! ```
 //!
 //! Whatever is named is written before what names it. Only `reach/` is ever overwritten, and it only
@@ -26,6 +27,7 @@ pub mod archive;
 mod chunk;
 mod fence;
 mod follow;
+mod heir;
 mod log;
 mod lost;
 mod moments;

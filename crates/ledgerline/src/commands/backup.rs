@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_backup::{Backup, Findings, Moment, Settings, Span};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{CheckpointsConfig, Config};
-use ledgerline_runtime::backup::{Positions, Restore, follow, grant_lease};
+use ledgerline_runtime::backup::{Positions, Restore, end_lease, follow, grant_lease};
 
 use super::failover::{self, Consent};
 use crate::{Application, shutdown_signal};
@@ -64,6 +64,18 @@ pub enum BackupCommand {
         named: Named,
         #[command(flatten)]
         consent: Consent,
+    },
+    /// Releases a ledger from the lease of `backup follow --lease`. That backup can never have one again.
+    EndLease {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Its backup, as `backup follow --to` names it.
+        #[arg(long, value_name = "URL", required_unless_present = "backup_lost")]
+        from: Option<String>,
+        /// Confirms that the backup is lost for good, so that nobody can fail over to it.
+        #[arg(long, conflicts_with = "from")]
+        backup_lost: bool,
     },
     /// Says at which epoch and offsets a restored ledger took over.
     Positions {
@@ -129,6 +141,16 @@ impl BackupCommand {
             }
             Self::Fence { named, consent } => {
                 failover::fence(&application, named.open().await?, consent).await
+            }
+            Self::EndLease { config, from, backup_lost: _ } => {
+                let own = CheckpointsConfig::load(&config)?;
+                let mut backup = None;
+                if let Some(from) = from {
+                    backup = Some(Backup::open(&location(&from, Some(&own))?).await?);
+                }
+                end_lease(&CheckpointStore::open(&own)?, backup.as_ref()).await?;
+                println!("The ledger has no lease any more. Leave --lease out of `backup follow`.");
+                Ok(())
             }
             Self::Positions { config, json } => {
                 let store = CheckpointStore::open(&CheckpointsConfig::load(&config)?)?;

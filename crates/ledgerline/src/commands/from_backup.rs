@@ -64,11 +64,10 @@ pub(super) async fn init(
 ) -> Result<()> {
     target.check_vacant().await?;
     let backup = Backup::open(location).await?;
-    let is_fenced = backup.fence().is_some();
     let mut restore = Restore::find(application, backup, *moment).await?;
     let (old, layout) = (restore.identity().await?, restore.layout(config).await?);
     let version = old.version_in(application)?;
-    target.claim().await?;
+    restore.claim(target).await?;
     let mut existing = None;
     if let Some(brokers) = &config.kafka {
         existing =
@@ -91,8 +90,11 @@ pub(super) async fn init(
     restore.create_ledger((config, target), rand::random(), topics).await?;
     println!("Restored {}.\nCreated the ledger in {}.", restore.describe(), target.url());
     println!("{}", Positions::load(target).await?);
-    if !is_fenced {
-        println!("It is a copy: the backup is not fenced, so the original may still answer.");
+    if !restore.takes_over() {
+        println!(
+            "It is a copy, and another ledger may answer too. To take over, run `backup fence`, and restore \
+             without --epoch or --at."
+        );
     }
     Ok(())
 }

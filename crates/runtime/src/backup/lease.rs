@@ -6,6 +6,9 @@
 //!
 //! A fence relies on the lease only once the backup records it. The follower writes that record when
 //! every node has shown that it knows the terms. A replica that starts later reads them first.
+//!
+//! A missing file never releases a node, since a store loses files just when somebody may fail over.
+//! Each renewal repeats the terms, and only a document that names them ends the lease.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -28,6 +31,7 @@ use crate::status::{Status, addressed_to};
 
 const TERMS: &str = "backups/lease.json";
 const RENEWAL: &str = "backups/renewal.json";
+const ENDED: &str = "backups/lease-ended.json";
 pub(super) const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// A dead node delays the others' renewals by this much.
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
@@ -59,8 +63,6 @@ pub(crate) struct Lease(Mutex<Option<Held>>);
 
 struct Held {
     terms: Terms,
-    /// The full address of the terms.
-    object: String,
     clock: u64,
     since: Instant,
     until: Instant,
@@ -86,22 +88,17 @@ impl Lease {
     /// Reads the terms, if the ledger has any, and the last renewal.
     pub async fn look(&self, store: &CheckpointStore) -> Result<(), CheckpointStoreError> {
         let (files, began) = (store.files(), Instant::now());
-        let Some(terms) = files.find::<Terms>(TERMS).await? else {
-            if self.is_required() && is_given_up(&files).await? {
-                // Another look may have found terms that were written since this one began.
-                self.0.lock().take_if(|held| held.since < began);
-            }
+        let known = self.0.lock().as_ref().map(|held| held.terms.clone());
+        let Some(terms) = binding_terms(&files, known).await? else {
+            // Another look may have found terms that were written since this one began.
+            self.0.lock().take_if(|held| held.since < began);
             return Ok(());
         };
-        let renewal = match files.find::<Renewal>(RENEWAL).await {
-            Err(error) if error.is_damage() => None,
-            renewal => renewal?.filter(|renewal| renewal.terms == terms),
-        };
+        let renewal = last_renewal(&files).await?.filter(|renewal| renewal.terms == terms);
         let (mut held, now) = (self.0.lock(), Instant::now());
         held.take_if(|held| held.terms != terms);
         let held = held.get_or_insert_with(|| Held {
             terms,
-            object: files.locate(TERMS),
             clock: rand::random(),
             since: now,
             until: now,
@@ -121,22 +118,52 @@ impl Lease {
         if held.has_lapsed() {
             status.problems.push(format!(
                 "it has no lease from the backup {}, and answers nothing. Start `backup follow`, or \
-                 see its log. If that backup is lost, and nobody will fail over to it, stop its \
-                 follower and delete {}",
-                held.terms.backup, held.object
+                 see its log. If that backup is lost, and nobody will fail over to it, run `backup \
+                 end-lease --backup-lost`",
+                held.terms.backup
             ));
         }
     }
 }
 
-/// An operator deletes only the terms. A store that is emptied or unmounted lacks the renewal too, and
-/// that is just when somebody may fail over.
-async fn is_given_up(files: &Files) -> Result<bool, CheckpointStoreError> {
-    let has_renewal = match files.find::<Renewal>(RENEWAL).await {
-        Err(error) if error.is_damage() => true,
-        renewal => renewal?.is_some(),
-    };
-    Ok(has_renewal && files.find::<Terms>(TERMS).await?.is_none())
+async fn last_renewal(files: &Files) -> Result<Option<Renewal>, CheckpointStoreError> {
+    match files.find(RENEWAL).await {
+        Err(error) if error.is_damage() => Ok(None),
+        renewal => renewal,
+    }
+}
+
+/// The terms in force. If their file is missing, those that are `known` or were last renewed still
+/// are, unless they have been ended.
+async fn binding_terms(
+    files: &Files,
+    mut known: Option<Terms>,
+) -> Result<Option<Terms>, CheckpointStoreError> {
+    if let Some(terms) = files.find(TERMS).await? {
+        return Ok(Some(terms));
+    }
+    if known.is_none() {
+        known = last_renewal(files).await?.map(|renewal| renewal.terms);
+    }
+    let has_ended = known.is_some() && files.find(ENDED).await? == known;
+    Ok(known.filter(|_| !has_ended))
+}
+
+/// Releases the ledger in `store` from its lease. Its `backup` is told first, unless that is lost.
+/// It can be repeated.
+pub async fn end_lease(store: &CheckpointStore, backup: Option<&Backup>) -> Result<()> {
+    let (files, ledger) = (store.files(), store.identity_in(0).await?.ledger);
+    let Some(terms) = binding_terms(&files, None).await? else { return Ok(()) };
+    if let Some(backup) = backup {
+        ensure!(
+            backup.ledger() == ledger && backup.url() == terms.backup,
+            "the ledger's lease is from the backup {}; name that one",
+            terms.backup
+        );
+        backup.end_lease().await?;
+    }
+    files.put(ENDED, Files::encode(&terms)).await?;
+    Ok(files.delete(vec![RENEWAL.into(), TERMS.into()]).await?)
 }
 
 /// Runs beside a follower, and renews the lease that is `asked` for, or that the backup has already.
@@ -149,7 +176,7 @@ pub async fn grant_lease(
     let settled = loop {
         match settle(&store, location, asked).await {
             Ok(settled) => break settled,
-            Err(error) if error.is::<OtherTerms>() => return Err(error),
+            Err(error) if error.is::<OtherTerms>() || error.is::<HasEnded>() => return Err(error),
             // The follower begins the backup, and reports whatever is wrong with either store.
             Err(error) => tracing::debug!("the lease waits: {error:#}"),
         }
@@ -161,6 +188,10 @@ pub async fn grant_lease(
         let renewal = renew((config, &store), &backup, &terms, &mut is_recorded);
         let (renewed, ()) = tokio::join!(timeout(patience, renewal), sleep(RENEW_EVERY));
         if let Err(error) = renewed.unwrap_or_else(|late| Err(late.into())) {
+            if let Ok(Ok(true)) = timeout(RENEW_EVERY, backup.has_lease_ended()).await {
+                tracing::info!("the ledger's lease has been ended");
+                return std::future::pending().await;
+            }
             tracing::warn!("cannot renew the ledger's lease: {error:#}");
         }
     }
@@ -173,6 +204,13 @@ pub async fn grant_lease(
 )]
 struct OtherTerms(u64, String);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "after `backup end-lease`, this backup can never have a lease again. Leave out --lease, or name an \
+     empty location"
+)]
+struct HasEnded;
+
 /// Puts the terms into the ledger's store, if there are to be any.
 async fn settle(
     store: &CheckpointStore,
@@ -182,13 +220,14 @@ async fn settle(
     let backup = Backup::open(location).await?;
     ensure!(store.identity_in(0).await?.ledger == backup.ledger(), "it is another ledger's backup");
     let Some(lease) = backup.lease().await?.or(asked) else { return Ok(None) };
+    ensure!(!backup.has_lease_ended().await?, HasEnded);
     let terms = Terms { backup: backup.url().into(), seconds: lease.as_secs() };
     ensure!(asked.is_none_or(|asked| asked == lease), OtherTerms(terms.seconds, terms.backup));
     let files = store.files();
-    let empty = Renewal { terms: terms.clone(), requests: Vec::new() };
-    files.create(RENEWAL, Files::encode(&empty)).await?;
-    let found: Terms = files.decode(TERMS, &files.create(TERMS, Files::encode(&terms)).await?)?;
+    let binding = Files::encode(binding_terms(&files, None).await?.as_ref().unwrap_or(&terms));
+    let found: Terms = files.decode(TERMS, &files.create(TERMS, binding).await?)?;
     ensure!(found == terms, OtherTerms(found.seconds, found.backup));
+    files.delete(vec![ENDED.into()]).await?;
     Ok(Some((backup, terms)))
 }
 

@@ -21,7 +21,7 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{CheckpointsConfig, Config};
 use tokio::time::{sleep, timeout};
 
-pub use self::lease::{LeaseRequest, grant_lease};
+pub use self::lease::{LeaseRequest, end_lease, grant_lease};
 pub use self::log::BackedUp;
 pub use self::positions::Positions;
 pub use self::restore::Restore;

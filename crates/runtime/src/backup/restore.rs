@@ -29,6 +29,7 @@ pub struct Restore {
     pub(super) application: Arc<Application>,
     pub(super) backup: Backup,
     route: Route,
+    takes_over: bool,
     scratch: Scratch,
     /// How many points to go back by if this one is damaged too.
     step: usize,
@@ -59,7 +60,13 @@ impl Restore {
         );
         let (mut route, mut step) = (backup.route_to(moment).await?, 1);
         let scratch = Scratch::nearest(application, &backup, (&mut route, &mut step)).await?;
-        Ok(Restore { application: application.clone(), backup, route, scratch, step })
+        let takes_over = backup.fence().is_some() && matches!(moment, Moment::Latest);
+        Ok(Restore { application: application.clone(), backup, route, takes_over, scratch, step })
+    }
+
+    /// Whether a ledger that is made of it replaces the original. Any other is only a copy.
+    pub fn takes_over(&self) -> bool {
+        self.takes_over
     }
 
     /// The moment's epoch.

@@ -37,6 +37,14 @@ impl Restore {
         Ok(layout)
     }
 
+    /// Reserves the empty `target` for the new ledger, unless another ledger has taken over.
+    pub async fn claim(&self, target: &CheckpointStore) -> Result<()> {
+        if self.takes_over() {
+            self.backup.check_no_other_heir(target).await?;
+        }
+        Ok(target.claim().await?)
+    }
+
     /// After [`Restore::replay`], creates the ledger that `config` describes in the `target`, which the
     /// caller has claimed. One with an outside Kafka needs its topics, and where to begin its sources.
     pub async fn create_ledger(
@@ -83,6 +91,9 @@ impl Restore {
         identity.configuration.number = CONFIGURATION;
         identity.configuration.ancestry =
             Some(Ancestry { parent: old.ledger, epoch: self.epoch(), founder: old.founder() });
+        if self.takes_over() {
+            self.backup.appoint_heir(target).await?;
+        }
         Ok(target.create_restored_ledger(&identity, contents, losses).await?)
     }
 }
@@ -153,9 +164,8 @@ pub async fn check_restored(
         let backup = Backup::open(location).await?;
         anyhow::Ok(match moment {
             _ if backup.ledger() != ancestry.parent => false,
-            Moment::Latest if is_restart => {
-                backup.fence().is_none_or(|fence| fence.epoch() == ancestry.epoch)
-            }
+            Moment::Latest if backup.fence().is_some() => backup.is_heir(target).await?,
+            Moment::Latest if is_restart => true,
             _ => backup.route_to(moment).await?.epoch == ancestry.epoch,
         })
     };

@@ -267,7 +267,7 @@ async fn restore(
 ) -> Result<()> {
     let mut restore = Restore::find(&application, Backup::open(&location).await?, moment).await?;
     restore.layout(config).await?;
-    target.claim().await?;
+    restore.claim(target).await?;
     restore.replay(&config.tuning, Some(target)).await?;
     restore.create_ledger((config, target), ledger, None).await?;
     tracing::info!("restored {}", restore.describe());

@@ -254,7 +254,7 @@ fn a_planned_move_under_load_keeps_every_answer() {
 fn a_leased_ledger_that_is_cut_off_answers_nothing_once_the_fence_is_done() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let old = Region::new(&site, "old", site.next_ports());
-    let ([follow], [fence, _, _]) = (commands("The lease"), commands("Failing over"));
+    let ([follow, end], [fence, _, _]) = (commands("The lease"), commands("Failing over"));
     let (_log_servers, nodes) = old.create();
     site.refuses(&follow.replace("60s", "9s"), "at least 10s");
     let follower = site.start("follower", &follow.replace("60s", "10s"));
@@ -283,6 +283,7 @@ fn a_leased_ledger_that_is_cut_off_answers_nothing_once_the_fence_is_done() {
 
     follower.signal(Signal::STOP);
     assert_holds(&site.succeeds(&fence.replace("--old-ledger-stopped", "")), "lease of 10 s");
+    site.refuses(&end, "is fenced");
     assert!(is_silent());
     drop(nodes);
     let _restarted = old.nodes();
@@ -365,11 +366,35 @@ fn the_folder_of_a_drill_does_not_pass_for_the_ledger_that_takes_over() {
 }
 
 #[test]
+fn only_one_ledger_takes_over_from_a_fenced_backup() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let old = (site.serve("old", "--from tables"), site.follow("old", "backup"));
+    site.await_epoch("backup", traffic.send(&site.url("old"), 10));
+    drop(old);
+    let kafka_port = site.next_ports();
+    let _regions = ["drill", "new", "rival"].map(|it| Region::new(&site, it, kafka_port));
+    let [fence, init, _] = commands("Failing over");
+    let init = |name: &str| init.replace("new.toml", &format!("{name}.toml"));
+    let last = *site.spans("backup").last().unwrap().end();
+    assert_holds(&site.succeeds(&init("drill")), "It is a copy");
+    assert_holds(&site.succeeds(&fence), &format!("after epoch {last}."));
+
+    site.refuses(&init("drill"), "is not empty");
+    assert!(!site.succeeds(&init("new")).contains("It is a copy"));
+    site.refuses(&init("rival"), "new/store has already taken over");
+    site.refuses(&Site::serve_words("embedded", "--from-backup backup"), "already taken over");
+    site.refuses(&init("drill"), "is not empty");
+    assert_holds(&site.succeeds(&init("new")), "It was restored before");
+    assert_holds(&site.succeeds(&format!("{} --epoch {last}", init("rival"))), "It is a copy");
+    assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+}
+
+#[test]
 fn a_lease_outlasts_its_ledgers_store_and_ends_only_when_it_is_given_up() {
     let (site, traffic) = (Site::new(), Traffic::new());
     let old = Region::new(&site, "old", site.next_ports());
-    let _running = old.create();
-    let follower = site.start("follower", &commands::<1>("The lease")[0]);
+    let ((_log_servers, nodes), [follow, end]) = (old.create(), commands("The lease"));
+    let follower = site.start("follower", &follow);
     let listed = || site.run("backup list --from backup").ok();
     eventually("the lease counts", || listed().filter(|it| it.contains("a lease of")));
     drop(follower);
@@ -385,8 +410,35 @@ fn a_lease_outlasts_its_ledgers_store_and_ends_only_when_it_is_given_up() {
     eventually("the node has looked", || (!knows_backup()).then_some(()));
     assert!(is_bound());
 
+    // The store returns without the terms.
     fs::create_dir_all(folder).unwrap();
-    fs::rename(unmounted.join("renewal.json"), folder.join("renewal.json")).unwrap();
+    for name in ["renewal.json", "reports"] {
+        fs::rename(unmounted.join(name), folder.join(name)).unwrap();
+    }
+    eventually("the node has looked again", || knows_backup().then_some(()));
+    assert!(is_bound());
+    drop(nodes);
+    let nodes = old.nodes();
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let status = || client.get(format!("{}/v1/status", old.url)).send().ok()?.text().ok();
+    eventually("the node runs", || json(&status()?)["configuration"].as_u64());
+    assert!(is_bound());
+
+    site.succeeds(&end);
+    assert!(!listed().unwrap().contains("a lease of"));
     eventually("the lease is given up", || (!is_bound()).then_some(()));
+    traffic.send(&old.url, 1);
+    site.succeeds(&end);
+    site.refuses(&follow, "can never have a lease again");
+    drop(nodes);
+    let _nodes = old.nodes();
+    traffic.send(&old.url, 1);
+
+    let follower = site.start("follower", &follow.replace("--to backup", "--to second"));
+    eventually("another backup's lease binds it", || is_bound().then_some(()));
+    drop(follower);
+    site.refuses(&end, "second");
+    site.succeeds(&end.replace("--from backup", "--backup-lost"));
+    eventually("that is given up too", || (!is_bound()).then_some(()));
     traffic.send(&old.url, 1);
 }

@@ -232,7 +232,7 @@ async fn restore(
     let (backup, application) = (Backup::open(location).await?, scenario.application(None));
     let mut restore = Restore::find(&application, backup, moment).await?;
     let target = CheckpointStore::open(&config.checkpoints)?;
-    target.claim().await?;
+    restore.claim(&target).await?;
     restore.replay(&config.tuning, Some(&target)).await?;
     restore.create_ledger((config, &target), 1, None).await
 }

@@ -5,45 +5,20 @@
 
 import json
 import os
-import shutil
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.by import By
-from selenium.webdriver.support.ui import Select, WebDriverWait
+from browser import browser, element, expect, expect_no_errors, text
+from selenium.webdriver.support.ui import Select
 
-PATIENCE_SECONDS = 180
 RATE = 5000
 
 binary, folder, wallets = sys.argv[1], Path(sys.argv[2]), sys.argv[3]
 screenshot = sys.argv[4] if len(sys.argv) > 4 else None
 nodes = [it for it in json.loads((folder / "cluster.json").read_text())["processes"] if it["role"] == "node"]
 origin = "https://" + nodes[0]["http"].split("://")[-1]
-
-options = webdriver.ChromeOptions()
-options.accept_insecure_certs = True
-options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-for flag in ["--headless", "--no-sandbox", "--no-proxy-server", "--disable-dev-shm-usage", "--window-size=1360,1200"]:
-    options.add_argument(flag)
-browser = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
-
-
-def element(selector):
-    return browser.find_element(By.CSS_SELECTOR, selector)
-
-
-def text(selector):
-    return element(selector).text
-
-
-def expect(what, holds):
-    wait = WebDriverWait(browser, PATIENCE_SECONDS)
-    wait.until(lambda _: holds(), f"expected that {what}")
-    print("ok:", what, flush=True)
 
 
 def submit(selector, typed):
@@ -76,15 +51,14 @@ def signing_in():
 
 def traffic():
     expect("the rate counts each event once", lambda: 0.8 * RATE < number("#rate") < 1.2 * RATE)
-    expect("the latency is shown", lambda: number("#latency") > 0 and "logged" in text("#stages"))
+    expect("the latency is shown", lambda: number("#latency") > 0 and "order log" in text("#stages"))
     expect("the time is split by triple and broker", lambda: text("#brokers").count(" / ") >= 6)
     expect("both plots have lines", lambda: has_line("#rate-plot") and has_line("#latency-plot"))
     expect("a checkpoint is shown", lambda: text("#checkpoint-note") not in ["at epoch 0", "at epoch –"])
     expect("a merchant is among the hot keys", lambda: "merchants" in text("#hot-keys"))
     browser.execute_script("document.querySelector('#hot-keys button').click()")
     expect("a hot key's row can be read", lambda: "currency" in text("#row"))
-    errors = [line for line in browser.get_log("browser") if line["level"] == "SEVERE"]
-    assert not errors, errors
+    expect_no_errors()
     if screenshot:
         clock = browser.execute_script("return Date.now()")
         expect("the plots fill up", lambda: browser.execute_script("return Date.now()") > clock + 40_000)

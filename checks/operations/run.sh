@@ -2,13 +2,14 @@
 # Checks what surrounds the binary: alert rules, deployment files, clients and the console.
 # On Debian it installs the tools that it lacks.
 #
-#   checks/operations/run.sh LEDGERLINE [SCREENSHOT.png]    # the binary `bank` must lie beside LEDGERLINE
+#   checks/operations/run.sh LEDGERLINE [SCREENSHOT.png]    # the binaries `bank` and `cards` must lie beside LEDGERLINE
 set -euo pipefail
 ledgerline=$(realpath "$1")
 screenshot=${2:+$(realpath "$2")}
 cd "$(dirname "$0")/../.."
 # Debian's Python packages are for its own interpreter.
 python=${PYTHON:-/usr/bin/python3}
+export PYTHONDONTWRITEBYTECODE=1
 
 scratch=$(mktemp -d)
 clean_up() {
@@ -101,9 +102,19 @@ check_monitoring() {
   down
 }
 
+check_panels() {
+  local cards
+  cards=$(dirname "$ledgerline")/cards
+  "$cards" local up --dir "$scratch/cluster" --brokers 0 --no-s3 --shards 2 --replicas 2 --zones 3 --change-feed cards \
+    --tune memory_mib=512 --tune cores=2 --from examples/cards/tables >/dev/null
+  "$python" checks/operations/console_panels.py "$cards" "$scratch/cluster"
+  down
+}
+
 install_tools
 check_alerts
 check_deployment
 check_clients
 checks/operations/clients/run.sh "$(dirname "$ledgerline")/bank"
 check_monitoring
+check_panels

@@ -60,7 +60,7 @@ pub use owner::rows::{
 pub use part::{Part, SetAside};
 pub use posted::request_keys::{KeyRecords, RestoredKeys};
 pub use replica::Replica;
-pub use report::{Awaited, Report, StreamCounts, Trace, Wait};
+pub use report::{Awaited, Report, StreamCounts, TimersReport, Trace, Wait};
 pub use setup::{Issuer, Setup};
 pub use spill::{Spill, SpillStore};
 pub use threads::Threads;

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use ledgerline_api::erased::{CalendarTime, LedgerTime};
-use ledgerline_protocol::{Epoch, LaneId, NodeId, ShardId, SourceState, Standing, Step};
+use ledgerline_protocol::{Epoch, LaneId, NodeId, OutputId, ShardId, SourceState, Standing, Step};
 use serde::{Deserialize, Serialize};
 
 /// A replica's state at one moment.
@@ -59,6 +59,23 @@ pub struct Report {
     pub waiting_for: Vec<Wait>,
     /// How long that epoch has been open here.
     pub waiting_ms: u64,
+    /// How many records its shard's partitions of each output have ever had.
+    #[serde(skip)]
+    pub emitted: BTreeMap<OutputId, u64>,
+    /// Its shard's timers, if the application has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timers: Option<TimersReport>,
+}
+
+/// A shard's pending timers. Only the earliest are in memory, and only those are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimersReport {
+    /// How many are in memory.
+    pub pending: u64,
+    /// Whether the state store may have others.
+    pub has_more: bool,
+    /// For how long the earliest has been due, by the ledger's calendar.
+    pub overdue_ms: u64,
 }
 
 /// Something that an epoch lacks.

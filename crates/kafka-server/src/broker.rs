@@ -103,6 +103,11 @@ impl Broker {
         self.is_open.send_if_modified(|was_open| std::mem::replace(was_open, is_open) != is_open);
     }
 
+    /// The ledger whose topics it serves.
+    pub fn ledger(&self) -> &dyn Ledger {
+        &*self.ledger
+    }
+
     /// How busy it is.
     pub fn usage(&self) -> Usage {
         Usage {

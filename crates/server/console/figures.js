@@ -15,7 +15,11 @@ function ratesOf(now, before) {
   const seconds = (now?.uptime_ms - before?.uptime_ms) / 1000;
   if (now?.phase !== "serving" || before?.phase !== "serving" || seconds <= 0) return null;
   const rate = (count) => Math.max(0, now[count] - before[count]) / seconds;
-  return { events: rate("events"), rejected: rate("rejected_events") };
+  const outputs = Object.entries(now.output_records ?? {}).map(([name, records]) => [
+    name,
+    Math.max(0, records - (before.output_records?.[name] ?? records)) / seconds,
+  ]);
+  return { events: rate("events"), rejected: rate("rejected_events"), outputs };
 }
 
 /** Adds up lists of [name, number], largest first. */
@@ -52,6 +56,9 @@ export function figuresOf(overview, earlier) {
     waitingMs: most(sources.map((source) => source.lag_ms)),
     checkpoint: most(reports.map((status) => status.engine.complete)),
     checkpointAgeMs: most(reports.map((status) => status.activity.checkpoint_age_ms)),
+    outputRecords: totals(reports.map((status) => Object.entries(status.output_records ?? {}))),
+    outputRates: new Map(totals(rates.map((rate) => rate.outputs))),
+    timers: reports.filter((status) => status.engine.timers).map(({ shard, engine }) => ({ shard, ...engine.timers })),
     hotKeys: sampler?.activity.hot_keys ?? [],
     rejections: totals(reports.map((status) => Object.entries(status.activity.rejections))),
   };

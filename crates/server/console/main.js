@@ -3,28 +3,24 @@
 // Keys, rows and reasons come from the ledger's clients, so they only ever become text nodes.
 
 import { figuresOf, sum } from "./figures.js";
+import { byId, count, make, mebibytes, percent, precise, say, span } from "./format.js";
+import { showGroups, showPanels } from "./panels.js";
 import { livePlot } from "./plot.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 20_000;
 const MOST_BARS = 7;
 const PAGE_ROWS = 20;
-
-const byId = (id) => document.getElementById(id);
-const say = (id, text) => (byId(id).textContent = text);
-const make = (tag, textContent = "", className = "") =>
-  Object.assign(document.createElement(tag), { textContent, className });
-
-const orDash = (format) => (value) => (value == null ? "–" : format(value));
-const count = orDash((value) => Math.round(value).toLocaleString("en"));
-const precise = orDash((value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 }));
-const percent = (share) => `${(share * 100).toFixed(1)}%`;
-const mebibytes = orDash((bytes) => `${precise(bytes / 2 ** 20)} MiB`);
-const span = orDash((ms) => {
-  const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"]];
-  const [unitMs, unit] = units.find(([unitMs]) => ms >= 2 * unitMs) ?? [1000, "s"];
-  return `${Math.floor(ms / unitMs)} ${unit}`;
-});
+const GROUPS_POLL_MS = 3000;
+const STAGE_NAMES = {
+  logged: "Write to the order log",
+  declared: "Declare keys",
+  planned: "Plan the epoch",
+  fetched: "Read rows",
+  lent: "Send rows to executors",
+  returned: "Run transactions",
+  answered: "Confirm results",
+};
 
 const plotRate = livePlot(byId("rate-plot"), [["all", "blue"], ["rejected", "warn"]], count);
 const plotLatency = livePlot(byId("latency-plot"), [["p99", "violet"], ["p50", "good"]], precise);
@@ -53,7 +49,7 @@ function showHeadlines({ anyReport, rate, rejectedRate, slowest, ...figures }) {
   plotLatency(slowest?.p99_ms, slowest?.p50_ms);
 }
 
-function nodeRow({ name, shard, ready, status, rates, lag_epochs }, index, nodes) {
+function nodeRow({ name, shard, zone, ready, status, rates, lag_epochs }, index, nodes) {
   const isFirst = nodes[index - 1]?.shard !== shard;
   const phase = status?.problems.length ? "stalled" : status?.phase.replace("_", " ");
   const health = make("td", phase ?? "unreachable", `badge ${ready ? "good" : status ? "warn" : "bad"}`);
@@ -61,7 +57,7 @@ function nodeRow({ name, shard, ready, status, rates, lag_epochs }, index, nodes
   const numbers = [rates?.events, engine?.done, lag_epochs, engine?.stored].map(count);
   const rest = [...numbers, mebibytes(engine?.unsaved_bytes), span(status?.uptime_ms)];
   const row = make("tr", "", isFirst ? "first" : "");
-  row.append(make("td", isFirst ? shard : ""), make("td", name), health, ...rest.map((text) => make("td", text)));
+  row.append(make("td", isFirst ? shard : ""), make("td", zone ? `${name} · ${zone}` : name), health, ...rest.map((text) => make("td", text)));
   return row;
 }
 
@@ -119,11 +115,13 @@ function show(overview, figures) {
   byId("findings").hidden = overview.findings.length === 0;
 
   showHeadlines(figures);
+  showPanels(overview, figures);
   byId("nodes").replaceChildren(...nodes.map(nodeRow));
   byId("brokers").replaceChildren(...brokerRows(overview.kafka));
   byId("kafka").hidden = overview.kafka.brokers.length === 0;
   showBars("hot-keys", figures.hotKeys.map(hotKeyBar), percent, "No key stands out.");
-  showBars("stages", figures.slowest?.stages_ms ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
+  const stages = figures.slowest?.stages_ms.map(([stage, ms]) => [STAGE_NAMES[stage], ms]);
+  showBars("stages", stages ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
   showBars("rejections", figures.rejections, count, "None.");
   const tables = anyReport?.state_store.tables ?? [];
   for (const choice of [byId("table"), byId("scan-table")]) {
@@ -194,6 +192,15 @@ async function poll(earlier) {
   show(overview, figuresOf(overview, earlier));
 }
 
+/** Reading groups waits for the ledger, so it must not hold up the overview of one that is stalled. */
+async function pollGroups() {
+  if (!byId("groups").hidden) {
+    const groups = await get("v1/groups").then((response) => (response.ok ? response.json() : null)).catch(() => null);
+    showGroups(groups);
+  }
+  setTimeout(pollGroups, GROUPS_POLL_MS);
+}
+
 byId("lookup").onsubmit = (event) => {
   event.preventDefault();
   lookUp();
@@ -210,4 +217,4 @@ byId("login").onsubmit = (event) => {
   byId("login").hidden = true;
   poll();
 };
-poll();
+poll().then(pollGroups);

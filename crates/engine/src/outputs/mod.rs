@@ -96,6 +96,15 @@ impl Outputs {
         })
     }
 
+    /// How many records this shard's partitions of each output have had in done epochs.
+    pub fn emitted(&self) -> BTreeMap<OutputId, u64> {
+        let mut totals = BTreeMap::new();
+        for (partition, count) in &self.done_counts {
+            partition.output_id().inspect(|id| *totals.entry(*id).or_default() += count);
+        }
+        totals
+    }
+
     /// An epoch has begun and fits into the window.
     pub fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
         let lanes = shard.context.layout().all_lanes();

@@ -7,6 +7,8 @@ use hashbrown::HashTable;
 use ledgerline_api::erased::{CalendarTime, Firing};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::TimersReport;
+
 /// About what a timer takes here, beside its own bytes.
 const OVERHEAD_BYTES: usize = 128;
 
@@ -97,6 +99,14 @@ impl Earliest {
     pub fn runs_out_at(&self) -> Option<CalendarTime> {
         let has_room = self.in_order.len() * 2 <= self.count_when_full;
         self.horizon.as_ref().filter(|_| has_room).map(|(due, _)| *due)
+    }
+
+    pub fn report(&self, now: CalendarTime) -> TimersReport {
+        TimersReport {
+            pending: self.in_order.len() as u64,
+            has_more: self.horizon.is_some(),
+            overdue_ms: self.in_order.first().map_or(0, |(due, _)| now.0.saturating_sub(due.0)),
+        }
     }
 
     /// All that it holds, so that it can be freed a little at a time.

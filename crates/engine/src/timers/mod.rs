@@ -24,9 +24,9 @@ use ledgerline_protocol::{DueTimers, Epoch};
 use self::earliest::{Earliest, Timer};
 use self::search::Writes;
 pub use self::search::{FoundTimers, TimerSearch};
-use crate::Output;
 use crate::context::Context;
 use crate::owner::rows::Rows;
+use crate::{Output, TimersReport};
 
 /// Offers and alarms are sent again this often.
 const REPEAT: Duration = Duration::from_millis(250);
@@ -106,6 +106,10 @@ impl Timers {
     /// What it holds for a search that is under way. That counts toward backpressure.
     pub fn unsearched_bytes(&self) -> u64 {
         self.unsearched.as_ref().map_or(0, |writes| writes.0.len() as u64)
+    }
+
+    pub fn report(&self) -> TimersReport {
+        self.earliest.report(self.calendar)
     }
 
     pub fn deadline(&self) -> Duration {

@@ -400,7 +400,10 @@ impl Gateway {
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
         status.admission = self.window.report();
-        status.listener = self.broker.get().and_then(Weak::upgrade).map(|it| it.usage().into());
+        if let Some(broker) = self.broker.get().and_then(Weak::upgrade) {
+            status.listener = Some(broker.usage().into());
+            status.topic_ends = crate::status::topic_ends(broker.ledger());
+        }
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());
@@ -446,6 +449,12 @@ impl Gateway {
             }
         }
         status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
+        if let Some((engine, standing)) = status.engine.as_ref().zip(self.standing()) {
+            for output in standing.identity.layout.live_outputs() {
+                let count = engine.emitted.get(&output.id).copied().unwrap_or(0);
+                status.output_records.insert(output.name.clone(), count);
+            }
+        }
         status.problems.extend(status.engine.as_ref().and_then(stall));
         status.alerts.extend(status.engine.as_ref().and_then(rollout_alert));
         if status.engine.as_ref().is_some_and(|report| report.lacks_keys) {

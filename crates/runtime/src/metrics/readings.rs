@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 
 use ledgerline_security::renewal;
 use ledgerline_support::{Alert, KafkaTimes, SourceLag, TimeSplit};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -25,6 +25,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
     add_kafka(&status.kafka, &mut registry);
+    add_outputs(status, &mut registry);
     add_backups(status, &mut registry);
     add_common(&status.alerts, &mut registry);
     let node = Gauges::default();
@@ -54,6 +55,12 @@ fn add_state(status: &Status, registry: &mut Registry) {
         gauge("queued_events", "Events read but not yet ordered", engine.queued_events);
         gauge("remembered_keys", "Keys of posted requests in memory", engine.remembered_keys);
         gauge("unpublished_posted", "Posted events not yet in Kafka", engine.unpublished_posted);
+        let overdue_ms = engine.timers.map_or(0, |timers| timers.overdue_ms);
+        gauge(
+            "timers_overdue_seconds",
+            "How long the earliest timer has been due",
+            overdue_ms / 1000,
+        );
     }
     if let Some(state_store) = &status.state_store {
         let tables = || state_store.tables.iter();
@@ -113,6 +120,14 @@ fn add_activity(activity: &Activity, registry: &mut Registry) {
         shares.get_or_create(&labels).set(hot.share);
     }
     registry.register("hot_key_share", "The share of recent events that write a hot key", shares);
+}
+
+fn add_outputs(status: &Status, registry: &mut Registry) {
+    let records = Family::<Labels, Counter>::default();
+    for (output, count) in &status.output_records {
+        records.get_or_create(&vec![("output", label(output))]).inc_by(*count);
+    }
+    registry.register("output_records", "Records of this shard's partitions of an output", records);
 }
 
 fn add_backups(status: &Status, registry: &mut Registry) {

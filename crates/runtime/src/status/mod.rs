@@ -6,10 +6,12 @@ pub mod credentials;
 mod diagnosis;
 mod disk;
 mod flow;
+mod groups;
 mod order_log;
 mod overview;
 mod zones;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -28,6 +30,8 @@ pub use self::diagnosis::stall;
 pub(crate) use self::diagnosis::{cut_off, rollout_alert};
 pub(crate) use self::disk::DiskTroubles;
 pub use self::flow::Flow;
+pub(crate) use self::groups::topic_ends;
+pub use self::groups::{CommittedOffsets, GroupLag, GroupLags, TopicLag};
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview, LogServerStatus};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
@@ -71,6 +75,12 @@ pub struct Status {
     /// Its Kafka clients, if the ledger serves its own topics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listener: Option<ListenerReport>,
+    /// By native topic and partition, the offset after the newest record that this node holds.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub topic_ends: BTreeMap<String, BTreeMap<u32, u64>>,
+    /// For each output and change feed, how many records this shard's partitions have ever had.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub output_records: BTreeMap<String, u64>,
     /// How far the ledger's backups reach.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backups: Vec<crate::backup::BackupStatus>,
@@ -122,6 +132,8 @@ impl Status {
             activity: Activity::default(),
             admission: WindowReport::default(),
             listener: None,
+            topic_ends: BTreeMap::new(),
+            output_records: BTreeMap::new(),
             backups: Vec::new(),
             lease: None,
             sources: Vec::new(),

@@ -12,11 +12,13 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", HTML, include_str!("../../console/index.html")),
     ("/console/style.css", CSS, include_str!("../../console/style.css")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/figures.js", SCRIPT, include_str!("../../console/figures.js")),
+    ("/console/format.js", SCRIPT, include_str!("../../console/format.js")),
+    ("/console/panels.js", SCRIPT, include_str!("../../console/panels.js")),
     ("/console/plot.js", SCRIPT, include_str!("../../console/plot.js")),
     ("/console/uplot.css", CSS, include_str!("../../console/uplot/uPlot.min.css")),
     ("/console/uplot.js", SCRIPT, include_str!("../../console/uplot/uPlot.iife.min.js")),

@@ -193,6 +193,7 @@ fn router(
         .routes(routes!(operations::testify))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))
+        .routes(routes!(operations::groups))
         .routes(routes!(operations::health))
         .routes(routes!(operations::readiness))
         .routes(routes!(operations::metrics))

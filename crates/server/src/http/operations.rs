@@ -12,7 +12,7 @@ use ledgerline_config::{Config, NodeConfig};
 use ledgerline_protocol::Decision;
 use ledgerline_runtime::gateway::Failure;
 use ledgerline_runtime::poison::{self, Testimony};
-use ledgerline_runtime::status::{Overview, Status, Surveyor};
+use ledgerline_runtime::status::{CommittedOffsets, GroupLags, Overview, Status, Surveyor};
 use ledgerline_security::renewal;
 use ledgerline_support::HeldResults;
 use serde::Serialize;
@@ -215,6 +215,17 @@ pub(super) async fn overview(State(api): Shared) -> Result<Json<Overview>, Error
     let failed = |error| Kind::Internal.because(format!("cannot ask the other nodes: {error:#}"));
     let nodes = api.gateway.members().unwrap_or_else(|| config.nodes.clone());
     api.survey.overview(&nodes).await.map(Json).map_err(failed)
+}
+
+/// List the consumer groups of native topics, with their lag
+#[utoipa::path(
+    get,
+    path = "/v1/groups",
+    responses((status = 200, body = GroupLags), (status = "default", body = Error)),
+)]
+pub(super) async fn groups(State(api): Shared) -> Result<Json<GroupLags>, Error> {
+    let committed = CommittedOffsets::read(&api.gateway).await?;
+    Ok(Json(committed.lags(&overview(State(api)).await?.0)))
 }
 
 /// Check that the process is alive

@@ -23,3 +23,16 @@ producers' batches counted, and at which offsets. So the list gives no native of
 An embedded log is read beyond its note of the synced end, which a power cut can leave behind what was acknowledged.
 
 "Starting over" stays for what a backup cannot do: a ledger that has none, and one whose calendar time must go back.
+
+## Three ways in which two ledgers could still answer
+
+The first design left three, and tests on real processes showed two of them before the cure. The second restore was never seen to fail by itself, as the same test stopped at the drill.
+
+| fault | cure | what lost |
+| --- | --- | --- |
+| One fenced backup was restored twice. | A restore of a fenced backup's latest moment writes `heir.json` there, and only one can. | A flag such as `--take-over`, which an operator in a hurry would leave out. Comparing the stores' URLs, as two machines can have the same folder. |
+| A drill of an idle ledger had exactly the fence's epoch, and so passed for the real one, test payments included. | Only the store with the heir's token passes. | |
+| Deleting `lease.json` was how an operator ended a lease, so a store that lost that file ended it too. | `backup end-lease` tells the backup first, and then writes a document that names the terms. Without that, nodes take the terms from their memory or the last renewal. | Deleting the backup's record, which a paused follower could write again. So a backup's lease ends for good. |
+
+A failover now writes to the backup's store twice, for the fence and for the heir. Drills and exports still only read.
+A node that starts while its store has lost both the terms and the renewal, and nothing else that it needs, does not know of the lease. Closing that would take the lease into the order log.

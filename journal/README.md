@@ -129,6 +129,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [reading-input](reading-input.md): which files, bodies and stores are taken, and which are refused.
 - [backup](backup.md): whole epochs in chunks, restores by the usual recovery, and an archive on demand.
+- [console-panels](console-panels.md): where the console gets the lag of groups, and the counts of outputs and timers.
 - [another-region](another-region.md): a fence that records the end, a lease without agreeing clocks, and lost events without a replay.
 
 ## A node's tables and memory

@@ -35,4 +35,4 @@ The first design left three, and tests on real processes showed two of them befo
 | Deleting `lease.json` was how an operator ended a lease, so a store that lost that file ended it too. | `backup end-lease` tells the backup first, and then writes a document that names the terms. Without that, nodes take the terms from their memory or the last renewal. | Deleting the backup's record, which a paused follower could write again. So a backup's lease ends for good. |
 
 A failover now writes to the backup's store twice, for the fence and for the heir. Drills and exports still only read.
-A node that starts while its store has lost both the terms and the renewal, and nothing else that it needs, does not know of the lease. Closing that would take the lease into the order log.
+The first cure still released a node that started after the store had lost the renewal too. So the identity's document now says that the ledger has had a lease, as no node starts without that file.

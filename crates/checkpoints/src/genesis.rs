@@ -47,6 +47,8 @@ struct Root {
     /// The starting tables' digest. A ledger in the older format has none.
     #[serde(default)]
     loaded: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    had_lease: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,6 +137,21 @@ impl CheckpointStore {
         Ok(self.objects.read::<Root>(IDENTITY).await?.loaded)
     }
 
+    /// Whether a backup's lease has ever bound the ledger.
+    pub async fn has_had_lease(&self) -> Result<bool> {
+        Ok(self.objects.read::<Root>(IDENTITY).await?.had_lease)
+    }
+
+    /// Records that beside the identity, so that no node can start without learning of it.
+    pub async fn note_lease(&self) -> Result<()> {
+        let root = self.objects.read::<Root>(IDENTITY).await?;
+        if !root.had_lease {
+            let root = Root { had_lease: true, ..root };
+            self.objects.put(IDENTITY, document::encode_identity(&root)).await?;
+        }
+        Ok(())
+    }
+
     /// Makes the starting tables epoch 0 of a new ledger. Refuses if the checkpoint store holds one
     /// already. Whoever wrote the tables must have [claimed](Self::claim) it.
     pub async fn create_ledger(
@@ -216,7 +233,13 @@ impl CheckpointStore {
             self.objects.mark_locations(attempt).await?;
         }
         self.objects.put(&genesis_path(attempt), document::encode(&genesis)).await?;
-        let root = Root { identity: identity.clone(), attempt, locations, loaded: Some(digest) };
+        let root = Root {
+            identity: identity.clone(),
+            attempt,
+            locations,
+            loaded: Some(digest),
+            had_lease: false,
+        };
         let root = document::encode_identity(&root);
         if self.objects.create(IDENTITY, root.clone()).await? != root {
             self.objects.delete(vec![genesis_path(attempt)]).await?;

@@ -8,7 +8,8 @@
 //! every node has shown that it knows the terms. A replica that starts later reads them first.
 //!
 //! A missing file never releases a node, since a store loses files just when somebody may fail over.
-//! Each renewal repeats the terms, and only a document that names them ends the lease.
+//! The identity, without which no node starts, says that there was a lease. From then on, only a
+//! document that records its end releases a node.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -40,6 +41,13 @@ const NODE_PATIENCE: Duration = Duration::from_secs(2);
 struct Terms {
     backup: String,
     seconds: u64,
+}
+
+impl Terms {
+    /// Stands for terms that the store has lost. No renewal matches it.
+    fn lost() -> Terms {
+        Terms { backup: "that its store no longer names".into(), seconds: 0 }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +97,7 @@ impl Lease {
     pub async fn look(&self, store: &CheckpointStore) -> Result<(), CheckpointStoreError> {
         let (files, began) = (store.files(), Instant::now());
         let known = self.0.lock().as_ref().map(|held| held.terms.clone());
-        let Some(terms) = binding_terms(&files, known).await? else {
+        let Some(terms) = binding_terms(store, known).await? else {
             // Another look may have found terms that were written since this one began.
             self.0.lock().take_if(|held| held.since < began);
             return Ok(());
@@ -136,27 +144,29 @@ async fn last_renewal(files: &Files) -> Result<Option<Renewal>, CheckpointStoreE
 /// The terms in force. If their file is missing, those that are `known` or were last renewed still
 /// are, unless they have been ended.
 async fn binding_terms(
-    files: &Files,
-    mut known: Option<Terms>,
+    store: &CheckpointStore,
+    known: Option<Terms>,
 ) -> Result<Option<Terms>, CheckpointStoreError> {
+    let files = store.files();
     if let Some(terms) = files.find(TERMS).await? {
         return Ok(Some(terms));
     }
-    if known.is_none() {
-        known = last_renewal(files).await?.map(|renewal| renewal.terms);
+    let had_one = known.is_some() || store.has_had_lease().await?;
+    if !had_one || files.find::<Terms>(ENDED).await?.is_some() {
+        return Ok(None);
     }
-    let has_ended = known.is_some() && files.find(ENDED).await? == known;
-    Ok(known.filter(|_| !has_ended))
+    let renewed = last_renewal(&files).await?.map(|renewal| renewal.terms);
+    Ok(Some(known.or(renewed).unwrap_or_else(Terms::lost)))
 }
 
 /// Releases the ledger in `store` from its lease. Its `backup` is told first, unless that is lost.
 /// It can be repeated.
 pub async fn end_lease(store: &CheckpointStore, backup: Option<&Backup>) -> Result<()> {
     let (files, ledger) = (store.files(), store.identity_in(0).await?.ledger);
-    let Some(terms) = binding_terms(&files, None).await? else { return Ok(()) };
+    let Some(terms) = binding_terms(store, None).await? else { return Ok(()) };
     if let Some(backup) = backup {
         ensure!(
-            backup.ledger() == ledger && backup.url() == terms.backup,
+            backup.ledger() == ledger && (backup.url() == terms.backup || terms == Terms::lost()),
             "the ledger's lease is from the backup {}; name that one",
             terms.backup
         );
@@ -224,7 +234,8 @@ async fn settle(
     let terms = Terms { backup: backup.url().into(), seconds: lease.as_secs() };
     ensure!(asked.is_none_or(|asked| asked == lease), OtherTerms(terms.seconds, terms.backup));
     let files = store.files();
-    let binding = Files::encode(binding_terms(&files, None).await?.as_ref().unwrap_or(&terms));
+    let binding = binding_terms(store, None).await?.filter(|it| *it != Terms::lost());
+    let binding = Files::encode(binding.as_ref().unwrap_or(&terms));
     let found: Terms = files.decode(TERMS, &files.create(TERMS, binding).await?)?;
     ensure!(found == terms, OtherTerms(found.seconds, found.backup));
     files.delete(vec![ENDED.into()]).await?;
@@ -256,6 +267,7 @@ async fn renew(
     let are_all_bound = requests.len() == answers.len();
     store.files().put(RENEWAL, Files::encode(&Renewal { terms: terms.clone(), requests })).await?;
     if !*is_recorded && are_all_bound {
+        store.note_lease().await?;
         backup.record_lease(Duration::from_secs(terms.seconds)).await?;
         tracing::info!("every node is bound by the lease of {} s", terms.seconds);
         *is_recorded = true;

@@ -423,6 +423,11 @@ fn a_lease_outlasts_its_ledgers_store_and_ends_only_when_it_is_given_up() {
     let status = || client.get(format!("{}/v1/status", old.url)).send().ok()?.text().ok();
     eventually("the node runs", || json(&status()?)["configuration"].as_u64());
     assert!(is_bound());
+    drop(nodes);
+    fs::remove_dir_all(folder).unwrap();
+    let nodes = old.nodes();
+    eventually("the node runs again", || json(&status()?)["configuration"].as_u64());
+    assert_holds(&status().unwrap(), NO_LEASE);
 
     site.succeeds(&end);
     assert!(!listed().unwrap().contains("a lease of"));

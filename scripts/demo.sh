@@ -2,6 +2,6 @@
 # Builds Ledgerline and runs its demo. Arguments go to `ledgerline demo`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-scripts/setup.sh --build-only
+scripts/setup.sh --demo
 cargo build --release --locked
 exec "${CARGO_TARGET_DIR:-target}/release/ledgerline" demo "$@"

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Installs what building and testing Ledgerline needs, or says exactly how.
 #
-#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and the tools of the checks
+#   scripts/setup.sh
+#   scripts/setup.sh --build-only    # leaves out Java and Maven, which run Kafka, and the tools of the checks
+#   scripts/setup.sh --demo          # the same, but with kcat
 #
 # checks/operations/run.sh installs its own tools, such as Chromium.
 set -euo pipefail
@@ -25,10 +27,10 @@ has_libclang || missing+=(libclang-dev)
 echo '#include <zlib.h>' | cc -E - >/dev/null 2>&1 || missing+=(zlib1g-dev)
 echo '#include <openssl/ssl.h>' | cc -E - >/dev/null 2>&1 || missing+=(libssl-dev)
 command -v pkg-config >/dev/null || missing+=(pkg-config)
-if [ "${1:-}" != --build-only ]; then
+[ "${1:-}" = --build-only ] || command -v kcat >/dev/null || missing+=(kcat)
+if [ "${1:-}" != --build-only ] && [ "${1:-}" != --demo ]; then
   command -v java >/dev/null || missing+=(default-jre-headless)
   command -v curl >/dev/null || missing+=(curl)
-  command -v kcat >/dev/null || missing+=(kcat)
   command -v pg_ctl >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/pg_ctl' >/dev/null || missing+=(postgresql)
   command -v mvn >/dev/null || missing+=(maven)
   command -v unzip >/dev/null || missing+=(unzip)

@@ -29,7 +29,7 @@ echo '#include <openssl/ssl.h>' | cc -E - >/dev/null 2>&1 || missing+=(libssl-de
 command -v pkg-config >/dev/null || missing+=(pkg-config)
 [ "${1:-}" = --build-only ] || command -v kcat >/dev/null || missing+=(kcat)
 if [ "${1:-}" != --build-only ] && [ "${1:-}" != --demo ]; then
-  command -v java >/dev/null || missing+=(default-jre-headless)
+  command -v javac >/dev/null || missing+=(default-jdk-headless)
   command -v curl >/dev/null || missing+=(curl)
   command -v pg_ctl >/dev/null || compgen -G '/usr/lib/postgresql/*/bin/pg_ctl' >/dev/null || missing+=(postgresql)
   command -v mvn >/dev/null || missing+=(maven)
@@ -51,6 +51,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl kcat strace unzip ShellCheck python3
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-devel perl maven curl kcat strace unzip ShellCheck python3
 TEXT
 exit 1

@@ -158,6 +158,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 ## In the engine: poison events, time and memory
 
 - [An event that had been answered was rejected as poison](answered-event-rejected-as-poison.md)
+- [Small payloads held large buffers](small-payloads-held-large-buffers.md)
 - [Payloads that are kept for peers outran a slow disk](kept-payloads-outrun-the-disk.md)
 - [A new poison case could inherit the verdict of a lost one](new-case-inherits-a-verdict.md)
 - [An embedded ledger with checkpoints every 20 ms passed its memory](piled-up-deltas-outgrow-memory.md)

@@ -37,6 +37,16 @@ fn body_of(message: &Message) -> &Spillable {
 }
 
 #[test]
+fn a_payload_holds_little_more_memory_than_its_length() {
+    let name = Name { epoch: Epoch(1), slice: 1, step: Step::Return, from: 2, to: 3 };
+    let mut body = Vec::with_capacity(2 << 20);
+    body.extend([9; 2000]);
+    let kept = Payload::new(name, body).body.into_memory().try_into_mut().unwrap();
+    assert_eq!(kept[..], [9; 2000]);
+    assert!(kept.capacity() <= 4 * kept.len(), "it holds {} bytes", kept.capacity());
+}
+
+#[test]
 fn bodies_are_read_back_without_a_copy_and_a_payloads_is_sent_without_one() {
     let name = Name { epoch: Epoch(300), slice: 1, step: Step::Lend, from: 2, to: 3 };
     let payload = Payload::new(name, vec![9; 1000]);

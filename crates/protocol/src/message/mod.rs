@@ -109,9 +109,14 @@ pub struct Payload {
 }
 
 impl Payload {
-    /// Names a body and computes its digest.
+    /// Names a body and computes its digest. Payloads are kept for long and counted by their length,
+    /// so a body that leaves most of its buffer unused is copied out of it.
     pub fn new(name: Name, body: impl Into<Bytes>) -> Payload {
-        let body = body.into();
+        let body = match body.into().try_into_mut() {
+            Ok(own) if own.capacity() > 2 * own.len() + 64 => Bytes::copy_from_slice(&own),
+            Ok(own) => own.freeze(),
+            Err(shared) => shared,
+        };
         Payload { name, digest: xxh3_64(&body), body: body.into() }
     }
 }

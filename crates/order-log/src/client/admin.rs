@@ -74,6 +74,7 @@ impl Client {
     }
 
     /// Creates further lanes under load, on these servers. One may be down, unless a group has only one.
+    /// With groups of three, so may all of one zone.
     ///
     /// It is safe to interrupt and to repeat. As with [`Client::create`], the caller must know that
     /// nothing has ever been appended to these lanes.
@@ -106,7 +107,8 @@ impl Client {
         let absent: Vec<_> = absent.map(|it| it.member.name).collect();
         // With fewer than half a group absent, a lane that has ever had a leader shows in the status.
         // And only those that are there get a vote: three voters of five would commit on two disks.
-        if 2 * absent.len() >= size || absent.len() > 1 {
+        let of_a_group = absent.len() - self.zones.excess(absent.iter().map(String::as_str), size);
+        if of_a_group > 1 || (size == 1 && !absent.is_empty()) {
             return Err(format!("log server {} is down or cut off", absent.join(" and ")));
         }
         if is_created(&status, lane, &absent) {

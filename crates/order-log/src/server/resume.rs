@@ -90,7 +90,13 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             electing_since = None;
         } else {
             shared.heartbeats.lull.disturb();
+            let last = copy.store.last();
             let reports = survey(shared, copy).await;
+            // A leader has written to this copy meanwhile, so the others' reports only seem to be behind.
+            if copy.store.last() != last {
+                electing_since = None;
+                continue;
+            }
             let is_electing = !reports.values().any(|report| report.leads)
                 && reports.values().any(|report| {
                     could_be_elected(report, &reports)

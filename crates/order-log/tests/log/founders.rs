@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use crate::harness::{A_WHILE, Cluster, PATIENCE, Settings};
+use crate::harness::{A_WHILE, Cluster, PATIENCE, Settings, client_of};
 use crate::old_disks::commit;
 
 async fn with_one_lane() -> Cluster {
@@ -72,4 +72,19 @@ async fn a_lane_in_use_is_not_founded_again_on_an_old_disk_and_an_empty_one() {
     cluster.start(0);
     cluster.whole().await;
     assert!(cluster.client.history(1).await.end() > offset);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lanes_are_added_while_a_zone_of_two_servers_is_down_but_not_while_two_zones_lack_one() {
+    let mut cluster = Cluster::created(6, 3, 1, Settings::default()).await;
+    let servers = cluster.members.clone();
+    let zones = servers.iter().zip(0..).map(|(it, at)| (it.name.clone(), (at % 3).to_string()));
+    let client = client_of(&servers).in_zones(zones.collect());
+    [2, 5].into_iter().for_each(|server| cluster.kill(server));
+    client.add_lanes(1..3, &servers, 3, PATIENCE).await.unwrap();
+    commit(&client, 1, 0, "kept".into()).await;
+
+    cluster.kill(4);
+    let refused = client.add_lanes(3..4, &servers, 3, A_WHILE).await.unwrap_err();
+    assert!(refused.to_string().contains("could not add lane 3"), "{refused}");
 }

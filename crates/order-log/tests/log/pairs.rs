@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_order_log::LogStatus;
 
-use crate::harness::{Cluster, Load, PATIENCE, Settings};
+use crate::harness::{A_WHILE, Cluster, Load, PATIENCE, Settings};
 
 async fn timeline(cluster: &Cluster) -> u64 {
     cluster.client.history(0).await.timeline()
@@ -94,5 +94,22 @@ async fn a_voter_without_a_proof_goes_on_with_the_dropped_server_only_on_an_oper
     load.stalls().await;
     cluster.client.go_on_without(&["log-0".to_owned()], PATIENCE).await.unwrap();
     assert_eq!(cluster.whole().await.lanes[0].counting, 2);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dropped_server_that_returns_and_cannot_dial_the_leader_founds_no_group() {
+    let (mut cluster, load, _) = pair().await;
+    let status = cluster.until("lane 0 is led", |it| it.lanes[0].leader.is_some()).await;
+    let leader = usize::from(status.lanes[0].leader.as_deref() == Some("log-1"));
+    // It gets the leader's entries, but acknowledges them too late to get its vote back.
+    cluster.refuse(2, leader);
+    cluster.sync_millis = 700;
+    cluster.start(2);
+    tokio::time::sleep(A_WHILE * 4).await;
+    let rulings = cluster.folder(2).with_file_name("rulings");
+    assert!(!rulings.exists(), "it asked the arbiter for leave to found a group");
+    cluster.heal();
+    cluster.order(2, crate::harness::Order::SyncMillis(1));
     load.check(&cluster).await;
 }

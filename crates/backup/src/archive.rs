@@ -21,7 +21,7 @@ use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{LogSource, Report, now_ms};
+use crate::{LogSource, Report};
 
 const MAGIC: &[u8] = b"LLA\x01";
 const PIECE_BYTES: usize = 4 << 20;
@@ -52,14 +52,14 @@ fn lacks_from(report: &Report, lane: LaneId) -> i64 {
     report.offsets.get(usize::from(lane.0)).copied().unwrap_or(0)
 }
 
-fn are_awaited(reports: &[Report]) -> impl Iterator<Item = &Report> + Clone {
-    let lag_seconds = |report: &Report| now_ms().saturating_sub(report.current_to_ms) / 1000;
+fn are_awaited(reports: &[Report], now_ms: u64) -> impl Iterator<Item = &Report> + Clone {
+    let lag_seconds = move |report: &Report| now_ms.saturating_sub(report.current_to_ms) / 1000;
     reports.iter().filter(move |report| lag_seconds(report) < report.archive_seconds)
 }
 
 /// Whether trimming a lane before `offset` would take records from a backup that is still awaited.
-pub fn is_due(reports: &[Report], lane: LaneId, offset: i64) -> bool {
-    are_awaited(reports).any(|report| lacks_from(report, lane) < offset)
+pub fn is_due((reports, now_ms): (&[Report], u64), lane: LaneId, offset: i64) -> bool {
+    are_awaited(reports, now_ms).any(|report| lacks_from(report, lane) < offset)
 }
 
 /// Deletes the pieces of a lane that no backup lacks, and says whether any is left.
@@ -74,11 +74,11 @@ pub async fn shed(files: &Files, reports: &[Report], lane: LaneId) -> Result<boo
 /// Archives the records before `end` that a backup lacks, within one of `lanes` shares of the room.
 pub async fn add(
     (log, files): (&dyn LogSource, &Files),
-    reports: &[Report],
+    (reports, now_ms): (&[Report], u64),
     (lane, lanes): (LaneId, u16),
     end: i64,
 ) -> Result<()> {
-    let (awaited, held) = (are_awaited(reports), pieces(files, lane).await?);
+    let (awaited, held) = (are_awaited(reports, now_ms), pieces(files, lane).await?);
     let most_bytes = awaited.clone().map(|report| report.archive_bytes).max().unwrap_or(0);
     let held_bytes: u64 = held.iter().map(|piece| piece.bytes).sum();
     let mut room_bytes = (most_bytes / u64::from(lanes)).saturating_sub(held_bytes);

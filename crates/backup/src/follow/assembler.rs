@@ -34,6 +34,8 @@ struct Lane {
     receipts: BTreeMap<Epoch, (Receipt, Build)>,
     /// Every receipt up to this epoch has been read.
     settled: Epoch,
+    /// The checkpoint that was known before its reader began.
+    read_anew_after: Epoch,
 }
 
 struct Waiting {
@@ -49,8 +51,8 @@ struct Waiting {
 impl Assembler {
     pub fn new(ledger: u64, cursor: Cursor) -> Assembler {
         let lanes = cursor.checkpoint.lanes.iter().cloned().map(|state| {
-            let (batches, receipts, settled) = Default::default();
-            Lane { state, batches, receipts, settled }
+            let (batches, receipts, settled, read_anew_after) = Default::default();
+            Lane { state, batches, receipts, settled, read_anew_after }
         });
         Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint: Epoch(0) }
     }
@@ -106,9 +108,16 @@ impl Assembler {
         strays.map_or(Ok(()), |(_, saved)| Err(saved.lane))
     }
 
-    /// Says that a lane was found to have no more records, well after the last checkpoint was noted.
-    pub fn note_quiet(&mut self, lane: LaneId) {
-        self.lanes[usize::from(lane.0)].settled = self.checkpoint;
+    /// Says that a lane seems to have no more records. Its reader may only have lost its server, so
+    /// before a receipt is given up, this returns an offset from which to read the lane anew.
+    pub fn note_quiet(&mut self, lane: LaneId) -> Option<i64> {
+        let (epoch, lane) = (self.cursor.epoch().next(), &mut self.lanes[usize::from(lane.0)]);
+        lane.settled = lane.read_anew_after;
+        let is_in_doubt = (lane.settled.next()..=self.checkpoint).contains(&epoch);
+        (is_in_doubt && !lane.batches.is_empty()).then(|| {
+            lane.read_anew_after = self.checkpoint;
+            lane.state.log_offset
+        })
     }
 
     /// The lanes that must be read further before the next epoch is whole.

@@ -222,7 +222,10 @@ impl Copier<'_> {
         for &id in wanted {
             if self.lanes[usize::from(id.0)].is_at_end && self.session.follower.log.is_in_reach(id)
             {
-                self.assembler.note_quiet(id);
+                if let Some(offset) = self.assembler.note_quiet(id) {
+                    let lane = open_lane(&self.session.follower, id, offset, false);
+                    self.lanes[usize::from(id.0)] = lane;
+                }
                 let is_saved = self.draft.epochs.is_empty() && self.under_way.is_empty();
                 if is_saved && self.assembler.is_drained(id) {
                     self.session.note_current(since_ms);

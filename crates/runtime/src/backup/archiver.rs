@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use ledgerline_backup::{Report, archive};
+use ledgerline_backup::{Report, archive, now_ms};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_protocol::{Checkpoint, LaneId, Layout, ShardId};
@@ -65,8 +65,12 @@ impl Archiver {
             let retired = state.retired.iter().map(|it| (it.lane, it.log_offset));
             retired.chain([(state.lane, state.log_offset)])
         }));
-        let is_due =
-            |all: &[Report]| ends.iter().any(|&(lane, end)| archive::is_due(all, lane, end));
+        // This node's clock alone must not give a backup up, so the log servers' time bounds it.
+        let times = oldest_kept.lanes.iter().map(|it| it.calendar).filter(|it| !it.is_unknown());
+        let now_ms = now_ms().min(times.map(|time| time.0).max().unwrap_or(u64::MAX));
+        let is_due = |all: &[Report]| {
+            ends.iter().any(|&(lane, end)| archive::is_due((all, now_ms), lane, end))
+        };
         let (files, mut reports) = (&self.store.files(), self.backups.reports(&self.store).await?);
         if is_due(&reports) {
             let paths = Vec::from_iter(reports.iter().map(Report::path));
@@ -81,7 +85,8 @@ impl Archiver {
             *holds = Some(true);
             let log = source::open(&self.config, self.ledger, &self.store).await?;
             let lanes = self.layout.lanes;
-            let add = |&(lane, end)| archive::add((&*log, files), reports, (lane, lanes), end);
+            let add =
+                |&(lane, end)| archive::add((&*log, files), (reports, now_ms), (lane, lanes), end);
             try_join_all(Vec::from_iter(ends.iter().map(add))).await?;
         }
         Ok(())

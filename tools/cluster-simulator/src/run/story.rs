@@ -107,7 +107,12 @@ async fn do_without_replicas(scenario: &'static Scenario) {
         world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Default::default() });
     let giving_up = tokio::spawn(operator::go_on_without_replicas(lost.clone()));
     world(|world| world.plan_traffic(scenario.storm_events / 4, scenario.storm / 4));
-    reach("finishing with the replicas that are left", work_left).await;
+    // A lane of five copies is added only on four servers or more, so that is owed once they are back.
+    let lacks_two = scenario.log_servers == 5 && lost.iter().filter(|&&it| it < 5).count() > 1;
+    let put_off =
+        |it: &mut World| u64::from(lacks_two && it.adds_lanes()) * it.reconfigurations_left();
+    reach("finishing with the replicas that are left", async || work_left().await - world(put_off))
+        .await;
     world(|world| world.plan_traffic(scenario.lull.as_secs(), scenario.lull));
     sleep(scenario.lull).await;
 
@@ -246,6 +251,12 @@ pub async fn reach(goal: &str, left: impl AsyncFn() -> u64) {
 impl World {
     fn open_requests(&self) -> u64 {
         self.clients.requests.iter().filter(|request| request.is_open).count() as u64
+    }
+
+    /// Whether the next reconfiguration needs a lane that no layout has had.
+    fn adds_lanes(&self) -> bool {
+        let lanes = self.scenario.shapes.iter().map(|it| it.lanes.unwrap_or(self.scenario.lanes));
+        lanes.clone().nth(self.configuration + 1) > lanes.take(self.configuration + 1).max()
     }
 
     /// One reconfiguration outweighs all other work, so that finishing it always counts as a step.

@@ -164,6 +164,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
 - [estimating-the-p99](estimating-the-p99.md): how `doctor` measures a deployment, and how good its estimate was.
 - [local-processes](local-processes.md): how `local up` knows its own processes.
+- [packaging-a-release](packaging-a-release.md): what `ledgerline new` depends on, the wheel's tag, and checking both quickly.
 - [rewriting-the-manual](rewriting-the-manual.md): where each kind of text went, and how the site links to source files.
 
 ## Testing

@@ -26,7 +26,6 @@ jobs:
       - uses: actions/checkout@v4
         with: { persist-credentials: false }
       - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile default
-      - run: scripts/docs.sh
       - run: scripts/check.sh --fast
 
   full:

@@ -15,6 +15,8 @@ tests:
     input_series:
       - series: ledgerline_ready{job="ledgerline",instance="a"}
         values: 1x5 0+0x30
+      - series: ledgerline_ready{job="ledgerline",instance="b"}
+        values: 1x36
     promql_expr_test:
       - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
       - eval_time: 30m
@@ -313,3 +315,60 @@ tests:
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="LedgerlineSlowBroker"}', value: 1 }]
       - { eval_time: 15m, expr: ALERTS, exp_samples: [] }
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_ready{job="ledgerline",instance="a"}
+        values: 1x5 0x30
+      - series: ledgerline_ready{job="ledgerline",instance="b"}
+        values: 1x5 0x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineNoNodeReady"}', value: 1 }
+          - { labels: '{alertname="LedgerlineNodeNotReady"}', value: 2 }
+
+  - interval: 1m
+    input_series:
+      - series: up{zone="x",job="ledgerline",instance="a"}
+        values: 1x5 0x30
+      - series: up{zone="y",job="ledgerline",instance="b"}
+        values: 1x5 0x30
+      - series: up{zone="y",job="ledgerline",instance="c"}
+        values: 1x36
+      - series: up{job="ledgerline",instance="d"}
+        values: 1x5 0x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineZoneDown"}', value: 1 }
+          - { labels: '{alertname="LedgerlineNodeDown"}', value: 3 }
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_node{shard="0",job="ledgerline",instance="a"}
+        values: 1x36
+      - series: ledgerline_node{shard="0",job="ledgerline",instance="b"}
+        values: 1x36
+      - series: ledgerline_node{shard="1",job="ledgerline",instance="c"}
+        values: 1x36
+      - series: ledgerline_node{shard="1",job="ledgerline",instance="d"}
+        values: 1x36
+      - series: ledgerline_timers_overdue_seconds{job="ledgerline",instance="a"}
+        values: 0x5 90x30
+      - series: ledgerline_timers_overdue_seconds{job="ledgerline",instance="b"}
+        values: 0x5 90x30
+      - series: ledgerline_timers_overdue_seconds{job="ledgerline",instance="c"}
+        values: 0x5 90x30
+      - series: ledgerline_timers_overdue_seconds{job="ledgerline",instance="d"}
+        values: 0x36
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineTimersLate"}', value: 1 }

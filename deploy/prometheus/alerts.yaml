@@ -28,6 +28,24 @@ groups:
           summary: "Shard {{ $labels.shard }} has only one ready replica."
           runbook: docs/reference/runbooks.md#ledgerlineshardatrisk
 
+      - alert: LedgerlineZoneDown
+        # It needs the label `zone` on the targets, as in prometheus.yaml.
+        expr: max by (job, zone) (up{job="ledgerline", zone!=""}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No process in zone {{ $labels.zone }} answers."
+          runbook: docs/reference/runbooks.md#ledgerlinezonedown
+
+      - alert: LedgerlineNoNodeReady
+        # A ledger whose lease has lapsed has no open epoch, and so does not count as stalled.
+        expr: max by (job) (ledgerline_ready) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node is ready, so clients get no answers."
+          runbook: docs/reference/runbooks.md#ledgerlinenonodeready
+
       - alert: LedgerlineStalled
         expr: min by (job) (ledgerline_waiting_seconds) > 10
         for: 1m
@@ -43,6 +61,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is far behind the ledger."
           runbook: docs/reference/runbooks.md#ledgerlinereplicalagging
+
+      - alert: LedgerlineKafkaPortClosed
+        expr: ledgerline_listener_open == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} turns Kafka clients away."
+          runbook: docs/reference/runbooks.md#ledgerlinekafkaportclosed
+
+      - alert: LedgerlineProducersHeldBack
+        expr: avg_over_time(ledgerline_listener_produce_bytes[1m]) > 0.8 * ledgerline_listener_produce_limit_bytes
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Producers wait, because {{ $labels.instance }} has no room for their requests."
+          runbook: docs/reference/runbooks.md#ledgerlineproducersheldback
+
+      - alert: LedgerlineConsumerLagging
+        # These are kafka_exporter's metrics. It reports -1 for a partition without a commit.
+        expr: |
+          count by (job, consumergroup, topic) (
+            (kafka_consumergroup_current_offset{job="ledgerline-consumers"} >= 0)
+              < ignoring (consumergroup) group_left kafka_topic_partition_current_offset offset 5m)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.consumergroup }} is over 5 minutes behind in {{ $labels.topic }}."
+          runbook: docs/reference/runbooks.md#ledgerlineconsumerlagging
 
       - alert: LedgerlineSourceLagging
         expr: max by (job, topic) (ledgerline_source_lag_seconds) > 30
@@ -199,6 +245,16 @@ groups:
         annotations:
           summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
           runbook: docs/reference/runbooks.md#ledgerlinetimeheldback
+
+      - alert: LedgerlineTimersLate
+        # One replica that keeps up is enough.
+        expr: |
+          min by (job, shard) (ledgerline_timers_overdue_seconds * on (job, instance) group_left (shard) ledgerline_node) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Timers of shard {{ $labels.shard }} are over a minute late."
+          runbook: docs/reference/runbooks.md#ledgerlinetimerslate
 
       - alert: LedgerlineSchemaAwaited
         expr: max by (job, subject) (ledgerline_alert{kind="schema_awaited"}) == 1

@@ -111,8 +111,9 @@ fn every_alert_has_a_runbook_and_a_test() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
     let (guide, rules) =
         (read("docs/reference/runbooks.md"), read("deploy/prometheus/alerts.yaml"));
-    let tests =
-        read("deploy/prometheus/alerts.test.yaml") + &read("deploy/prometheus/order-log.test.yaml");
+    let tests = read("deploy/prometheus/alerts.test.yaml")
+        + &read("deploy/prometheus/native-topics.test.yaml")
+        + &read("deploy/prometheus/order-log.test.yaml");
     let alerts: Vec<_> =
         rules.lines().filter_map(|it| it.trim().strip_prefix("- alert: ")).collect();
     let runbooks = guide.lines().filter_map(|line| line.strip_prefix("### "));

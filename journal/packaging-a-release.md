@@ -32,7 +32,7 @@ maturin was not used, because it wants to run the build, and the checks must pac
 | `cargo package` | 137 s even without verifying, with a lock file for each of 39 crates | no lock files, and a search of each package for includes that it lacks |
 | the new application | Cargo compiles every dependency again for another workspace | `rustc` on one file, against the workspace's libraries |
 
-The right column took 97 s on the same busy machine, of which 20 were a warm-up of `bench` that has since been cut. `checks/release/from-scratch.sh` has the slow forms of the last two rows.
+The right column took 97 s on the same busy machine, of which 20 were a warm-up of `bench` that has since been cut. `checks/release/from-scratch.sh` has the slow forms of the last two rows, which took 50 CPU-minutes and over 6 GB of disk.
 
 ## Consumers' lag
 

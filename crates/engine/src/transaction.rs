@@ -38,7 +38,8 @@ pub(crate) enum Transaction<'a> {
     /// An event whose keys its sequencer had no room for: its origin, epoch and position, whether a
     /// timer has fired it, and then its record's value.
     Undeclared(StreamId, &'a [u8]),
-    /// A count and that many [`Key`]s. Its outcome is their rows.
+    /// A count and that many [`Key`]s. Its outcome is their rows. If a scan follows, they are the
+    /// scopes of a [search](crate::executor::scoped::search).
     Read(&'a [u8]),
     /// A read that its executor has no room for.
     DeferredRead,

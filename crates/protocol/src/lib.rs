@@ -58,7 +58,7 @@ pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::{OutputRecord, Results};
 pub use routes::StreamRoute;
-pub use scan::{Page, Scan};
+pub use scan::{Found, Page, Scan};
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
 pub use spilled::Spillable;

@@ -1,7 +1,8 @@
 //! Scans of an ordered table, and the pages that answer them.
 //!
 //! ```text
-//! page: (key | row)* | an empty key | whether more rows follow
+//! page:  (key | row)* | an empty key | whether more rows follow
+//! found: (key | row)* | an empty key | the last row's entry, if more rows follow
 //! ```
 
 use bytes::Bytes;
@@ -115,10 +116,41 @@ impl Page {
     /// Reads the body of a scan's [`Reply`](crate::Reply): an epoch, and then the page.
     pub fn decode(body: &Bytes) -> Result<Page, Malformed> {
         let mut reader = Reader(body);
-        let (epoch, mut rows) = (Epoch(reader.number()?), Vec::new());
-        while let key @ [_, ..] = reader.bytes()? {
-            rows.push((body.slice_ref(key), body.slice_ref(reader.bytes()?)));
-        }
+        let (epoch, rows) = (Epoch(reader.number()?), read_rows(&mut reader, body)?);
         Ok(Page { epoch, rows, has_more: reader.flag()? })
     }
+}
+
+/// What a [search](crate::Read::of_search) found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    /// It ran in this epoch,
+    pub epoch: Epoch,
+    /// after every event with a lower position and before the others.
+    pub position: u64,
+    /// Stored keys of the index's table and their rows, in the order of their entries.
+    pub rows: Vec<(Bytes, Bytes)>,
+    /// The key of the last row's entry, if the scan's bounds held further entries.
+    pub last_entry: Option<Bytes>,
+}
+
+impl Found {
+    /// Reads the body of a search's [`Reply`](crate::Reply).
+    pub fn decode(body: &Bytes) -> Result<Found, Malformed> {
+        let mut reader = Reader(body);
+        Ok(Found {
+            epoch: Epoch(reader.number()?),
+            position: reader.number()?,
+            rows: read_rows(&mut reader, body)?,
+            last_entry: reader.optional()?.map(|key| body.slice_ref(key)),
+        })
+    }
+}
+
+fn read_rows(reader: &mut Reader, body: &Bytes) -> Result<Vec<(Bytes, Bytes)>, Malformed> {
+    let mut rows = Vec::new();
+    while let key @ [_, ..] = reader.bytes()? {
+        rows.push((body.slice_ref(key), body.slice_ref(reader.bytes()?)));
+    }
+    Ok(rows)
 }

@@ -4,17 +4,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use ledgerline_api::Application;
+use ledgerline_protocol::codec::Put;
+use ledgerline_protocol::{Found, Scan};
 use serde::{Deserialize, Serialize};
 
 use crate::dice::Dice;
-use crate::model::Row;
+use crate::model::{Model, Row, stored_key};
 use crate::pages::NOTE_NUMBERS;
 use crate::scopes::Scope;
 use crate::script::{Access, Key, Script, Step};
 
 /// Scripts contend for so many values of cells, from 0.
 const CLAIMED_VALUES: u64 = 6;
+const NAMES: [&str; 4] = ["by_balance", "by_value", "by_number", "by_account"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum By {
@@ -26,6 +30,18 @@ pub enum By {
     Number,
     /// Notes by their account, and then by their text. It is local.
     Account,
+}
+
+impl By {
+    /// A value that rows may have. `number` is a key's.
+    pub fn draw_value(self, dice: &mut Dice, number: u64) -> u64 {
+        match self {
+            By::Balance => dice.pick(&[0, 1, 2, 5, 100]),
+            By::Value => dice.within(0..=CLAIMED_VALUES - 1),
+            By::Number => dice.pick(&NOTE_NUMBERS).into(),
+            By::Account => number,
+        }
+    }
 }
 
 /// The indexes that one run has.
@@ -49,7 +65,7 @@ impl Indexes {
     }
 
     pub fn of(application: &Application) -> Indexes {
-        let names = ["by_balance", "by_value", "by_number", "by_account"].into_iter().enumerate();
+        let names = NAMES.into_iter().enumerate();
         let has = |name| application.tables().iter().any(|table| table.name() == name);
         Indexes(names.map(|(bit, name)| u8::from(has(name)) << bit).sum())
     }
@@ -70,12 +86,7 @@ impl Indexes {
     pub fn change(self, script: &mut Script, dice: &mut Dice, number: impl Fn(&mut Dice) -> u64) {
         while self.0 != 0 && dice.one_in(3) {
             let (by, number) = (dice.pick(&self.all()), number(dice));
-            let value = match by {
-                By::Balance => dice.pick(&[0, 1, 2, 5, 100]),
-                By::Value => dice.within(0..=CLAIMED_VALUES - 1),
-                By::Number => dice.pick(&NOTE_NUMBERS).into(),
-                By::Account => number,
-            };
+            let value = by.draw_value(dice, number);
             let step = if by == By::Value && dice.one_in(2) {
                 script.declared.push((Key::Cell(number), Access::Write));
                 Step::Claim(number, value)
@@ -145,6 +156,37 @@ impl Search {
             By::Account => Scope::NotesOf(self.value),
         };
         (scope, if self.deletes { Access::Both } else { Access::Read })
+    }
+
+    /// What a client asks for.
+    pub fn scan(self, application: &Application, most_bytes: usize) -> Scan {
+        let index = application.tables().iter().find(|it| it.name() == NAMES[self.by as usize]);
+        let prefix = index.and_then(|index| {
+            let table = application.table_of_index(index)?;
+            index.prefix_of_value(table, &[self.value.to_string()]).ok()
+        });
+        let scan = Scan::under(&prefix.expect("it has the index"), self.is_descending, self.count);
+        Scan { most_bytes, ..scan }
+    }
+
+    /// Whether the model now has just the rows that a client has found.
+    pub fn finds(
+        self,
+        (found, most_bytes): (&Found, usize),
+        model: &Model,
+        application: &Application,
+    ) -> bool {
+        let all = Search { count: usize::MAX, ..self }.rows(model.rows(), &Changes::new());
+        let (mut rows, mut written) = (Vec::new(), Vec::new());
+        for &(key, _) in all.iter().take(self.count) {
+            if written.len() < most_bytes {
+                let key = Bytes::from(stored_key(application, key));
+                let row = model.stored[&key].clone();
+                [&key, &row].into_iter().for_each(|part| written.put_bytes(part));
+                rows.push((key, row));
+            }
+        }
+        found.last_entry.is_some() == (rows.len() < all.len()) && found.rows == rows
     }
 
     pub fn rows(self, before: &BTreeMap<Key, Row>, changes: &Changes) -> Vec<(Key, Row)> {

@@ -4,7 +4,7 @@ use ledgerline_api::Application;
 
 use crate::application::Shape;
 use crate::dice::Dice;
-use crate::indexes::Indexes;
+use crate::indexes::{Indexes, Search};
 use crate::model::Row;
 use crate::pages::{NOTE_NUMBERS, NoteScan};
 use crate::scopes::Scopes;
@@ -118,6 +118,14 @@ impl Workload {
     pub fn scan(&self, dice: &mut Dice, application: &Application) -> NoteScan {
         let account = self.number(dice);
         NoteScan::draw(dice, application, account)
+    }
+
+    /// A client's search, if there are indexes.
+    pub fn search(&self, dice: &mut Dice) -> Option<Search> {
+        let by = dice.pick(&Some(self.indexes.all()).filter(|all| !all.is_empty())?);
+        let number = self.number(dice);
+        let (value, is_descending) = (by.draw_value(dice, number), dice.one_in(2));
+        Some(Search { by, value, is_descending, count: dice.pick(&[1, 2, 20]), deletes: false })
     }
 
     fn step(&self, dice: &mut Dice) -> Step {

@@ -105,6 +105,14 @@ impl Application {
         self.tables.get(usize::from(index.index()?.table().0))
     }
 
+    /// The scopes that hold the entries under a stored key's parent, and their rows. `None` unless the key
+    /// is an index's.
+    pub fn scopes_of_entries(&self, key: &[u8]) -> Option<[Vec<u8>; 2]> {
+        let index = self.tables.get(usize::from(*key.first()?))?;
+        let (table, parent) = (self.table_of_index(index)?, index.parent_of(key)?);
+        Some([parent.into(), index.scope_of_rows(table, parent)])
+    }
+
     /// The tables and the indexes, by [`TableId`].
     pub fn tables(&self) -> &[TableSchema] {
         &self.tables

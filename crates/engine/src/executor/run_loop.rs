@@ -97,6 +97,11 @@ impl<'a> Executor<'a> {
             let before = self.bytes(&ran);
             let has_rows = self.find_rows()?;
             match Transaction::read(&mut transactions)? {
+                Transaction::Read(read) if has_rows && self.search(read, &mut ran.outcomes)? => {
+                    if self.has_missed {
+                        break;
+                    }
+                }
                 Transaction::Read(_) if self.read(has_rows, &mut ran.outcomes) => {}
                 Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
                 Transaction::Event(stream, parcel) if has_rows => {
@@ -169,6 +174,22 @@ impl<'a> Executor<'a> {
             self.read_bytes += outcomes.len() - start + self.declared.len() * KEY_OVERHEAD_BYTES;
         }
         has_rows
+    }
+
+    /// Says whether a read is a search. If so, it is answered or deferred, unless it misses a row.
+    fn search(&mut self, read: &[u8], outcomes: &mut Vec<u8>) -> Result<bool, Malformed> {
+        let (setup, Some(scoped)) = (self.caller.setup, &self.scoped) else { return Ok(false) };
+        let Some(searched) = scoped.search(read, self.rows, setup)? else { return Ok(false) };
+        let is_deferred = self.read_bytes >= setup.layout.limits.read_bytes
+            && searched.outcome.len() > setup.layout.limits.small_read_bytes();
+        self.has_missed = searched.has_missed;
+        if self.has_missed {
+            self.effects = Effects::default();
+        } else {
+            outcomes.put_bytes(if is_deferred { &[] } else { &searched.outcome });
+            self.read_bytes += searched.outcome.len();
+        }
+        Ok(true)
     }
 
     #[inline(never)]

@@ -12,6 +12,7 @@ use ledgerline_protocol::source::{ChunkBuilder, Record};
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Step, Ticket};
 
 use crate::Setup;
+use crate::executor::scoped::search;
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::planner::plan::Route;
 use crate::schemas::events::EventDecoder;
@@ -172,9 +173,13 @@ pub(crate) fn declare(
             copy.map(|it| it.into_records().1).or_else(|| is_posted.then(|| run.records.clone())),
         );
     }
-    let reads = batch.reads.iter().filter(|read| read.scan.is_none());
+    let reads = batch.reads.iter().filter(|read| read.scan.is_none() || read.is_search);
     for read in reads.clone() {
         out.count += 1;
+        if let Some(scan) = &read.scan {
+            search::declare(application, scan, &mut out.keys, &mut out.transactions);
+            continue;
+        }
         let start = out.keys.len();
         out.keys.put_count(read.keys.len());
         for key in &read.keys {

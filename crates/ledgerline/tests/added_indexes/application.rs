@@ -49,6 +49,8 @@ fn wait_at_gate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D:
 enum Change {
     Put(u64, String, Option<u32>),
     Delete(u64),
+    /// Replaces the first member by the second, who is in this team.
+    Relieve(u64, u64, u32),
     /// Gives the id of the member with an address.
     Find(String),
 }
@@ -59,6 +61,7 @@ impl Event for Change {
     fn declare(&self, keys: &mut Keys) {
         match self {
             Change::Put(id, ..) | Change::Delete(id) => keys.write(MEMBERS, id),
+            Change::Relieve(old, new, _) => keys.write(MEMBERS, old).write(MEMBERS, new),
             Change::Find(email) => keys.read_by(BY_EMAIL, email),
         };
     }
@@ -69,6 +72,11 @@ impl Event for Change {
                 transaction.put(MEMBERS, id, &Member { email: email.clone(), team: *team });
             }
             Change::Delete(id) => transaction.delete(MEMBERS, id),
+            Change::Relieve(old, new, team) => {
+                transaction.delete(MEMBERS, old);
+                let member = Member { email: new.to_string(), team: Some(*team) };
+                transaction.put(MEMBERS, new, &member);
+            }
             Change::Find(email) => return Ok(transaction.get_by(BY_EMAIL, email).map(|it| it.0)),
         }
         Ok(None)

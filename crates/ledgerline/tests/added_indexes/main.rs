@@ -3,6 +3,7 @@
 //! The tests start this same executable as their nodes, so they have no test harness.
 
 mod application;
+mod busy;
 mod site;
 
 use std::process::ExitCode;
@@ -67,6 +68,7 @@ fn add_indexes(site: &Site) {
             assert!(results.iter().all(|it| it["status"] == "applied"), "{results:?}");
         }
     });
+    busy::each_page_has_the_rows_of_its_moment(site);
     check_indexes(site);
 
     // It first copies all that the ledger has.

@@ -132,6 +132,13 @@ impl Site {
         (status, serde_json::from_str(&body).unwrap())
     }
 
+    /// As [`get`](Self::get), but it asks one node, once.
+    pub fn get_once(&self, path: &str) -> (u16, Value) {
+        let nodes = Config::load(&self.path("ledger/ledgerline.toml")).unwrap().nodes;
+        let response = self.http.get(format!("http://{}{path}", nodes[0].http)).send().unwrap();
+        (response.status().as_u16(), serde_json::from_str(&response.text().unwrap()).unwrap())
+    }
+
     /// Runs some events once, and returns their results.
     pub fn send(&self, events: impl IntoIterator<Item = Value>) -> Vec<Value> {
         let body = String::from_iter(events.into_iter().map(|event| format!("{event}\n")));

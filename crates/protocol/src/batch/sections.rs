@@ -26,6 +26,8 @@ mod tag {
     pub const TOPICS: u8 = 5;
     /// The scans of some of the reads, each after its read's index.
     pub const SCANS: u8 = 8;
+    /// Likewise those of the reads that are searches.
+    pub const SEARCHES: u8 = 9;
     pub const GROUP_CALLS: u8 = 12;
     pub const CALENDAR: u8 = 20;
     pub const SCHEMAS: u8 = 24;
@@ -75,12 +77,14 @@ impl Sections<'_> {
         if let Some(topics) = self.topics {
             put_section(out, tag::TOPICS, |out| topics.write(out));
         }
-        let scans = self.reads.iter().enumerate();
-        let scans = Vec::from_iter(scans.filter_map(|(at, it)| Some((at, it.scan.as_ref()?))));
-        put_list(out, tag::SCANS, &scans, |out, (index, scan)| {
-            out.put_count(*index);
-            scan.write(out);
-        });
+        for (tag, is_search) in [(tag::SCANS, false), (tag::SEARCHES, true)] {
+            let scans = self.reads.iter().enumerate().filter(|(_, it)| it.is_search == is_search);
+            let scans = Vec::from_iter(scans.filter_map(|(at, it)| Some((at, it.scan.as_ref()?))));
+            put_list(out, tag, &scans, |out, (index, scan)| {
+                out.put_count(*index);
+                scan.write(out);
+            });
+        }
         put_list(out, tag::GROUP_CALLS, self.group_calls, |out, call| call.write(out));
         if !self.calendar.is_unknown() {
             put_section(out, tag::CALENDAR, |out| out.put_number(self.calendar.0));
@@ -90,9 +94,10 @@ impl Sections<'_> {
 }
 
 impl Batch {
-    /// Those of its reads that are scans.
+    /// Those of its reads that are scans, which their owners answer.
     pub fn scans(&self) -> impl Iterator<Item = (crate::Ticket, &Scan)> {
-        self.reads.iter().filter_map(|read| Some((read.ticket, read.scan.as_deref()?)))
+        let reads = self.reads.iter().filter(|read| !read.is_search);
+        reads.filter_map(|read| Some((read.ticket, read.scan.as_deref()?)))
     }
 
     /// Reads all that is left of `record`.
@@ -136,11 +141,12 @@ impl Batch {
             tag::PROPOSALS => self.proposals = reader.list(Proposal::read)?,
             tag::POSTED => self.posted = Pieces::read(reader)?,
             tag::TOPICS => self.topics = Some(TopicsSection::read(reader, record)?),
-            tag::SCANS => {
+            tag::SCANS | tag::SEARCHES => {
                 for _ in 0..reader.count()? {
                     let read = self.reads.get_mut(reader.number::<usize>()?);
                     let read = read.ok_or(Malformed("a scan belongs to no read"))?;
                     read.scan = Some(Scan::read(reader)?.into());
+                    read.is_search = tag == tag::SEARCHES;
                 }
             }
             tag::SCHEMAS => self.schemas = reader.list(read_resolution)?,

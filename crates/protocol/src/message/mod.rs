@@ -162,7 +162,7 @@ pub struct Progress {
 pub struct Reply {
     /// The ticket's number.
     pub number: u64,
-    /// What [`crate::ReadAnswer::decode`] or [`crate::Page::decode`] reads, or nothing for a proposal.
+    /// The answer to a [`Read`], or nothing for a proposal.
     pub body: Spillable,
 }
 
@@ -175,6 +175,9 @@ pub struct Read {
     pub keys: Vec<Vec<u8>>,
     /// What to scan, in place of any keys. The answer is then a [`Page`](crate::Page).
     pub scan: Option<Box<Scan>>,
+    /// Whether that scan is of an index, and is to give the rows that its entries name. The answer is
+    /// then a [`Found`](crate::Found).
+    pub is_search: bool,
 }
 
 impl Read {
@@ -185,12 +188,17 @@ impl Read {
 
     /// A read of these keys.
     pub fn of_keys(ticket: Ticket, keys: Vec<Vec<u8>>) -> Read {
-        Read { ticket, keys, scan: None }
+        Read { ticket, keys, scan: None, is_search: false }
     }
 
     /// A read of one page.
     pub fn of_page(ticket: Ticket, scan: Scan) -> Read {
-        Read { ticket, keys: Vec::new(), scan: Some(scan.into()) }
+        Read { ticket, keys: Vec::new(), scan: Some(scan.into()), is_search: false }
+    }
+
+    /// A read of the rows that one page of an index's entries names.
+    pub fn of_search(ticket: Ticket, scan: Scan) -> Read {
+        Read { is_search: true, ..Read::of_page(ticket, scan) }
     }
 
     /// Appends its ticket and keys to `out`.

@@ -28,7 +28,7 @@ use ledgerline_engine::{Input, Report};
 use ledgerline_kafka_server::Broker;
 use ledgerline_mesh::Mesh;
 use ledgerline_protocol::{
-    Decision, Epoch, NodeId, Page, Proposal, Read, ReadAnswer, Scan, Ticket,
+    Decision, Epoch, Found, NodeId, Page, Proposal, Read, ReadAnswer, Scan, Ticket,
 };
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
@@ -277,16 +277,8 @@ impl Gateway {
 
     /// Reads stored keys at one point of the serial order, later than any result already seen.
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
-        let deadline = Instant::now() + RESULT_PATIENCE;
-        let request = |ticket| Input::Read(Read::of_keys(ticket, keys.to_vec()));
         let waits_ms = &READ_WAITS_MS[usize::from(keys.len() > SMALL_READ_KEYS)..];
-        let mut reply = self.ask(waits_ms, request).await?;
-        while ReadAnswer::is_deferred(&reply) {
-            if Instant::now() > deadline {
-                return Err(Failure::Unavailable(NO_ROOM_FOR_READS.into()));
-            }
-            reply = self.ask(waits_ms, request).await?;
-        }
+        let reply = self.ask_until_room(waits_ms, |it| Read::of_keys(it, keys.to_vec())).await?;
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }
@@ -296,6 +288,29 @@ impl Gateway {
         let request = |ticket| Input::Read(Read::of_page(ticket, scan.clone()));
         let page = Page::decode(&self.ask(&READ_WAITS_MS[1..], request).await?);
         page.map_err(|_| Failure::Unavailable("the answer to a scan was malformed".into()))
+    }
+
+    /// Reads the rows that a page of an index's entries names, with the same promise.
+    pub async fn search(&self, scan: &Scan) -> Result<Found, Failure> {
+        let read = |ticket| Read::of_search(ticket, scan.clone());
+        let found = Found::decode(&self.ask_until_room(&READ_WAITS_MS[1..], read).await?);
+        found.map_err(|_| Failure::Unavailable("the answer to a search was malformed".into()))
+    }
+
+    /// Repeats a read for as long as it is deferred.
+    async fn ask_until_room(
+        &self,
+        waits_ms: &[u64],
+        read: impl Fn(Ticket) -> Read,
+    ) -> Result<Bytes, Failure> {
+        let deadline = Instant::now() + RESULT_PATIENCE;
+        while Instant::now() <= deadline {
+            let reply = self.ask(waits_ms, |ticket| Input::Read(read(ticket))).await?;
+            if !ReadAnswer::is_deferred(&reply) {
+                return Ok(reply);
+            }
+        }
+        Err(Failure::Unavailable(NO_ROOM_FOR_READS.into()))
     }
 
     /// Returns once the order log holds the decision.

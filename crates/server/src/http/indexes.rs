@@ -1,5 +1,4 @@
-//! Finding rows by an index: a scan of its entries, and then one read of the rows that they name.
-//! A second scan shows whether a row has gained the value in between, which the answer would lack.
+//! Finding rows by an index. Each page is at one point of the serial order.
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
@@ -7,7 +6,7 @@ use axum::http::Uri;
 use axum::response::Response;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{IndexSchema, TableSchema};
-use ledgerline_protocol::{Page, ReadAnswer, Scan};
+use ledgerline_protocol::{Found, Page, ReadAnswer, Scan};
 use serde_json::Value;
 use utoipa::ToSchema;
 
@@ -15,9 +14,6 @@ use super::error::{Error, Kind};
 use super::pages::{Query, bad, cursor_after, decode};
 use super::rows::{ROW_BYTES, write_row};
 use super::{Api, JSON, Shared, answer};
-
-/// How often a look-up starts again because a row has gained or lost the value meanwhile.
-const TRIES: usize = 4;
 
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "rows are written straight to JSON; this only describes that")]
@@ -39,7 +35,7 @@ struct RowsOfValue {
     params(
         ("index" = String, Path),
         ("value" = String, Query, description = "The index's columns. If there are several, separate them by commas, and write a comma within one as %2C"),
-        ("limit" = Option<u16>, Query, description = "The most rows, from 1 to 1000. The default is 100"),
+        ("limit" = Option<u16>, Query, description = "The most rows, from 1 to 1000. The default is 100. Large rows make a page shorter"),
         ("order" = Option<String>, Query, description = "`asc`, the default, or `desc`"),
         ("cursor" = Option<String>, Query, description = "The `next` of the page before"),
     ),
@@ -59,14 +55,13 @@ pub(super) async fn find_rows(
     let mut scan = query.scan_under(&prefix)?;
     query.continue_scan(&mut scan, &prefix)?;
     room.grow(scan.most_rows * ROW_BYTES)?;
-    let (entries, keys, found) = look_up(&api, &name, &scan).await?;
-    let (ReadAnswer { epoch, position, rows }, next) = (found, cursor_after(&entries));
+    let Found { epoch, position, rows, last_entry } = look_up(&api, &name, &scan).await?;
+    let next = cursor_after(last_entry.as_ref());
     let application = &api.gateway.application().await?;
     let allowance = api.reads.allow(&mut room, scan.most_rows * ROW_BYTES);
     let mut json =
         format!(r#"{{"epoch":{epoch},"position":{position},"next":{next},"rows":["#).into_bytes();
-    let rows = keys.iter().zip(&rows).filter_map(|(key, row)| Some((key, row.as_ref()?)));
-    for (place, (key, row)) in rows.enumerate() {
+    for (place, (key, row)) in rows.iter().enumerate() {
         json.extend((place > 0).then_some(b','));
         write_row(application, key, row, &mut json)?;
         api.reads.check(&allowance, json.len())?;
@@ -75,50 +70,29 @@ pub(super) async fn find_rows(
     Ok(answer(JSON, room, json))
 }
 
-/// A page of entries, the keys that they name, and their rows. On the last try, the page and its rows
-/// end before the first entry that has changed.
-async fn look_up(
-    api: &Api,
-    name: &str,
-    scan: &Scan,
-) -> Result<(Page, Vec<Vec<u8>>, ReadAnswer), Error> {
-    let mut entries = api.gateway.scan(scan).await?;
-    for tries in 1..=TRIES {
-        let keys = entries.rows.iter().map(|(_, entry)| IndexSchema::key_in(entry).map(Vec::from));
-        let keys = (keys.collect::<Option<Vec<_>>>())
-            .ok_or_else(|| Kind::Internal.because(format!("an entry of {name} is malformed")))?;
-        let mut found = match keys.is_empty() {
-            true => ReadAnswer { epoch: entries.epoch, position: 0, rows: Vec::new() },
-            false => api.gateway.read(&keys).await?,
+/// A search makes its epoch run all of its table's writers on one thread. A unique value seldom needs
+/// that: any row that has it proves that no other does.
+async fn look_up(api: &Api, name: &str, scan: &Scan) -> Result<Found, Error> {
+    let application = api.gateway.application().await?;
+    if find_index(&application, name)?.0.index().is_some_and(IndexSchema::is_unique) {
+        let Page { epoch, rows: entries, .. } = api.gateway.scan(scan).await?;
+        let Some((entry, named)) = entries.first() else {
+            return Ok(Found { epoch, position: 0, rows: Vec::new(), last_entry: None });
         };
+        let key = IndexSchema::key_in(named)
+            .ok_or_else(|| Kind::Internal.because(format!("an entry of {name} is malformed")))?;
+        let ReadAnswer { epoch, position, rows } = api.gateway.read(&[key.into()]).await?;
         // The read may have run in a later version, whose rows have more columns.
         let application = api.gateway.application().await?;
         let (index, table) = find_index(&application, name)?;
-        let is_in_place = |&at: &usize| {
-            let entry = |row| index.entry_for(table, (&keys[at], row)).ok().flatten();
-            found.rows[at].as_deref().and_then(entry).is_some_and(|it| it == entries.rows[at].0)
-        };
-        // The one row of a unique value proves that no other has it.
-        let is_proven = keys.is_empty() || index.index().is_some_and(IndexSchema::is_unique);
-        if is_proven && (0..keys.len()).all(|at| is_in_place(&at)) {
-            return Ok((entries, keys, found));
+        if let [Some(row)] = &rows[..]
+            && index.entry_for(table, (key, row)).ok().flatten().is_some_and(|it| it == *entry)
+        {
+            let rows = vec![(named.slice_ref(key), row.clone())];
+            return Ok(Found { epoch, position, rows, last_entry: None });
         }
-        let after = api.gateway.scan(scan).await?;
-        let is_steady =
-            |at: &usize| after.rows.get(*at) == entries.rows.get(*at) && is_in_place(at);
-        let steady = (0..keys.len()).take_while(is_steady).count();
-        let is_whole = steady == keys.len().max(after.rows.len());
-        if is_whole || tries == TRIES && steady > 0 {
-            entries.has_more |= after.has_more || !is_whole;
-            entries.rows.truncate(steady);
-            found.rows.truncate(steady);
-            return Ok((entries, keys, found));
-        }
-        entries = after;
     }
-    Err(Kind::Unavailable.because(
-        "rows keep gaining and losing this value; try again, or look them up in a transaction",
-    ))
+    Ok(api.gateway.search(scan).await?)
 }
 
 /// An index, and its table.

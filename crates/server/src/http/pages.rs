@@ -58,11 +58,11 @@ pub(super) async fn read_page(
     let application = &api.gateway.application().await?;
     let scan = Query(uri.query().unwrap_or_default()).scan(find_table(application, &table?.0)?)?;
     room.grow(scan.most_rows * ROW_BYTES)?;
-    let page @ Page { epoch, rows, .. } = &api.gateway.scan(&scan).await?;
+    let Page { epoch, rows, has_more } = &api.gateway.scan(&scan).await?;
     // The scan may have run in a later version, whose rows have more columns.
     let application = &api.gateway.application().await?;
     let allowance = api.reads.allow(&mut room, scan.most_rows * ROW_BYTES);
-    let next = cursor_after(page);
+    let next = cursor_after(rows.last().filter(|_| *has_more).map(|(key, _)| key));
     let mut json = format!(r#"{{"epoch":{epoch},"position":0,"next":{next},"rows":["#).into_bytes();
     for (index, (key, row)) in rows.iter().enumerate() {
         json.extend((index > 0).then_some(b','));
@@ -73,9 +73,9 @@ pub(super) async fn read_page(
     Ok(answer(JSON, room, json))
 }
 
-/// A page's `next`.
-pub(super) fn cursor_after(page: &Page) -> Value {
-    json!(page.rows.last().filter(|_| page.has_more).map(|(key, _)| URL_SAFE_NO_PAD.encode(key)))
+/// A page's `next`, given its last key if more follow.
+pub(super) fn cursor_after(key: Option<impl AsRef<[u8]>>) -> Value {
+    json!(key.map(|key| URL_SAFE_NO_PAD.encode(key)))
 }
 
 /// A query as the URL spells it. Its parameters are known, and none comes twice.

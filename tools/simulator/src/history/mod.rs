@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::{Digest, Epoch, LaneId, Page, Partition, ReadAnswer, Results};
+use ledgerline_protocol::{Digest, Epoch, Found, LaneId, Page, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::indexes::Search;
 use crate::outputs::Emitted;
 use crate::pages::NoteScan;
 use crate::script::Content;
@@ -74,6 +75,8 @@ pub struct Question {
 
 /// A scan, and how far answers had come when it was asked for.
 pub type PageQuestion = (NoteScan, Point);
+/// Likewise a search, with the bytes after which its page ends.
+pub type SearchQuestion = ((Search, usize), Point);
 
 #[derive(Default)]
 pub struct History {
@@ -87,6 +90,7 @@ pub struct History {
     emitted: Emitted,
     answers: Vec<(Question, ReadAnswer)>,
     pages: Vec<(NoteScan, Page)>,
+    searches: Vec<((Search, usize), Found)>,
     /// How often each scheduled script has had a result.
     firings: BTreeMap<u64, u32>,
     /// How far answers have come.
@@ -209,6 +213,18 @@ impl History {
         check!(point >= asked_at, RealTime, "a scan asked at {asked_at:?} ran at {point:?}");
         self.newest = self.newest.max(point);
         self.pages.push((scan, page));
+        Ok(())
+    }
+
+    pub fn ask_search(&self, search: (Search, usize)) -> SearchQuestion {
+        (search, self.newest)
+    }
+
+    pub fn searched(&mut self, (search, asked_at): SearchQuestion, found: Found) -> Verdict {
+        let point = (found.epoch, found.position);
+        check!(point >= asked_at, RealTime, "a search asked at {asked_at:?} ran at {point:?}");
+        self.newest = self.newest.max(point);
+        self.searches.push((search, found));
         Ok(())
     }
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 use ledgerline_protocol::batch::POSITIONS_PER_LANE;
-use ledgerline_protocol::{Epoch, LaneId, Layout, Page, ReadAnswer};
+use ledgerline_protocol::{Epoch, Found, LaneId, Layout, Page, ReadAnswer};
 
 use super::{Event, Fields, History, Point, text};
+use crate::indexes::Search;
 use crate::model::{Model, Tables};
 use crate::outputs::Follower;
 use crate::pages::NoteScan;
@@ -21,6 +22,7 @@ enum Moment<'a> {
     Checkpoint(&'a Tables),
     Read(&'a [Vec<u8>], &'a ReadAnswer),
     Page(&'a NoteScan, &'a Page),
+    Search((Search, usize), &'a Found),
     Event(usize, &'a [u8], &'a Fields),
 }
 
@@ -68,6 +70,10 @@ impl History {
                 Moment::Page(scan, page) => {
                     let agrees = scan.finds(page, &model, &version_of(epoch).0);
                     check!(agrees, Atomic, "{page:?} is not the serial run's for {scan:?}");
+                }
+                Moment::Search((search, most_bytes), found) => {
+                    let agrees = search.finds((found, most_bytes), &model, &version_of(epoch).0);
+                    check!(agrees, Atomic, "{found:?} is not the serial run's for {search:?}");
                 }
                 Moment::Event(id, json, fields) => {
                     let event = &self.events[id];
@@ -122,6 +128,9 @@ impl History {
         }
         moments
             .extend(self.pages.iter().map(|(it, page)| ((page.epoch, 0), Moment::Page(it, page))));
+        for (search, found) in &self.searches {
+            moments.push(((found.epoch, found.position), Moment::Search(*search, found)));
+        }
         for (id, event) in self.events.iter().enumerate() {
             let Some((json, fields)) = &event.result else { continue };
             moments.push(((fields.epoch, fields.position), Moment::Event(id, json, fields)));

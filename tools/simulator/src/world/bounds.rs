@@ -86,6 +86,12 @@ impl Sizes {
         self.read_keys += keys + 1;
     }
 
+    /// A client's search has two scopes, and looks one row beyond its page.
+    pub fn note_search(&mut self, rows: usize) {
+        self.note_read(2);
+        self.unnamed_rows = self.unnamed_rows.max(rows + 1);
+    }
+
     /// The most that any one transaction's rows can take.
     fn transaction_bytes(&self) -> usize {
         let row_bytes = |key| ITEM_BYTES + self.letters.get(key).copied().unwrap_or(0);

@@ -39,6 +39,7 @@ pub(super) enum Purpose {
     Seal(usize),
     Read(u64, Question),
     Page(u64, PageQuestion),
+    Search(u64, crate::history::SearchQuestion),
 }
 
 impl Clients {
@@ -205,9 +206,15 @@ impl World<'_> {
                     self.clients.answered_reads.insert(number);
                     self.take_page(*reader, question.clone(), &body.open())?;
                 }
-                Purpose::Read(..) if ReadAnswer::is_deferred(&body.open()) => {
+                Purpose::Read(..) | Purpose::Search(..)
+                    if ReadAnswer::is_deferred(&body.open()) =>
+                {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);
+                }
+                &Purpose::Search(reader, question) => {
+                    self.clients.answered_reads.insert(number);
+                    self.take_found(reader, question, &body.open())?;
                 }
                 Purpose::Read(reader, question) => {
                     self.coverage.note("reads answered");

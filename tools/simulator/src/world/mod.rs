@@ -28,6 +28,7 @@ mod residence;
 mod results_log;
 mod results_topic;
 mod scans;
+mod searches;
 mod sources;
 mod story;
 mod timers;

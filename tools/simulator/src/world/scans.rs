@@ -20,6 +20,7 @@ impl World<'_> {
             scan.scan.most_bytes = self.dice.pick(&[1, 30, 300, scan.scan.most_bytes]);
             let reader = self.clients.add_reader(Vec::new());
             self.scan(reader, scan);
+            self.start_searcher();
         }
     }
 

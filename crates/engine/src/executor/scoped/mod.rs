@@ -18,6 +18,7 @@ mod keys;
 mod ranges;
 mod round;
 mod scouts;
+pub(crate) mod search;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -195,7 +196,7 @@ impl Scoped {
     }
 }
 
-/// Gives `each` a transaction's keys, with whether an event may read them.
+/// Gives `each` a transaction's keys, with whether it may read them.
 fn each_key(
     transaction: Transaction,
     mut each: impl FnMut(&[u8], bool) -> Result<(), Malformed>,
@@ -207,7 +208,7 @@ fn each_key(
             PackedKeys(parcel.0).with_reads().try_for_each(|(key, reads)| each(key, reads))?;
         }
         Transaction::Read(keys) => {
-            Reader(keys).list(|it| each(Key::read(it)?.bytes, false))?;
+            Reader(keys).list(|it| each(Key::read(it)?.bytes, true))?;
         }
         Transaction::Undeclared(..) | Transaction::DeferredRead => {}
     }

@@ -109,14 +109,23 @@ impl Scoped {
             && rows.bytes_of(&guesses) <= limits.slice_bytes
             && let Some(next) = all.next().or(self.scouts.expected.front().copied())
         {
-            let turn = &mut self.scouts.turns[next];
-            let (stretch, declared) = (&stretches[usize::from(turn.stretch)], rows_of(*turn)?);
+            let turn = self.scouts.turns[next];
+            let (stretch, declared) = (&stretches[usize::from(turn.stretch)], rows_of(turn)?);
             if declared.iter().any(|&row| rows.is_withheld(row as usize)) {
                 break;
             }
             self.scouts.expected.pop_front_if(|it| *it == next);
             let mut transactions = Reader(&stretch.transactions[turn.offset as usize..]);
-            if let Transaction::Event(stream, parcel) = Transaction::read(&mut transactions)?
+            let transaction = Transaction::read(&mut transactions)?;
+            if let Transaction::Read(read) = transaction
+                && usize::from(turn.scoutings) < MOST_SCOUTINGS
+                && self.search(read, rows, caller.setup)?.is_some_and(|it| it.has_missed)
+            {
+                self.scouts.turns[next].scoutings += 1;
+                still_expected.push(next);
+            }
+            let turn = &mut self.scouts.turns[next];
+            if let Transaction::Event(stream, parcel) = transaction
                 && usize::from(turn.scoutings) < MOST_SCOUTINGS
             {
                 turn.scoutings += 1;

@@ -86,7 +86,7 @@ class Clients:
         self.checked = [0 for _ in PARTITIONS]
         self.balances = [BALANCE for _ in PARTITIONS]
         self.numbers = itertools.count()
-        self.read = None
+        self.read = self.last_headers = None
 
     def send(self, partition, write, producer=None):
         number = next(self.numbers)
@@ -111,6 +111,7 @@ class Clients:
                 expected = self.expected[partition][self.checked[partition]]
                 assert expected.items() <= result.items(), f"partition {partition} has {result} for {expected}"
                 self.checked[partition] += 1
+                self.last_headers = dict(record.headers() or ())
             return all(self.checked[it] == len(self.expected[it]) for it in partitions)
 
         wait_until("every result is in", are_in)
@@ -204,6 +205,29 @@ def check_misfit(ledger, clients, write):
     print("A result that did not fit has stayed JSON, and raised an alert.")
 
 
+def check_left_out(ledger, clients, write):
+    def send():
+        clients.send(1, write)
+        balance = clients.expected[1][-1].pop("balance")
+        clients.await_results()
+        return balance
+
+    schema = json.loads((SCHEMAS / "result.avsc").read_text())
+    Path("short.avsc").write_text(json.dumps(schema | {"fields": [it for it in schema["fields"] if it["name"] not in ("position", "balance")]}))
+    ledger.edit(lambda text: text.replace("narrow", "short"))
+    assert "it has no field `position`" in ledger.run(f"layout apply {CONFIG}", fails=True)
+    ledger.edit(lambda text: text.replace('short.avsc"', 'short.avsc"\nleave_out = ["position"]'))
+    ledger.run(f"layout apply {CONFIG}")
+    clients.read = AvroDeserializer(clients.registry, conf=BY_TOPIC)
+    assert send() == json.loads(clients.last_headers["ledgerline-json"])["balance"]
+    assert clients.last_headers["ledgerline-left-out"] == b"balance"
+    ledger.edit(lambda text: text.replace('["position"]', '["position", "balance"]'))
+    ledger.run(f"layout apply {CONFIG}")
+    send()
+    assert not {"ledgerline-json", "ledgerline-left-out"} & clients.last_headers.keys()
+    print("A member that the schema lacks was refused, then carried in a header, and then left out as asked.")
+
+
 def check_restore(ledger, registry, clients, follower):
     """With only its first checkpoint left, the backup must replay every epoch to the receipts that it has."""
     ledger.run(f"snapshot export {CONFIG} --out last")
@@ -272,6 +296,7 @@ def check(ledger, registry, follower):
     print("A slow registry's word that it lacks an id has counted.")
     registry.delay_s = 0
     check_misfit(ledger, clients, first)
+    check_left_out(ledger, clients, first)
     check_restore(ledger, registry, clients, follower)
     print(f"All {sum(clients.checked)} results, in Avro, Protobuf and JSON, were right.")
 

@@ -41,8 +41,6 @@ class ScopeJudge(Judge):
         self.has_feed, self.rows = has_feed, {table: starting_rows() for table in TABLES}
         self.ticks, self.tick_of = 0, dict.fromkeys(starting_rows(), 0)
         self.oldest = sorted({(it.point[0], it.result["oldest_tick"]) for it in self.transactions if it.result.get("oldest_tick") is not None})
-        self.changed_at: dict[tuple[str, Key], Point] = {}
-        self.must_go: list[tuple[tuple[str, Key], dict]] = []
         self.waiting: dict[str, tuple[int, dict]] = {}
 
     def living(self, table: str, oldest: int | None) -> Table:
@@ -69,11 +67,8 @@ class ScopeJudge(Judge):
                 yield f"{it.value[:500]!r} gave {it.result!s:.500}, but {fault}"
                 return
         yield from (fault for _, view in reversed(views) for fault in view)
-        for row, page in self.must_go:
-            until = min(((it["epoch"], it["position"]) for sent, _, _, it in self.record.posts if it and sent > page["answered"]), default=(inf, 0))
-            self.counts["rows that a page lacked"] += 1
-            if not any((page["epoch"], page["position"]) <= point < until for point, *_ in self.expected_changes[row]):
-                yield f"{row} is missing from {page}"
+        inexact = [table for table in TABLES if self.record.audits and not self.counts[f"exact audits of {table}"]]
+        yield from (f"no restore of {table} was compared with the serial run" for table in inexact)
         yield from (f"the script {tag} never ran" for tag in self.waiting)
         yield from (f"the epoch and oldest tick {b} follow {a}" for a, b in zip(self.oldest, self.oldest[1:], strict=False) if a[0] == b[0] or a[1] > b[1])
 
@@ -97,7 +92,6 @@ class ScopeJudge(Judge):
         self.counts["expired"] += len(self.rows[table]) - len(before)
         # A put makes a new tuple, and renews its row even if that is equal.
         for key in (key for key in before.keys() | after.keys() if before.get(key) is not after.get(key)):
-            self.changed_at[table, key] = it.point
             self.tick_of |= {key: self.ticks} if table == "leases" else {}
             self.expected_changes[table, key] += [(it.point, before.get(key), after.get(key))] * (before.get(key) != after.get(key))
         self.rows[table] = after
@@ -120,13 +114,13 @@ class ScopeJudge(Judge):
             return
         rows = self.living(script["table"], result.get("oldest_tick"))
         self.counts[f"restored {script['table']}"] += len(rows)
+        self.counts[f"exact audits of {script['table']}"] += 1
         yield from differences({(name := f"{script['table']}, restored as of {epoch}"): result.get("found", [result])}, {name: run_script(script, rows)[0]["found"]})
 
     def page_of(self, walk: Walk, number: int) -> Faults:
         seen, page = walk.pages[number]
         found, epoch = list(map(cells, page["rows"])), page["epoch"]
         earlier = [cells(row) for _, it in walk.pages[:number] for row in it["rows"]][-1:]
-        last, is_exact = (found or earlier)[-1:] * bool(page["next"]), walk.by in ("parent", "name")
 
         def follows(row: tuple[Key, Row], others: list[tuple[Key, Row]]) -> bool:
             own, places = place(walk.by, row), [place(walk.by, it) for it in others]
@@ -134,12 +128,7 @@ class ScopeJudge(Judge):
 
         def fits(rows: list[tuple[Key, Row]]) -> bool:
             rows = [it for it in rows if follows(it, earlier)]
-            if is_exact:
-                return found == rows[: walk.limit] and bool(page["next"]) == (len(rows) > walk.limit)
-            lacking = [it[0] for it in rows if it not in found and not (last and follows(it, last))]
-            # The ledger does not notice a row that both comes and goes during the request. See S10.
-            self.must_go += [((walk.table, key), page) for key in lacking if walk.table != "leases"]
-            return found == [it for it in rows if it in found] and all(self.changed_at.get((walk.table, key), (0, -1)) > seen for key in lacking)
+            return found == rows[: walk.limit] and bool(page["next"]) == (len(rows) > walk.limit)
 
         self.counts[f"pages by {walk.by}"] += bool(found)
         if (epoch, page["position"]) <= seen:
@@ -159,16 +148,12 @@ class ScopeJudge(Judge):
     def feed(self) -> Faults:
         """Each change begins where the last has ended, and all but expiries are those of the serial run."""
         found, rows = defaultdict[tuple, list](list), {(table, key): row for table in TABLES for key, row in starting_rows().items()}
-        widened: set[tuple] = set()
         for table, _, change in self.changes:
             before, after = (change[side] and cells(change[side])[1] for side in ("before", "after"))
             key, source = (table, cells(change["before"] or change["after"])[0]), change["source"]
             is_expiry = source["position"] is None and table == "leases" and not after
-            # An open bug, which the README lists: a row's first put after it has gained a column is always a change.
-            is_known_bug = before == after and "level" in change["after"] and key not in widened
-            widened |= {key} if "level" in (change["after"] or ()) else set()
-            found[key] += [((source["epoch"], source["position"]), before, after)] * (not is_expiry and not is_known_bug)
-            self.counts["changes: KNOWN BUG" if is_known_bug else "changes: expiry" if is_expiry else "changes"] += 1
+            found[key] += [((source["epoch"], source["position"]), before, after)] * (not is_expiry)
+            self.counts["changes: expiry" if is_expiry else "changes"] += 1
             if rows.get(key) != before:
                 yield f"{change} follows a change to {rows.get(key)}"
             rows[key] = after
@@ -193,5 +178,6 @@ def forgeries(record: Views) -> Iterator[tuple[str, Views]]:
     yield "a stale look-up", edit(b'"team":1', b'"team":2')
     yield "a name that two rows have", edit(b'"rejected","reason":"not_unique"', b'"applied"')
     yield from ((f"pages by {by} that lack a row", without_rows(by)) for by in ("parent", "name", "pair"))
+    yield "a table that no restore shows", replace(record, audits=[it for it in record.audits if it[1]["table"] != "users"])
     yield "an old page", replace(record, walks=[it._replace(pages=[((inf, 0), page) for _, page in it.pages]) for it in record.walks])
     yield "an old export", replace(record, exports=[(epoch // 2, tables) for epoch, tables in record.exports])

@@ -57,7 +57,7 @@ class Readers(Users):
                 seen = max([(it["epoch"], it["position"]) for *_, it in self.record.posts[-8:] if it], default=(0, -1))
                 cursor = f"&cursor={walk.pages[-1][1]['next']}" if walk.pages else ""
                 if page := self.ask("GET", f"/v1/{path}&limit={walk.limit}&order={'desc' if walk.descends else 'asc'}{cursor}"):
-                    walk.pages.append((seen, page | {"answered": time.monotonic()}))
+                    walk.pages.append((seen, page))
                 yield bool(page)
                 if not page:
                     break

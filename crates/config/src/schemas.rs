@@ -36,6 +36,9 @@ pub struct SchemaConfig {
     pub id: Option<u32>,
     /// Which of a Protobuf schema's messages to write, by default its first.
     pub message: Option<String>,
+    /// The names of the members that records may lack, or hold less exactly than their JSON does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leave_out: Vec<String>,
 }
 
 impl Config {

@@ -35,14 +35,34 @@ impl<'a> Key<'a> {
 pub(crate) enum Transaction<'a> {
     /// An event of a stream: its [origin](crate::guard::Origin), and then its packed form.
     Event(StreamId, &'a [u8]),
-    /// An event whose keys its sequencer had no room for: its origin, epoch and position, whether a
-    /// timer has fired it, and then its record's value.
+    /// An event whose keys its sequencer had no room for: its origin, epoch and position, its
+    /// [`Form`], and then its record.
     Undeclared(StreamId, &'a [u8]),
     /// A count and that many [`Key`]s. Its outcome is their rows. If a scan follows, they are the
     /// scopes of a [search](crate::executor::scoped::search).
     Read(&'a [u8]),
     /// A read that its executor has no room for.
     DeferredRead,
+}
+
+/// What the value of an [undeclared](Transaction::Undeclared) event is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Form {
+    /// What its codec is given.
+    Plain,
+    Firing,
+    /// A record that [its executor decodes](crate::schemas::undeclared).
+    Encoded,
+}
+
+impl Form {
+    pub fn of(is_firing: bool, is_encoded: bool) -> Form {
+        match (is_firing, is_encoded) {
+            (true, _) => Form::Firing,
+            (_, true) => Form::Encoded,
+            _ => Form::Plain,
+        }
+    }
 }
 
 impl<'a> Transaction<'a> {

@@ -48,7 +48,12 @@ fn target(id: u32, kind: Type) -> Target {
     let names = (0..id % 5).map(|it| format!("padding{it}")).chain(["number".into()]);
     let fields = names.map(|name| Field { name: name.into(), kind: 0, default: None }).collect();
     let schema = avro::Schema { types: vec![kind, Type::Record(fields)], root: 1 };
-    Target { id, schema: Schema::new(Format::Avro(schema)).unwrap(), message: Vec::new() }
+    Target {
+        id,
+        schema: Schema::new(Format::Avro(schema)).unwrap(),
+        message: Vec::new(),
+        leaves_out: Vec::new(),
+    }
 }
 
 fn partition(index: usize) -> Partition {
@@ -125,7 +130,7 @@ impl World {
             json!({"padding0": 0, "padding1": 1, "padding2": 2, "padding3": 3, "number": number});
         let (target, event) = (target(id, Type::Long), event.to_string());
         self.sources[index]
-            .push(Encoder::default().encode(&target, event.as_bytes()).unwrap().into());
+            .push(Encoder::default().encode(&target, event.as_bytes()).unwrap().record.into());
         (partition(index), self.sources[index].len() as u64 - 1)
     }
 

@@ -15,6 +15,7 @@ mod name;
 pub mod protobuf;
 mod schema;
 mod value;
+mod walk;
 mod wire;
 
 use ledgerline_api::erased::{FIELDS_MAGIC, Outcome, Status};
@@ -24,10 +25,10 @@ pub use self::json::tokens_of_json;
 pub use self::name::Name;
 pub use self::schema::{Format, Schema};
 use self::value::{Members, Value};
+use self::walk::{MOST_GROWTH_BYTES, Walk};
 use self::wire::Budget;
 
 const HEADER_BYTES: usize = 5;
-const MOST_GROWTH_BYTES: usize = 128 << 10;
 
 /// The id of a record's schema, if it is in the wire format.
 #[inline]
@@ -52,6 +53,8 @@ impl<'s> Misfit<'s> {
         Misfit { field: None, problem: "is missing, or is no value of the schema's type" };
     const TOO_LARGE: Misfit<'static> =
         Misfit { field: None, problem: "would grow by over 128 KiB" };
+    const NO_ROOM_FOR_JSON: Misfit<'static> =
+        Misfit { field: None, problem: "has a member that the schema lacks, and over 128 KiB" };
     const NOT_JSON: Misfit<'static> = Misfit { field: None, problem: "is not JSON" };
 
     fn within(self, field: &'s str) -> Misfit<'s> {
@@ -106,6 +109,17 @@ pub struct Target {
     pub schema: Schema,
     /// For Protobuf, the [path](protobuf::Schema::path_of) of the message.
     pub message: Vec<u32>,
+    /// The names of the members that the operator lets it leave out or round.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaves_out: Vec<String>,
+}
+
+/// A value in its schema.
+pub struct Encoded<'a> {
+    /// The record.
+    pub record: &'a [u8],
+    /// The name of a member that the record lacks, or has rounded. It then has room for its JSON beside it.
+    pub left_out: Option<String>,
 }
 
 /// A result's members.
@@ -128,15 +142,25 @@ pub struct Encoder {
     json: Vec<u8>,
     tokens: Vec<u8>,
     record: Vec<u8>,
+    has_older_rules: bool,
 }
 
 impl Encoder {
+    /// By the older rules, which replays need, no loss is noticed, and only a finished record is measured.
+    pub fn new(has_older_rules: bool) -> Encoder {
+        Encoder { has_older_rules, ..Encoder::default() }
+    }
+
     /// The record for a JSON value.
-    pub fn encode<'s>(&mut self, target: &'s Target, json: &[u8]) -> Result<&[u8], Misfit<'s>> {
+    pub fn encode<'s>(
+        &mut self,
+        target: &'s Target,
+        json: &[u8],
+    ) -> Result<Encoded<'_>, Misfit<'s>> {
         self.tokens.clear();
         tokens_of_json(json, &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
         let value = Value::Whole(Fields::of_tokens(&self.tokens));
-        target.write(value, json, &mut self.record).map(|()| &self.record[..])
+        target.write((value, json), self.has_older_rules, &mut self.record)
     }
 
     /// The same for a result, of whose `json` only the application's members need parsing.
@@ -145,14 +169,14 @@ impl Encoder {
         target: &'s Target,
         parts: &ResultParts,
         json: &[u8],
-    ) -> Result<&[u8], Misfit<'s>> {
+    ) -> Result<Encoded<'_>, Misfit<'s>> {
         let ResultParts { offset, epoch, position, id, outcome } = *parts;
         let mut members = Members(Vec::with_capacity(16));
+        members.0.extend(id.map(|id| (&b"id"[..], Value::Spare(id))));
         let mut add = |name: &'static str, it| members.0.push((name.as_bytes(), Value::Bare(it)));
         add("offset", Token::Integer(offset.into()));
         add("epoch", Token::Integer(epoch.into()));
         add("position", Token::Integer(position.into()));
-        id.into_iter().for_each(|id| add("id", Token::Text(id)));
         match outcome.status {
             Status::Applied => add("status", Token::Text(b"applied")),
             Status::Rejected { reason } => {
@@ -168,21 +192,38 @@ impl Encoder {
         [b"{", outcome.body, b"}"].iter().for_each(|part| self.json.extend_from_slice(part));
         tokens_of_json(&self.json, &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
         members.add(Value::Whole(Fields::of_tokens(&self.tokens)))?;
-        target.write(Value::Members(&members), json, &mut self.record).map(|()| &self.record[..])
+        target.write((Value::Members(&members), json), self.has_older_rules, &mut self.record)
     }
 }
 
 impl Target {
-    fn write(&self, value: Value, json: &[u8], record: &mut Vec<u8>) -> Result<(), Misfit<'_>> {
+    fn write<'a>(
+        &self,
+        (value, json): (Value, &[u8]),
+        has_older_rules: bool,
+        record: &'a mut Vec<u8>,
+    ) -> Result<Encoded<'a>, Misfit<'_>> {
         record.clear();
         record.push(0);
         record.extend_from_slice(&self.id.to_be_bytes());
-        match self.schema.format() {
-            Format::Json => record.extend_from_slice(json),
-            Format::Avro(schema) => schema.write((schema.root, 0), value, record)?,
-            Format::Protobuf(schema) => schema.write(&self.message, value, record)?,
-        }
         // A record that its topic refuses would hold the partition for good.
-        if record.len() > json.len() + MOST_GROWTH_BYTES { Err(Misfit::TOO_LARGE) } else { Ok(()) }
+        let most_bytes = json.len() + MOST_GROWTH_BYTES;
+        let walk =
+            &mut Walk::new(&self.leaves_out, if has_older_rules { usize::MAX } else { most_bytes });
+        let written = match self.schema.format() {
+            Format::Json => {
+                record.extend_from_slice(json);
+                Ok(())
+            }
+            Format::Avro(schema) => schema.write((schema.root, 0), value, walk, record),
+            Format::Protobuf(schema) => schema.write(&self.message, value, walk, record),
+        };
+        walk.step(record).and(written)?;
+        walk.end_field("");
+        match walk.losses.first.take().filter(|_| !has_older_rules) {
+            _ if record.len() > most_bytes => Err(Misfit::TOO_LARGE),
+            Some(_) if record.len() > MOST_GROWTH_BYTES => Err(Misfit::NO_ROOM_FOR_JSON),
+            left_out => Ok(Encoded { record, left_out }),
+        }
     }
 }

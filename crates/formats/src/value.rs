@@ -15,6 +15,8 @@ pub(crate) enum Value<'a> {
     Whole(Fields<'a>),
     /// One that is no list or object.
     Bare(Token<'a>),
+    /// Text that the record has as its key too, so that its schema may lack it.
+    Spare(&'a [u8]),
     Members(&'a Members<'a>),
 }
 
@@ -47,8 +49,13 @@ impl<'a> Value<'a> {
         match self {
             Value::Whole(mut fields) => fields.token().unwrap_or(Token::End),
             Value::Bare(token) => token,
+            Value::Spare(text) => Token::Text(text),
             Value::Members(_) => Token::Object,
         }
+    }
+
+    pub fn is_spare(self) -> bool {
+        matches!(self, Value::Spare(_))
     }
 
     #[inline(always)]

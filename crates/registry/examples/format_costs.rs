@@ -78,7 +78,7 @@ fn main() {
     ];
     let records = |target: &Option<Target>| {
         let encode = |json: &Vec<u8>| match target {
-            Some(target) => Encoder::default().encode(target, json).unwrap().to_vec(),
+            Some(target) => Encoder::default().encode(target, json).unwrap().record.to_vec(),
             None => json.clone(),
         };
         Vec::from_iter(json.iter().map(encode))
@@ -149,7 +149,12 @@ fn report(mut cases: Vec<Case>) {
 }
 
 fn target(language: Language, text: &str, message: u32) -> Target {
-    Target { id: 1, schema: compile(language, &[text]).unwrap(), message: vec![message] }
+    Target {
+        id: 1,
+        schema: compile(language, &[text]).unwrap(),
+        message: vec![message],
+        leaves_out: Vec::new(),
+    }
 }
 
 fn transfer(random: &mut SmallRng) -> String {

@@ -101,7 +101,10 @@ impl<'a> Compiler<'a> {
             Parsed::TimestampMillis => Type::Timestamp(Unit::Millis),
             Parsed::TimestampMicros => Type::Timestamp(Unit::Micros),
             Parsed::TimestampNanos => Type::Timestamp(Unit::Nanos),
-            Parsed::Enum(it) => Type::Enum(it.symbols.clone()),
+            Parsed::Enum(it) => {
+                it.symbols.iter().try_for_each(|symbol| crate::check_name(symbol))?;
+                Type::Enum(it.symbols.clone())
+            }
             Parsed::Array(it) => Type::Array(self.id_of(&it.items)?),
             Parsed::Map(it) => Type::Map(self.id_of(&it.types)?),
             Parsed::Union(it) => self.union_of(it.variants())?,

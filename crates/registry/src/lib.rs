@@ -43,7 +43,7 @@ pub fn compile(language: Language, texts: &[impl AsRef<str>]) -> Result<Schema, 
     Schema::new(format).ok_or_else(too_large)
 }
 
-/// A namespace is copied into every name within it, so a long one could fill the memory.
+/// A namespace is copied into every name within it, and a name or a symbol into every decoded event.
 fn check_name(name: &str) -> Result<(), String> {
     if name.len() <= 512 { Ok(()) } else { Err("a name in it has over 512 bytes".into()) }
 }

@@ -50,6 +50,8 @@ pub(crate) fn compile(texts: &[&str]) -> Result<Schema, String> {
     while let Some((name, message, is_proto3)) = compiler.met.get(messages.len()).cloned() {
         messages.push(compiler.message(&name, message, is_proto3));
     }
+    let fields = messages.iter().flat_map(|it| &it.fields).map(|field| &*field.name);
+    fields.chain(compiler.enums.iter().flatten().map(|it| &*it.1)).try_for_each(check_name)?;
     Ok(Schema { messages, enums: compiler.enums, outermost })
 }
 

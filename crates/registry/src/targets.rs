@@ -56,8 +56,8 @@ async fn settle(
     let check = |schema| check((topic, has_repeats), schema, wanted);
     if let Some(running) = running.filter(|it| it.origin == origin) {
         // A new version may be the first to run each id once.
-        check(running.target.schema.clone())?;
-        return Ok(running.clone());
+        let target = Target { id: running.target.id, ..check(running.target.schema.clone())? };
+        return Ok(TopicSchema { topic, origin, target });
     }
     let registry =
         Registry::new(config.schema_registry.as_ref().context("add [schema_registry]")?)?;
@@ -90,6 +90,7 @@ fn read(path: &Path) -> Result<(Language, String)> {
 
 /// The target for a schema, still without its id. One for results must hold a rejection, which any
 /// event can get, and tell it from success. Nor may a repeat pass for an event that has run.
+/// It may lack the ledger's other members only by the operator's leave. The application's are not known.
 fn check(
     (topic, has_repeats): (StreamTopic, bool),
     schema: Schema,
@@ -104,13 +105,14 @@ fn check(
         (_, Some(_)) => bail!("only Protobuf has a `message`"),
         (_, None) => Vec::new(),
     };
-    let target = Target { id: 0, schema, message };
+    let target = Target { id: 0, schema, message, leaves_out: wanted.leave_out.clone() };
     if matches!(topic, StreamTopic::Results(_)) && *target.schema.format() != Format::Json {
         let encode = |outcome| {
             let parts =
                 ResultParts { offset: 1 << 40, epoch: 1 << 40, position: 0, id: None, outcome };
-            let record = Encoder::default().encode_result(&target, &parts, &[]).map(Vec::from);
-            record.map_err(|misfit| {
+            let mut encoder = Encoder::default();
+            let encoded = encoder.encode_result(&target, &parts, &[]);
+            encoded.map(|it| (it.record.to_vec(), it.left_out)).map_err(|misfit| {
                 anyhow!(
                     "the result of a malformed event would not fit: {misfit}. `offset` and `epoch` \
                      take 64 bits, and all but those, `position` and `status` must be optional"
@@ -118,9 +120,9 @@ fn check(
             })
         };
         let rejected = Outcome::rejected("malformed", br#""detail":"text""#);
-        encode(rejected)?;
+        let (_, left_out) = encode(rejected)?;
         encode(Outcome { body: &[], ..rejected })?;
-        let read = |record: Vec<u8>| -> Value {
+        let read = |(record, _): (Vec<u8>, _)| -> Value {
             let mut decoder = Decoder::default();
             let fields = decoder.decode(&target.schema, &record).ok().and_then(Fields::of);
             fields.and_then(|it| it.deserialize().ok()).unwrap_or_default()
@@ -134,6 +136,12 @@ fn check(
                 result["repeat"] == true && result["body_differs"] == true,
                 "its stream runs each id once, so add the optional booleans `repeat` and \
                  `body_differs`. Without them, a repeat's result would say that it ran again"
+            );
+        }
+        if let Some(name) = left_out {
+            bail!(
+                "it has no field `{name}`, which results have. Add the field, or publish them \
+                 without it by adding \"{name}\" to this schema's `leave_out` list"
             );
         }
     }
@@ -162,10 +170,29 @@ mod tests {
         )
     }
 
+    const OTHERS: [&str; 5] = ["offset", "epoch", "position", "reason", "detail"];
+
+    fn leaving_out(names: &[&str]) -> SchemaConfig {
+        serde_json::from_value(json!({"id": 1, "leave_out": names})).unwrap()
+    }
+
+    #[test]
+    fn a_schema_for_results_may_lack_only_the_members_that_the_file_leaves_out() {
+        let topic = StreamTopic::Results(ledgerline_api::erased::StreamId(0));
+        for (language, text) in [avro(&[]), protobuf(&[])] {
+            for name in OTHERS {
+                let others = Vec::from_iter(OTHERS.into_iter().filter(|&it| it != name));
+                let schema = compile(language, &[&text]).unwrap();
+                let refusal = check((topic, false), schema, &leaving_out(&others)).unwrap_err();
+                assert!(refusal.to_string().contains(&format!("no field `{name}`")), "{refusal}");
+            }
+        }
+    }
+
     #[test]
     fn the_results_of_a_stream_that_runs_each_id_once_must_show_its_repeats() {
         let topic = StreamTopic::Results(ledgerline_api::erased::StreamId(0));
-        let wanted = serde_json::from_value(json!({"id": 1})).unwrap();
+        let wanted = leaving_out(&OTHERS);
         for flags in [&[][..], &["repeat"], &["body_differs"], &["repeat", "body_differs"]] {
             for (language, text) in [avro(flags), protobuf(flags)] {
                 let schema = compile(language, &[&text]).unwrap();

@@ -115,7 +115,7 @@ impl Slices {
             epoch,
             calendar: work.calendar,
             executor: work.executor,
-            remainder: Remainder { lanes: stretches.into() },
+            remainder: Remainder::new(stretches),
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
             number: 0,
             next: planned.unwrap_or_default(),

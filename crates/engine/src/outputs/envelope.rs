@@ -1,5 +1,7 @@
 //! A change as consumers see it: Debezium's envelope, in JSON.
 
+use std::ops::Range;
+
 use ledgerline_api::erased::{CalendarTime, Column, ColumnKind, TableSchema};
 use ledgerline_protocol::{Epoch, OutputTopic};
 use serde_json::{Value, json};
@@ -38,14 +40,15 @@ impl<'a> Envelope<'a> {
         Envelope { table, openings: (key, value), source, closing: "}" }
     }
 
-    /// Replaces `key` and `value` with those of a change. An expiry has no `position`.
+    /// Replaces `key` and `value` with those of a change, and says whether `before` and `after` differ.
+    /// An expiry has no `position`.
     pub fn render(
         &self,
         write: Write,
         position: Option<u64>,
         key: &mut Vec<u8>,
         value: &mut Vec<u8>,
-    ) {
+    ) -> bool {
         self.openings.0.as_bytes().clone_into(key);
         put_key(self.table, write.key, key);
         key.extend_from_slice(self.closing.as_bytes());
@@ -56,22 +59,25 @@ impl<'a> Envelope<'a> {
             (_, Some(_)) => br#"{"op":"u","before":"#,
             (_, None) => br#"{"op":"d","before":"#,
         });
-        self.put_row(write.key, write.before, value);
+        let before = self.put_row(write.key, write.before, value);
         value.extend_from_slice(br#","after":"#);
-        self.put_row(write.key, write.after, value);
+        let after = self.put_row(write.key, write.after, value);
         value.extend_from_slice(self.source.as_bytes());
         let mut digits = itoa::Buffer::new();
         value.extend_from_slice(position.map_or("null", |it| digits.format(it)).as_bytes());
         value.extend_from_slice(b"}}");
         value.extend_from_slice(self.closing.as_bytes());
+        value[before] != value[after]
     }
 
     #[inline]
-    fn put_row(&self, key: &[u8], row: Option<&[u8]>, json: &mut Vec<u8>) {
+    fn put_row(&self, key: &[u8], row: Option<&[u8]>, json: &mut Vec<u8>) -> Range<usize> {
+        let start = json.len();
         match row {
             Some(_) => self.table.show(key, row, json),
             None => json.extend_from_slice(b"null"),
         }
+        start..json.len()
     }
 }
 

@@ -31,7 +31,7 @@ pub(super) fn merge(
     let (layout, mut records) = (&setup.layout, Records::new(setup, epoch, calendar));
     while let Some((key, row)) = expiring.as_mut().and_then(|rows| rows.pop_expired(time)) {
         let expiry = Write { key: &key, before: Some(&row.bytes), after: None };
-        records.add_change(row.partition, expiry, None);
+        records.add_change(row.partition, expiry, None, true);
     }
     let mut take = |(partition, item): (Partition, Item)| {
         let is_ours = || layout.sequencer_of(layout.lane_of(partition)) == setup.node.shard;
@@ -40,7 +40,7 @@ pub(super) fn merge(
         }
         match item {
             Item::Record(record) => records.pieces.add(partition, record),
-            Item::Write(write, position) => {
+            Item::Write(write, position, is_always_published) => {
                 let table = table_of(write.key);
                 if layout.feed_of(table).map(|feed| feed.id) != partition.output_id() {
                     return Err(Malformed("a change is for another table's feed"));
@@ -54,7 +54,7 @@ pub(super) fn merge(
                     (None, _) => {}
                 }
                 if write.is_change() {
-                    records.add_change(partition, write, Some(position));
+                    records.add_change(partition, write, Some(position), is_always_published);
                 }
             }
         }
@@ -92,7 +92,14 @@ impl<'a> Records<'a> {
         }
     }
 
-    fn add_change(&mut self, partition: Partition, write: Write, position: Option<u64>) {
+    /// Rows that are stored differently can have equal columns, as when a put fills in an added one.
+    fn add_change(
+        &mut self,
+        partition: Partition,
+        write: Write,
+        position: Option<u64>,
+        is_always_published: bool,
+    ) {
         let (Pieces { setup, epoch, .. }, table) = (&self.pieces, table_of(write.key));
         let envelope = self.envelopes.entry(table).or_insert_with(|| {
             let Setup { application, layout, .. } = setup;
@@ -104,9 +111,10 @@ impl<'a> Records<'a> {
                 (*epoch, self.calendar),
             )
         });
-        envelope.render(write, position, &mut self.key, &mut self.value);
-        let (key, value) = (Some(&self.key[..]), Some(&self.value[..]));
-        self.pieces.add(partition, OutputRecord { key, value, raw_headers: &[] });
+        if envelope.render(write, position, &mut self.key, &mut self.value) || is_always_published {
+            let (key, value) = (Some(&self.key[..]), Some(&self.value[..]));
+            self.pieces.add(partition, OutputRecord { key, value, raw_headers: &[] });
+        }
     }
 }
 

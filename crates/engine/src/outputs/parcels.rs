@@ -16,8 +16,8 @@ use crate::schemas::records::RecordEncoder;
 /// One item of a [`Step::Emit`] payload. Its last byte says whether another slice follows.
 pub(super) enum Item<'a> {
     Record(OutputRecord<'a>),
-    /// With the position of its transaction.
-    Write(Write<'a>, u64),
+    /// With the position of its transaction, and whether it is published even if it changes no column.
+    Write(Write<'a>, u64, bool),
 }
 
 impl<'a> Item<'a> {
@@ -26,7 +26,9 @@ impl<'a> Item<'a> {
         let id = OutputId(reader.number()?);
         let partition = id.partition(reader.number()?);
         Ok(match id.table() {
-            Some(_) => (partition, Item::Write(Write::read(reader)?, reader.number()?)),
+            Some(_) => {
+                (partition, Item::Write(Write::read(reader)?, reader.number()?, reader.flag()?))
+            }
             None => (partition, Item::Record(OutputRecord::read(reader)?)),
         })
     }
@@ -39,10 +41,15 @@ pub(crate) struct Parcels<'a> {
     full: Vec<Payload>,
     scratch: Vec<u8>,
     encoder: Option<Box<RecordEncoder>>,
+    has_older_records: bool,
 }
 
 impl<'a> Parcels<'a> {
-    pub fn new(setup: &'a Setup, (epoch, lane): (Epoch, LaneId)) -> Parcels<'a> {
+    pub fn new(
+        setup: &'a Setup,
+        (epoch, lane): (Epoch, LaneId),
+        has_older_records: bool,
+    ) -> Parcels<'a> {
         let name = |to: ShardId| Name { epoch, slice: 0, step: Step::Emit, from: lane.0, to: to.0 };
         let open =
             holders(&setup.layout, |_| true).into_iter().map(|to| (to, (name(to), Vec::new())));
@@ -52,6 +59,7 @@ impl<'a> Parcels<'a> {
             full: Vec::new(),
             scratch: Vec::new(),
             encoder: None,
+            has_older_records,
         }
     }
 
@@ -72,12 +80,13 @@ impl<'a> Parcels<'a> {
             let mut record = OutputRecord { key, value, raw_headers: &scratch };
             let id = OutputId::named(emit.output);
             if let Some(schema) = setup.layout.schema_of(StreamTopic::Output(id)) {
-                record = encoder.get_or_insert_default().encode(schema, record, None);
+                let new = || RecordEncoder::new(self.has_older_records).into();
+                record = encoder.get_or_insert_with(new).encode(schema, record, None);
             }
             self.add_record(id, record, position)?;
         }
         self.encoder = encoder;
-        let mut writes = Reader(writes);
+        let (mut writes, has_older_records) = (Reader(writes), self.has_older_records);
         while !writes.is_empty() {
             let write = Write::read(&mut writes)?;
             let table = table_of(write.key);
@@ -91,6 +100,7 @@ impl<'a> Parcels<'a> {
             let body = self.body_for(feed.partition_for(&scratch));
             write.put(body);
             body.put_count(position);
+            body.push(has_older_records.into());
         }
         self.scratch = scratch;
         Ok(())

@@ -17,7 +17,8 @@ use crate::Setup;
 use crate::executor::run_loop::Stretch;
 use crate::guard::Origin;
 use crate::planner::plan::Use;
-use crate::transaction::{Key, Transaction};
+use crate::schemas::undeclared::ReceivedSchemas;
+use crate::transaction::{Form, Key, Transaction};
 
 /// A slice ends at about this many keys, which bounds the memory that planning it takes.
 const KEYS_PER_SLICE: usize = 1 << 16;
@@ -39,9 +40,14 @@ pub(crate) type Wanted = (usize, Vec<u8>);
 pub(crate) struct Remainder {
     /// What is left of each lane.
     pub lanes: VecDeque<Stretch>,
+    schemas: ReceivedSchemas,
 }
 
 impl Remainder {
+    pub fn new(lanes: Vec<Stretch>) -> Remainder {
+        Remainder { lanes: lanes.into(), schemas: ReceivedSchemas::default() }
+    }
+
     pub fn count_of(&self, lane: LaneId) -> u32 {
         self.lanes.iter().find(|stretch| stretch.lane == lane).map_or(0, |stretch| stretch.count)
     }
@@ -79,7 +85,7 @@ impl Remainder {
     /// With `defers_reads`, only reads of a single row get it. An event that `is_oversized` gets only
     /// the rows that rejecting it takes.
     pub fn cut(
-        &self,
+        &mut self,
         setup: &Setup,
         lenders: &[RangeId],
         mut most: usize,
@@ -95,7 +101,8 @@ impl Remainder {
             while count < lane.count && most > 0 {
                 let mut transaction = Transaction::read(&mut reader)?;
                 if let Transaction::Undeclared(stream, record) = transaction {
-                    declare(setup, stream, record, &mut declaration, &mut parcel)?;
+                    let schemas = (lane.lane, &mut self.schemas);
+                    declare(setup, (stream, record), schemas, &mut declaration, &mut parcel)?;
                     cutting.bytes += parcel.len().saturating_sub(record.len());
                     transaction = Transaction::Event(stream, &parcel);
                 }
@@ -153,8 +160,8 @@ fn keys_to_reject<'a>(setup: &Setup, transaction: Transaction, keys: &[&'a [u8]]
 /// `parcel`. The call needs no guard, as it has returned once, with less stack.
 fn declare(
     setup: &Setup,
-    stream: StreamId,
-    record: &[u8],
+    (stream, record): (StreamId, &[u8]),
+    (lane, schemas): (LaneId, &mut ReceivedSchemas),
     declaration: &mut Declaration,
     parcel: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
@@ -166,9 +173,15 @@ fn declare(
     declaration.digests_rejections = record.flag()?;
     declaration.serial =
         Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
-    let payload = if record.flag()? { EventPayload::Firing } else { EventPayload::Value };
+    let form = record.one_of([Form::Plain, Form::Firing, Form::Encoded])?;
+    let schema = if form == Form::Encoded { record.optional()? } else { None };
     let (metadata, value) = Metadata::unpack(record.0).ok_or(Malformed("an event is cut short"))?;
-    setup.application.declare_record(stream, (metadata, payload(value)), declaration);
+    let payload = match form {
+        Form::Plain => EventPayload::Value(value),
+        Form::Firing => EventPayload::Firing(value),
+        Form::Encoded => EventPayload::Value(schemas.decode((lane, schema), value)?),
+    };
+    setup.application.declare_record(stream, (metadata, payload), declaration);
     if declaration.rejection().is_some() {
         return Err(Malformed("an event that was declared once cannot be declared again"));
     }

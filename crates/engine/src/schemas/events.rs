@@ -6,12 +6,15 @@ use ledgerline_formats::{Decoder, Schema, schema_id};
 use ledgerline_protocol::batch::Batch;
 
 /// A producer's batch is never split, and each of its many small records may grow by kilobytes. So one
-/// partition's records in one batch may come to only this much.
+/// partition's records in one batch may come to only this much, which bounds the time that they take.
 const RUN_BYTES: usize = 128 << 20;
+
+/// A schema, after its id.
+type Known<'b> = (u32, &'b Schema);
 
 pub(crate) struct EventDecoder<'b> {
     batch: &'b Batch,
-    last: Option<(u32, &'b Schema)>,
+    last: Option<Known<'b>>,
     decoder: Decoder,
     uses_registry: bool,
     run_bytes: usize,
@@ -32,17 +35,18 @@ impl<'b> EventDecoder<'b> {
         (self.uses_registry, self.run_bytes) = (uses_registry, 0);
     }
 
-    /// What the stream's codec is given for a record, or else the frame of its rejection.
+    /// What the stream's codec is given for a record, with the schema that decoded it, or else the frame
+    /// of its rejection.
     #[inline]
     pub fn decode<'a>(
         &'a mut self,
         payload: EventPayload<'a>,
-    ) -> Result<EventPayload<'a>, Vec<u8>> {
-        let EventPayload::Value(value) = payload else { return Ok(payload) };
+    ) -> Result<(EventPayload<'a>, Option<Known<'b>>), Vec<u8>> {
+        let EventPayload::Value(value) = payload else { return Ok((payload, None)) };
         let Some(id) = schema_id(value).filter(|_| self.uses_registry) else {
             return match Fields::of(value) {
                 Some(_) => Err(malformed("the record begins with eight bytes that are reserved")),
-                None => Ok(payload),
+                None => Ok((payload, None)),
             };
         };
         let schema = match self.last {
@@ -55,7 +59,7 @@ impl<'b> EventDecoder<'b> {
         }
         let decoded = self.decoder.decode(schema, value).map_err(misfit)?;
         self.run_bytes += decoded.len();
-        Ok(EventPayload::Value(decoded))
+        Ok((EventPayload::Value(decoded), Some((id, schema))))
     }
 
     fn find(&self, id: u32) -> Result<&'b Schema, Vec<u8>> {

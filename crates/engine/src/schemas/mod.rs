@@ -7,3 +7,4 @@
 pub(crate) mod events;
 pub(crate) mod gate;
 pub(crate) mod records;
+pub(crate) mod undeclared;

@@ -1,15 +1,17 @@
 //! Writing results and outputs in their topics' schemas.
 //!
 //! Their transactions have run by then. So a value that does not fit stays JSON, with a header that
-//! says why, and nothing is lost.
+//! says why. One that fits but for some member is written all the same, so that consumers go on, and
+//! its JSON goes into a header. Nothing is lost either way.
 
 use ledgerline_api::erased::{read_headers, write_headers};
-use ledgerline_formats::{Encoder, ResultParts, Target};
+use ledgerline_formats::{Encoded, Encoder, ResultParts, Target};
 use ledgerline_protocol::OutputRecord;
 
 const MISFIT_HEADER: &[u8] = b"ledgerline-misfit";
+const LEFT_OUT_HEADER: &[u8] = b"ledgerline-left-out";
+const JSON_HEADER: &[u8] = b"ledgerline-json";
 
-#[derive(Default)]
 pub(crate) struct RecordEncoder {
     encoder: Encoder,
     headers: Vec<u8>,
@@ -17,7 +19,11 @@ pub(crate) struct RecordEncoder {
 }
 
 impl RecordEncoder {
-    /// How many records have stayed JSON since the last call.
+    pub fn new(has_older_records: bool) -> RecordEncoder {
+        RecordEncoder { encoder: Encoder::new(has_older_records), headers: Vec::new(), misfits: 0 }
+    }
+
+    /// How many records have not fitted whole since the last call.
     pub fn take_misfits(&mut self) -> u32 {
         std::mem::take(&mut self.misfits)
     }
@@ -34,16 +40,24 @@ impl RecordEncoder {
             Some(parts) => self.encoder.encode_result(target, parts, json),
             None => self.encoder.encode(target, json),
         };
-        match encoded {
-            Ok(value) => OutputRecord { value: Some(value), ..record },
-            Err(misfit) => {
-                self.misfits += 1;
-                let why = misfit.to_string();
-                let added = [(MISFIT_HEADER, Some(why.as_bytes()))];
-                self.headers.clear();
-                write_headers(read_headers(record.raw_headers).chain(added), &mut self.headers);
-                OutputRecord { raw_headers: &self.headers, ..record }
+        let why;
+        let (value, added): (_, &[_]) = match encoded {
+            Ok(Encoded { record: value, left_out: None }) => {
+                return OutputRecord { value: Some(value), ..record };
             }
-        }
+            Ok(Encoded { record: value, left_out: Some(name) }) => {
+                why = name;
+                (Some(value), &[(LEFT_OUT_HEADER, why.as_bytes()), (JSON_HEADER, json)])
+            }
+            Err(misfit) => {
+                why = misfit.to_string();
+                (record.value, &[(MISFIT_HEADER, why.as_bytes())])
+            }
+        };
+        self.misfits += 1;
+        self.headers.clear();
+        let added = added.iter().map(|&(name, value)| (name, Some(value)));
+        write_headers(read_headers(record.raw_headers).chain(added), &mut self.headers);
+        OutputRecord { value, raw_headers: &self.headers, ..record }
     }
 }

@@ -78,8 +78,8 @@ pub(crate) fn answer(
     let mut envelopes = Reader(&declared.envelopes);
     let (mut kept_runs, mut json, mut headers) = (declared.records.iter(), Vec::new(), Vec::new());
     let (mut lines, publishes) = (Lines::new(&declared.pieces), declared.publishes);
-    let mut parcels = Parcels::new(setup, (epoch, lane));
-    let mut encoder = RecordEncoder::default();
+    let mut parcels = Parcels::new(setup, (epoch, lane), declared.has_older_records);
+    let mut encoder = RecordEncoder::new(declared.has_older_records);
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
         let mut events = kept_runs.next().and_then(Option::as_ref).map(|records| Reader(records));

@@ -8,6 +8,7 @@ use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime, Serial};
 use ledgerline_protocol::batch::{Batch, Header, Run, Scratch};
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
+use ledgerline_protocol::schemas::Schema;
 use ledgerline_protocol::source::{ChunkBuilder, Record};
 use ledgerline_protocol::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Step, Ticket};
 
@@ -16,7 +17,8 @@ use crate::executor::scoped::search;
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::planner::plan::Route;
 use crate::schemas::events::EventDecoder;
-use crate::transaction::{Key, Transaction};
+use crate::schemas::undeclared::SentSchemas;
+use crate::transaction::{Form, Key, Transaction};
 
 /// An executor may [declare an event again](crate::planner::remainder), deeper in its stack and without a
 /// guard. So the first call gets this much less, and is the one to overflow.
@@ -42,6 +44,8 @@ pub(crate) struct Declared {
     /// Whether its results go to topics, in Kafka or in the ledger itself.
     pub(crate) publishes: bool,
     pub(crate) gets_receipt: bool,
+    /// As [`Batch::has_older_records`].
+    pub(crate) has_older_records: bool,
     pub(crate) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event.
     pub(crate) envelopes: Vec<u8>,
@@ -159,10 +163,10 @@ pub(crate) fn declare(
             if let Some(copy) = &mut copy {
                 copy.push_record(it.offset, it.payload, Some(it.metadata));
             }
-            let logged_bytes = it.payload.value().map_or(0, <[u8]>::len);
+            let logged = it.payload.value().unwrap_or_default();
             match decoder.decode(it.payload) {
-                Ok(payload) => {
-                    let event = (Record { payload, ..it }, logged_bytes);
+                Ok((payload, schema)) => {
+                    let event = (Record { payload, ..it }, logged, schema);
                     out.add_event(application, guard, batch, run.partition, event)?;
                 }
                 Err(rejection) => out.add_undecodable(it.offset, &rejection),
@@ -204,6 +208,7 @@ pub(crate) fn declare(
         event_bytes: out.event_bytes,
         batch_bytes: batch.bytes,
         gets_receipt: batch.gets_receipt(),
+        has_older_records: batch.has_older_records,
         publishes: settings.publishes || batch.topics.is_some(),
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
@@ -227,6 +232,7 @@ struct Buffers {
     events: u32,
     /// An event's [`Origin`] and packed form.
     parcel: Vec<u8>,
+    schemas: SentSchemas,
 }
 
 impl Buffers {
@@ -242,7 +248,7 @@ impl Buffers {
         guard: &dyn Guard,
         batch: &Batch,
         partition: Partition,
-        (record, logged_bytes): (Record, usize),
+        (record, logged, schema): (Record, &[u8], Option<(u32, &Schema)>),
     ) -> Result<(), Unfinished> {
         let origin = Origin { place: self.events, partition, offset: record.offset };
         self.events += 1;
@@ -301,7 +307,7 @@ impl Buffers {
             // The packed event has a copy of the keys.
             self.event_bytes += declaration.keys().len() * KEY_OVERHEAD_BYTES
                 + (key_bytes + declaration.packed().len())
-                    .saturating_sub(logged_bytes)
+                    .saturating_sub(logged.len())
                     .max(key_bytes);
             self.parcel.clear();
             origin.write(&mut self.parcel);
@@ -316,9 +322,12 @@ impl Buffers {
                 self.parcel.put_number(declaration.serial.position.into());
                 let firing =
                     if let EventPayload::Firing(it) = record.payload { Some(it) } else { None };
-                self.parcel.push(firing.is_some().into());
+                // A decoded event can be thousands of times as large as its record.
+                let schema = schema.filter(|_| !batch.has_older_records);
+                self.parcel.push(Form::of(firing.is_some(), schema.is_some()) as u8);
+                schema.inspect(|&it| self.schemas.put(it, &mut self.parcel));
                 metadata.pack(&mut self.parcel);
-                self.parcel.extend_from_slice(firing.unwrap_or(event));
+                self.parcel.extend_from_slice(firing.or(schema.map(|_| logged)).unwrap_or(event));
                 Transaction::Undeclared(partition.stream, &self.parcel)
                     .write(&mut self.transactions);
             }

@@ -2,6 +2,7 @@
 //! replay to get as far as the first run did, and no event to run under another's name.
 
 mod planning;
+mod records;
 mod state_syncs;
 
 use std::cell::RefCell;

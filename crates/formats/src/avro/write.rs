@@ -5,6 +5,7 @@ use ledgerline_api::{Fields, Token, Uuid};
 
 use super::{Schema, Type, TypeId, Unit};
 use crate::value::{Fit, Members, Value, fit};
+use crate::walk::Walk;
 use crate::wire::put_zigzag;
 use crate::{Misfit, decimal};
 
@@ -14,15 +15,17 @@ impl Schema {
         &self,
         (id, depth): (TypeId, usize),
         value: Value,
+        walk: &mut Walk,
         out: &mut Vec<u8>,
     ) -> Result<(), Misfit<'_>> {
+        walk.step(out)?;
         match *fit(self.types.get(id).filter(|_| depth <= MAX_FIELDS_DEPTH))? {
             Type::Null => fit(value.is_null().then_some(()))?,
             Type::Boolean => out.push(value.boolean()?.into()),
             Type::Int => put_zigzag(value.integer::<i32>()?.into(), out),
             Type::Long => put_zigzag(value.integer()?, out),
-            Type::Float => out.extend((value.float()? as f32).to_le_bytes()),
-            Type::Double => out.extend(value.float()?.to_le_bytes()),
+            Type::Float => out.extend(walk.single(value)?.to_le_bytes()),
+            Type::Double => out.extend(walk.double(value)?.to_le_bytes()),
             Type::String => put_bytes(value.text()?, None, out)?,
             Type::Bytes(fixed) => put_bytes(&value.bytes()?, fixed, out)?,
             Type::Uuid => out.extend(value.parsed::<Uuid>()?.as_bytes()),
@@ -33,7 +36,11 @@ impl Schema {
             }
             Type::Timestamp(unit) => {
                 let number = value.integer().or_else(|_| match unit {
-                    Unit::Millis => Ok(value.time()?.unix_millis()),
+                    Unit::Millis => {
+                        let time = value.time()?;
+                        walk.round_if(time.unix_micros() % 1000 != 0);
+                        Ok(time.unix_millis())
+                    }
                     Unit::Micros => Ok(value.time()?.unix_micros()),
                     Unit::Nanos => fit(value.time()?.unix_micros().checked_mul(1000)),
                 });
@@ -42,22 +49,25 @@ impl Schema {
             Type::Enum(ref symbols) => put_zigzag(value.place_among(symbols.iter())? as i64, out),
             Type::Array(kind) => {
                 let items = value.items()?.map(|item| (None, item));
-                self.write_block((kind, depth + 1), items, out)?;
+                self.write_block((kind, depth + 1), items, walk, out)?;
             }
             Type::Map(kind) => {
                 let entries = value.entries()?.map(|(key, item)| (Some(key), item));
-                self.write_block((kind, depth + 1), entries, out)?;
+                self.write_block((kind, depth + 1), entries, walk, out)?;
             }
-            Type::Union(ref branches) => self.write_union(branches, depth, value, out)?,
+            Type::Union(ref branches) => self.write_union(branches, depth, value, walk, out)?,
             Type::Record(ref fields) => {
-                let members = value.members()?;
+                let (members, mut taken) = (value.members()?, 0);
                 for field in fields {
                     let default = || field.default.as_deref().map(Fields::of_tokens);
-                    let value = members.get(&field.name).or_else(|| default().map(Value::Whole));
+                    let value = members.get(&field.name).inspect(|_| taken += 1);
+                    let value = value.or_else(|| default().map(Value::Whole));
                     let value = value.unwrap_or(Value::Bare(Token::Null));
-                    let written = self.write((field.kind, depth + 1), value, out);
+                    let written = self.write((field.kind, depth + 1), value, walk, out);
                     written.map_err(|misfit| misfit.within(&field.name))?;
+                    walk.end_field(&field.name);
                 }
+                walk.end_object((&members, taken), fields.iter().map(|it| &*it.name));
             }
         }
         Ok(())
@@ -67,6 +77,7 @@ impl Schema {
         &self,
         kind: (TypeId, usize),
         items: impl Iterator<Item = (Option<&'a [u8]>, Value<'a>)> + Clone,
+        walk: &mut Walk,
         out: &mut Vec<u8>,
     ) -> Result<(), Misfit<'_>> {
         if let count @ 1.. = items.clone().count() {
@@ -74,7 +85,7 @@ impl Schema {
         }
         for (key, item) in items {
             key.map(|key| put_bytes(key, None, out)).transpose()?;
-            self.write(kind, item, out)?;
+            self.write(kind, item, walk, out)?;
         }
         out.push(0);
         Ok(())
@@ -87,6 +98,7 @@ impl Schema {
         branches: &[(TypeId, Option<String>)],
         depth: usize,
         value: Value,
+        walk: &mut Walk,
         out: &mut Vec<u8>,
     ) -> Result<(), Misfit<'_>> {
         let (start, is_null, mut misfit) = (out.len(), value.is_null(), Misfit::WRONG_TYPE);
@@ -94,16 +106,22 @@ impl Schema {
             if matches!(self.types.get(*id), Some(Type::Null)) != is_null {
                 continue;
             }
-            let Some(value) = name.as_ref().map_or(Some(value), |it| variant(value, it)) else {
+            let Some(inner) = name.as_ref().map_or(Some(value), |it| variant(value, it)) else {
                 continue;
             };
             out.truncate(start);
             put_zigzag(index, out);
-            match if is_null { Ok(()) } else { self.write((*id, depth), value, out) } {
-                Ok(()) => return Ok(()),
+            let losses = walk.losses.clone();
+            match if is_null { Ok(()) } else { self.write((*id, depth), inner, walk, out) } {
+                Ok(()) => {
+                    let beside = name.as_ref().and_then(|_| value.entries().ok());
+                    beside.into_iter().flatten().skip(1).for_each(|(name, _)| walk.lose(name));
+                    return Ok(());
+                }
                 Err(inner) if inner.field.is_some() => misfit = inner,
                 Err(_) => {}
             }
+            walk.losses = losses;
         }
         Err(misfit)
     }

@@ -4,24 +4,37 @@ use ledgerline_api::Token;
 
 use super::{Field, Kind, Meaning, Message, Schema, Shape};
 use crate::value::{Value, fit};
+use crate::walk::Walk;
 use crate::wire::{put_varint, put_zigzag};
 use crate::{Misfit, decimal};
 
 type Written<'s> = Result<(), Misfit<'s>>;
 
 impl Schema {
-    pub(crate) fn write(&self, path: &[u32], value: Value, out: &mut Vec<u8>) -> Written<'_> {
+    pub(crate) fn write(
+        &self,
+        path: &[u32],
+        value: Value,
+        walk: &mut Walk,
+        out: &mut Vec<u8>,
+    ) -> Written<'_> {
         let step = |outer, &index: &u32| self.step(outer, index as usize).map(Some);
         let message = fit(path.iter().try_fold(None, step).flatten())?;
         let path = if path == [0] { &[] } else { path };
         put_zigzag(path.len() as i64, out);
         path.iter().for_each(|&index| put_zigzag(index.into(), out));
-        self.put_message(message, value, out)
+        self.put_message(message, value, walk, out)
     }
 
-    fn put_message<'s>(&'s self, of: &'s Message, value: Value, out: &mut Vec<u8>) -> Written<'s> {
+    fn put_message<'s>(
+        &'s self,
+        of: &'s Message,
+        value: Value,
+        walk: &mut Walk,
+        out: &mut Vec<u8>,
+    ) -> Written<'s> {
         let mut put =
-            |index: usize, value: Value| self.put_one(fit(of.fields.get(index))?, value, out);
+            |index: usize, value: Value| self.put_one(fit(of.fields.get(index))?, value, walk, out);
         let integer = |number: i64| Value::Bare(Token::Integer(number.into()));
         match of.meaning {
             Meaning::Wrapper => put(0, value),
@@ -37,21 +50,38 @@ impl Schema {
                 put(2, integer(places.into()))
             }
             Meaning::Object | Meaning::MapEntry => {
-                let members = value.members()?;
+                let (members, mut taken) = (value.members()?, 0);
+                let mut chosen = Vec::<&Field>::new();
                 for field in &of.fields {
-                    if let Some(value) = members.get(&field.name).filter(|it| !it.is_null()) {
-                        self.put_field(field, value, out).map_err(|it| it.within(&field.name))?;
+                    let value = members.get(&field.name).inspect(|_| taken += 1);
+                    let Some(value) = value.filter(|it| !it.is_null()) else { continue };
+                    self.put_field(field, value, walk, out).map_err(|it| it.within(&field.name))?;
+                    walk.end_field(&field.name);
+                    if let Shape::OneOf(_) = field.shape {
+                        // A reader keeps only the last field of a `oneof`.
+                        let cleared = chosen.iter().rfind(|it| it.shape == field.shape);
+                        cleared.inspect(|it| walk.lose(it.name.as_bytes()));
+                        chosen.push(field);
                     }
                 }
+                walk.end_object((&members, taken), of.fields.iter().map(|it| &*it.name));
                 Ok(())
             }
         }
     }
 
     #[inline]
-    fn put_field(&self, field: &Field, value: Value, out: &mut Vec<u8>) -> Written<'_> {
+    fn put_field(
+        &self,
+        field: &Field,
+        value: Value,
+        walk: &mut Walk,
+        out: &mut Vec<u8>,
+    ) -> Written<'_> {
         match (field.shape, field.kind) {
-            (Shape::List, _) => value.items()?.try_for_each(|item| self.put_one(field, item, out)),
+            (Shape::List, _) => {
+                value.items()?.try_for_each(|item| self.put_one(field, item, walk, out))
+            }
             (Shape::Map, Kind::Message(entry)) => {
                 let [keys, values] = fit(fit(self.messages.get(entry))?.fields.first_chunk())?;
                 value.entries()?.try_for_each(|(name, value)| {
@@ -63,20 +93,26 @@ impl Schema {
                     };
                     put_tag(field, out);
                     delimited(out, |out| {
-                        self.put_one(keys, key, out)?;
-                        self.put_one(values, value, out)
+                        self.put_one(keys, key, walk, out)?;
+                        self.put_one(values, value, walk, out)
                     })
                 })
             }
-            _ => self.put_one(field, value, out),
+            _ => self.put_one(field, value, walk, out),
         }
     }
 
-    fn put_one(&self, field: &Field, value: Value, out: &mut Vec<u8>) -> Written<'_> {
+    fn put_one(
+        &self,
+        field: &Field,
+        value: Value,
+        walk: &mut Walk,
+        out: &mut Vec<u8>,
+    ) -> Written<'_> {
         put_tag(field, out);
         match field.kind {
-            Kind::Double => out.extend(value.float()?.to_le_bytes()),
-            Kind::Float => out.extend((value.float()? as f32).to_le_bytes()),
+            Kind::Double => out.extend(walk.double(value)?.to_le_bytes()),
+            Kind::Float => out.extend(walk.single(value)?.to_le_bytes()),
             Kind::Int32 => put_varint(i64::from(value.integer::<i32>()?).cast_unsigned(), out),
             Kind::Int64 => put_varint(value.integer::<i64>()?.cast_unsigned(), out),
             Kind::Uint32 => put_varint(value.integer::<u32>()?.into(), out),
@@ -97,7 +133,9 @@ impl Schema {
                 put_varint(i64::from(number).cast_unsigned(), out);
             }
             Kind::Message(id) => {
-                delimited(out, |out| self.put_message(fit(self.messages.get(id))?, value, out))?;
+                delimited(out, |out| {
+                    self.put_message(fit(self.messages.get(id))?, value, walk, out)
+                })?;
             }
         }
         Ok(())

@@ -24,11 +24,12 @@ use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 /// It has the same bytes as the version before, and names [`Planning::Second`].
 const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
 const LAST_VERSION_THAT_DIGESTS_REJECTIONS: u8 = 5;
+const LAST_VERSION_OF_OLDER_RECORDS: u8 = 6;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -79,6 +80,10 @@ pub struct Batch {
     pub bytes: usize,
     /// Whether its format names [this older rule](ledgerline_api::erased::Declaration::digests_rejections).
     pub digests_rejections: bool,
+    /// Whether its format names the older rules for records, so that a replay publishes what the first
+    /// run did. By those, an update may change no column, a schema leaves members out unnoticed, and
+    /// executors get every event decoded.
+    pub has_older_records: bool,
     /// Its events, partition by partition.
     pub runs: Vec<Run>,
     /// The reads that it orders.
@@ -152,6 +157,7 @@ impl Batch {
         }
         batch.read_sections(version, reader, bytes)?;
         batch.digests_rejections = version <= LAST_VERSION_THAT_DIGESTS_REJECTIONS;
+        batch.has_older_records = version <= LAST_VERSION_OF_OLDER_RECORDS;
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }

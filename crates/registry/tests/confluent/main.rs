@@ -1,5 +1,7 @@
 //! Records that Confluent's Python client wrote, schemas that evolve, and records and schemas that are bad.
 
+mod losses;
+
 use std::collections::BTreeMap;
 
 use base64::Engine;
@@ -91,9 +93,11 @@ fn read<T: DeserializeOwned>(schema: &Schema, record: &[u8]) -> Result<T, String
 }
 
 fn write(schema: &Schema, message: &[u32], value: &impl Serialize) -> Result<Vec<u8>, String> {
-    let target = Target { id: 1, schema: schema.clone(), message: message.into() };
-    let record =
-        Encoder::default().encode(&target, &serde_json::to_vec(value).unwrap()).map(Vec::from);
+    let target =
+        Target { id: 1, schema: schema.clone(), message: message.into(), leaves_out: Vec::new() };
+    let record = Encoder::default()
+        .encode(&target, &serde_json::to_vec(value).unwrap())
+        .map(|it| it.record.to_vec());
     record.map_err(|misfit| misfit.to_string())
 }
 
@@ -298,5 +302,36 @@ fn tallyway_declares_the_same_from_fields_as_from_json_and_so_does_a_codec_that_
                 assert_eq!(declared(&plain, fields), expected);
             }
         }
+    }
+}
+
+#[test]
+fn no_name_or_symbol_may_be_huge() {
+    for (bytes, is_taken) in [(512, true), (513, false)] {
+        let name = "n".repeat(bytes);
+        let proto = |body| (Protobuf, format!("syntax = 'proto3'; message R {{ {body} }}"));
+        for (language, text) in [
+            (Avro, json!({"type": "enum", "name": "E", "symbols": [name]}).to_string()),
+            proto(format!("int32 {name} = 1;")),
+            proto(format!("enum E {{ {name} = 0; }} E it = 1;")),
+        ] {
+            let refusal = compile(language, &[&text]).err();
+            let expected = (!is_taken).then_some("a name in it has over 512 bytes");
+            assert_eq!(refusal.as_deref(), expected, "{text}");
+        }
+    }
+}
+
+#[test]
+fn defaults_that_double_at_every_level_end_as_a_misfit() {
+    for innermost in [json!([]), json!([{"name": "text", "type": "string", "default": "x"}])] {
+        let mut kind = json!({"type": "record", "name": "R0", "fields": innermost});
+        for level in 1..=24 {
+            let fields = [("a", kind), ("b", format!("R{}", level - 1).into())];
+            let fields = fields.map(|(name, it)| json!({"name": name, "type": it, "default": {}}));
+            kind = json!({"type": "record", "name": format!("R{level}"), "fields": fields});
+        }
+        let misfit = write(&compile(Avro, &[kind.to_string()]).unwrap(), &[], &json!({}));
+        assert_eq!(misfit.unwrap_err(), "the value would grow by over 128 KiB");
     }
 }

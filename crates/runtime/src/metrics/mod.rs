@@ -158,7 +158,8 @@ impl Metrics {
             kind: "schema_misfit".into(),
             message: format!(
                 "a result or an emitted record of an event of `{stream}` did not fit its topic's \
-                 schema, and was published as plain JSON. Its header `ledgerline-misfit` says why"
+                 schema. Either it is plain JSON, and its header `ledgerline-misfit` says why, or it \
+                 lacks the member that its header `ledgerline-left-out` names"
             ),
             subject: stream,
         })

@@ -27,3 +27,5 @@ Searches have their own section of the batch, so the scans of indexes in older l
 
 `added_indexes` has three writers whose every event moves a value from one row to another. Each page must have exactly the rows of its point, at the first try.
 The simulator's clients now search under all faults, and the independent judge no longer excuses a missing row.
+
+Of the first 240 runs of `simulate --indexes`, seed 151 stalled. A batch counted a search as no keys, so it took hundreds of repeated ones, and their rounds made an epoch last over 30 s. A search now counts as the entries and rows that it may fetch.

@@ -696,5 +696,5 @@ These were read by someone who did not make them. Nothing was run.
 | Scenarios draw at most 16 epochs in flight. | As strict, since no configuration allows more. | |
 | Payloads may be larger with scopes. | Looser, and could hide over-fetching. | Sum only the largest notes. |
 | The model's rights, sorting and order of reasons. | It matches the documents, which give no order of reasons. | Count index entries among the keys, and reject an overlong entry at its look-up. |
-| `scopes.py` excuses three cases. | Looser than the known issues need. | Require that a missing row entered and left, and one exact restore for each table. |
+| `scopes.py` excuses three cases. | Looser than the known issues need. | Done: pages and the feed have no excuse, and each table needs one exact restore. |
 | The port's test has 128 places; a backup must keep its oldest point; its metric is sought in another suite. | As strict, or stricter. | |

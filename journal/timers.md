@@ -45,6 +45,8 @@ These come from `examples/cards/measure.py`, once each, on an embedded ledger th
 The burst is slower beside ten million timers, most likely because it outruns the searches, each of which reads the whole table. So a shard's sustained rate is bounded by the timers that fit in memory over the time of one search.
 An ordered index by due time would lift that, at the cost of a second row for each timer, whose key is not known when the event is declared.
 
+Timers that fall due behind such a burst wait for it, once for 17 s. That follows from firing each shard's earliest first, which also keeps one key's enqueued events in order. So we left it.
+
 ## What the simulation found
 
 The first runs with `--timers` failed in four ways, all in the simulation itself. It compared a fired event with a placeholder, sent such placeholders again, left timers' rows out of its bounds on sizes, and lacked the posted partitions that no client had used.

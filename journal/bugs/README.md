@@ -154,6 +154,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 
 ## In the engine: poison events, time and memory
 
+- [A page of an index lacked a row](index-page-lacks-a-row.md)
+- [Schemas dropped members, and let small records grow large](schemas-drop-members.md)
+- [The change feed had an update that changed nothing](update-that-changes-nothing.md)
 - [An event that had been answered was rejected as poison](answered-event-rejected-as-poison.md)
 - [Payloads that are kept for peers outran a slow disk](kept-payloads-outrun-the-disk.md)
 - [A new poison case could inherit the verdict of a lost one](new-case-inherits-a-verdict.md)

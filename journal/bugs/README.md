@@ -79,6 +79,9 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [One log server's restart on slow disks made the ledger wait for a dead node](slow-election-waits-for-a-dead-node.md)
 - [A second process under a node's name stopped all trimming](twin-stops-the-trimming.md)
 - [A lane that was not in use held the ledger up](unused-lanes-hold-the-ledger-up.md)
+- [A new lane waited for its dead founder](new-lane-waits-for-its-founder.md)
+- [A retry sought its stored answer piece by piece](stored-answer-is-sought-piece-by-piece.md)
+- [Slow epochs made every posted request stale](slow-epochs-make-every-post-stale.md)
 
 ## In commands
 

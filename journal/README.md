@@ -81,6 +81,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.
 - [native-failover](native-failover.md): which nodes metadata names, and how long stock clients wait when a zone falls silent.
 - [native-latency](native-latency.md): where a produced event's time goes, and loads that we had not tuned to.
+- [native-tail](native-tail.md): cutting bursts into even epochs, a consumer that starved partitions, and what made a cluster answer later.
 - [native-topics-on-separate-machines](native-topics-on-separate-machines.md): whether the slow seconds on one machine are the ledger's own.
 
 ## An outside Kafka

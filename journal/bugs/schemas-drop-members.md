@@ -25,4 +25,13 @@ A record of six bytes could decode to 16 KiB, and one partition's batch to 128 M
 | A limit on names and symbols | Taken, at 512 bytes. Alone it is no cure, as thirty such names make the same 16 KiB. |
 | **Keep only what the lane has room for** | Chosen. Events beyond the lane's share of declared keys were already declared again by their executor. They now travel to it as they were logged, with each schema once. No result changes. |
 
+These are the peak MiB of an embedded `desk` with 520 MiB, which idles at 112. Each batch had 8,000 records with thirty names of 500 bytes. The runs were on a busy machine.
+
+| partitions | before | after |
+| --- | --- | --- |
+| 1 | 402, 411, 420 | 289, 317 |
+| 4 | 442 | 382 |
+
+That is less of a gain than we expected, most likely since the share of 48 MiB is itself held several times. Counting extreme growth several times over toward it should lower that, and was not tried.
+
 Reading the writer for the same fault found a worse one. Avro defaults that hold two more defaults double at each level, and the size was checked only at the end. The walk now counts its bytes and steps.

@@ -1,5 +1,6 @@
 """Power cuts that meet an operator's command, which is then repeated. Keys of every age are sent again afterwards."""
 
+import shutil
 import time
 from contextlib import contextmanager
 
@@ -154,6 +155,27 @@ def next_version(cluster):
         cluster.up()
 
 
+def in_deploy(cluster, _clients, target):
+    """Another build with the same rules is rolled out by the probes, half of the time in the documented order. The cut comes in its midst."""
+    cluster.numbers["builds"] += 1
+    cluster.build = shutil.copy(cluster.executable, cluster.folder / f"files/build-{cluster.numbers['builds']}")
+    with open(cluster.build, "ab") as file:
+        file.write(bytes(cluster.numbers["builds"]))
+    nodes = cluster.random.sample(cluster.every("node"), len(cluster.every("node")))
+    if cluster.random.random() < 0.5:
+        first = cluster.one_of_each_shard()
+        nodes.sort(key=lambda node: node not in first)
+    struck_after = cluster.random.choice(nodes)
+    for node in nodes:
+        cluster.do("stop", [node])
+        node["build"] = cluster.build
+        if node is struck_after and target != "nothing":
+            cluster.start_all()
+            time.sleep(cluster.random.uniform(0, 2))
+            strike(cluster, target)
+        cluster.up()
+
+
 def without_a_log_server(cluster, clients, target):
     """One log server stays off after the cut, perhaps in a change of the lanes, and is given up. Later it returns with its disk."""
     random, gone = cluster.random, cluster.any("log")
@@ -205,6 +227,7 @@ CHANGES = {
     "@resize": in_change(other_layout, "layout", "apply"),
     "@log-apply": in_change(other_log_servers, "order-log", "apply"),
     "@version": in_change(next_version, "version", "activate"),
+    "@deploy": in_deploy,
     "@without": without_a_log_server,
     "@replace-topic": in_topic_replacement,
 }

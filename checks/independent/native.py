@@ -21,7 +21,7 @@ from pathlib import Path
 import disk
 import model
 import native_checks
-from native_faults import STEPS, Native
+from native_faults import MASKED, STEPS, Native
 from powered import PATIENCE_S, say
 from stage import wait_until
 from workload import Workload, genesis
@@ -94,8 +94,8 @@ def start_clients(cluster: Native, folder: Path, options: argparse.Namespace, cl
         java = ["java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", jars / "*", SOURCES / "Java.java"]
         wanted |= {"once-java": (java, "produce"), "java": (java, "group")}
     if "franz" in options.clients:
-        subprocess.run(["go", "build", "-o", folder / "franz", SOURCES / "franz.go"], cwd=GO_MODULE, check=True)
-        wanted |= {"once-franz": ([folder / "franz"], "produce"), "franz": ([folder / "franz"], "group")}
+        franz = [folder.parent / "franz"]
+        wanted |= {"once-franz": (franz, "produce"), "franz": (franz, "group")}
     for name, (program, role, *settings) in wanted.items():
         addresses = cluster.all_listeners() if program is wire else [node["kafka"] for node in cluster.every("node")]
         clients[name] = client = Client(folder, name, [*program, role, ",".join(addresses), name.partition(".")[0], *settings])
@@ -122,6 +122,9 @@ def run(cluster: Native, folder: Path, options: argparse.Namespace, clients: dic
             print(time.strftime("%T"), name, flush=True)
             print(name, time.time_ns() // 10**6, file=steps)
             STEPS[name](cluster, clients)
+            if name in MASKED and not options.embedded and options.replicas > 1:
+                # With default settings, the others may wait a minute for a silent node.
+                expect_service({it: clients[it] for it in ("once-hasty", "once-wire")}, f"during {name}")
             began = time.monotonic()
             cluster.up()
             expect_service(clients, f"after {name}")
@@ -161,6 +164,11 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     folder = options.folder.resolve()
     model.write_tables(genesis(), folder / "tables")
+    # A cluster whose links are cut has no other network.
+    if "java" in options.clients:
+        subprocess.run([options.binary, "local", "fetch"], check=True, stdout=subprocess.DEVNULL)
+    if "franz" in options.clients:
+        subprocess.run(["go", "build", "-o", folder / "franz", SOURCES / "franz.go"], cwd=GO_MODULE, check=True)
     cluster = Native(options.binary.resolve(), folder / "cluster", options)
     try:
         cluster.start()

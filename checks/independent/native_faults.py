@@ -3,15 +3,18 @@
 import argparse
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import cuts
-from cut_changes import Repeating, await_moment, other_lanes, other_layout
-from powered import PATIENCE_S, Powered, say
+import hardships
+from cut_changes import Repeating, await_moment, in_deploy, next_version, other_lanes
+from powered import PATIENCE_S, Powered, names, say
 from stage import wait_until
 
 ZONES, SPARE_LISTENERS = 3, 8
+LAYOUT, VERSION = ("layout", "apply"), ("version", "activate")
 SET_ASIDE = "a checkpoint waits on disk"
 
 
@@ -25,20 +28,16 @@ class Native(Powered):
         """Also those that only a resize puts to use."""
         return self.listeners
 
-    def add(self, role: str, shard: int | None = None) -> dict:
+    def add(self, role: str, shard: int | None = None, zone: int | None = None) -> dict:
         process = super().add(role, shard)
         if role != "s3":
-            process["zone"] = process["number"] % ZONES
-            process["settings"] = f'zone = "zone-{process["zone"]}"\n' * self.has_zones()
+            process["zone"] = process["number"] % ZONES if zone is None else zone
+            process["settings"] = f'zone = "zone-{process["zone"]}"\n'
         if role == "node":
             taken = {node.get("kafka") for node in self.processes}
             process["kafka"] = next(address for address in self.listeners if address not in taken)
             process["settings"] += f'kafka = "{process["kafka"]}"\n'
         return process
-
-    def has_zones(self) -> bool:
-        """A resize draws its layout without regard to zones."""
-        return not any("resize" in step for step in self.options.steps)
 
     def words(self, process: dict) -> list:
         return super().words(process) + (["--kafka-listen", process["kafka"]] if self.options.embedded else [])
@@ -60,12 +59,73 @@ def held(act: str, seconds: float) -> Callable:
     return moment
 
 
-def in_change(prepare: Callable) -> Callable:
+def old_disks(cluster: Native, _clients: dict, target: str) -> None:
+    """A node's is from the start of the run, and a log server's a few seconds old."""
+    victims = cuts.TARGETS[target](cluster)
+    if servers := [process for process in victims if process["role"] == "log"]:
+        cluster.do("back-up", servers)
+        time.sleep(3)
+    cluster.do("restore", victims)
+    time.sleep(2)
+
+
+def other_layout(cluster: Native) -> None:
+    """Other shards and lanes, with each shard's replicas in different zones. Some nodes move, some leave, and some are new."""
+    random, old = cluster.random, cluster.every("node")
+    shards, replicas = random.choice(((1, 2), (2, 2), (2, 2), (3, 2), (1, 3)))
+    willing = random.sample(old, random.randint(1, len(old)))
+    for shard in range(shards):
+        # One node always stays, from which clients can learn of the others.
+        zones = sorted(random.sample(range(ZONES), ZONES), key=lambda zone: not shard and zone != willing[0]["zone"])
+        for zone in zones[:replicas]:
+            if node := next((node for node in willing if node in old and node["zone"] == zone), None):
+                old.remove(node)
+                node["shard"] = shard
+            else:
+                cluster.add("node", shard, zone)
+    cluster.leaving = old
+    say(f"to {shards} shards of {replicas}, without", names(old))
+    other_lanes(cluster)
+
+
+def long_off(cluster: Native, _clients: dict) -> None:
+    """Once a zone has been dead for 20 s, another log server may lose power."""
+    cluster.do("kill", lost := any_zone(cluster))
+    time.sleep(30)
+    cluster.do("kill", other := [cluster.random.choice([server for server in cluster.every("log") if server not in lost])])
+    cluster.do("start", other)
+
+
+def replace_zone(cluster: Native, _clients: dict, prepare: Callable | None = None, words: tuple[str, ...] = LAYOUT) -> None:
+    """A zone is lost for good, perhaps in the midst of a change. That is then cancelled if it still can be, and repeated in the end."""
+    if prepare:
+        prepare(cluster)
+        cluster.publish()
+        await_moment(cluster, command := Repeating(cluster, *words), False)
+        command.give_up()
+        say("the command last said", command.lines[-1:])
+    cluster.do("kill", lost := any_zone(cluster))
+    cluster.leaving = lost
+    for process in lost:
+        cluster.add(process["role"], process["shard"], process["zone"])
+    cluster.retire()
+    cluster.do("start", [process for process in cluster.processes if process["pid"]], quietly=True)
+    if prepare:
+        with suppress(RuntimeError):
+            say(cluster.command("layout", "cancel", "--config", cluster.config).strip())
+    cluster.publish()
+    cluster.start_all()
+    Repeating(cluster, "zones", "replace", "--lost", f"zone-{lost[0]['zone']}").finish("under load")
+    if prepare:
+        Repeating(cluster, *words).finish("after a zone was replaced")
+
+
+def in_change(prepare: Callable, words: tuple[str, ...] = LAYOUT) -> Callable:
     def moment(cluster: Native, _clients: dict, target: str) -> None:
         prepare(cluster)
         cluster.publish()
         cluster.start_all()
-        command = Repeating(cluster, "layout", "apply")
+        command = Repeating(cluster, *words)
         if target != "nothing":
             cuts.strike(cluster, target, await_moment(cluster, command, False))
             cluster.start_all()
@@ -102,19 +162,32 @@ def store_outage(cluster: Native, clients: dict, act: str = "", target: str = ""
         strike()
 
 
-MOMENTS = {name: cuts.MOMENTS[name] for name in ("", "@checkpoint", "@trim", "@recovery", "@crash", "@lost-disk")} | {
+LASTING = hardships.MOMENTS | {
+    "@off": held("kill", 4),
     "@paused": held("pause", 6),
     "@long-paused": held("pause", 25),
     "@crashed": held("crash", 6),
     "@stopped": held("stop", 2),
     "@wiped": held("wipe", 2),
-    "@old-disk": held("restore", 2),
+    "@old-disk": old_disks,
+}
+MOMENTS = {name: cuts.MOMENTS[name] for name in ("", "@checkpoint", "@trim", "@recovery", "@crash", "@lost-disk")} | LASTING | {
     "@lanes": in_change(other_lanes),
     "@resize": in_change(other_layout),
+    "@version": in_change(next_version, VERSION),
+    "@deploy": in_deploy,
 }
 STEPS: dict[str, Callable] = {target + name: partial(moment, target=target) for target in cuts.TARGETS for name, moment in MOMENTS.items()}
-STEPS["outage"] = store_outage
+STEPS |= {
+    "zone@long-off": long_off,
+    "zone@replaced": replace_zone,
+    "zone@replaced-in-lanes": partial(replace_zone, prepare=other_lanes),
+    "zone@replaced-in-version": partial(replace_zone, prepare=next_version, words=VERSION),
+    "outage": store_outage,
+}
 STEPS |= {
     f"outage+{act}-{target}-{when}": partial(store_outage, act=act, target=target, when=when)
     for act in ("kill", "wipe", "pause") for target in cuts.TARGETS for when in ("during", "after")
 }  # fmt: skip
+# Events must be answered while one of these lasts.
+MASKED = {target + name for target in ("node", "log", "zone") for name in LASTING} | {"zone@long-off"}

@@ -10,7 +10,7 @@ from math import inf
 from typing import Any, NamedTuple
 
 from clients import Message
-from output_clients import FEED_PARTITIONS, Record, State, keyed_topics
+from output_clients import FEED_PARTITIONS, Record, State, keyed_topics, stamp_of
 from output_models import Broken, Model, millis
 
 # How far behind an event's sending its time may be: as far as a clock may be off without an alert.
@@ -155,6 +155,26 @@ class Judge:
         yield from (f"{event} ran more often than it was posted" for event in unsent)
         yield from (f"two results are at {point}" for point, count in Counter(it.point for it in self.transactions).items() if count > 1)
 
+    def outcomes(self) -> Faults:
+        for answer, outcome in self.record.outcomes:
+            self.counts["outcomes"] += 1
+            if outcome != {name: value for name, value in answer.items() if name not in ("epoch", "position", "repeat", "body_differs")}:
+                yield f"the look-up of {answer} gave {outcome}"
+
+    def own_topics(self) -> Faults:
+        """Each result has its event's header. Each malformed event has one dead letter, with its bytes and that header."""
+        for stream in self.model.streams * self.record.has_own_topics:
+            for source, result in zip(self.topics[stream], self.topics[f"{stream}.results"], strict=False):
+                if not source.stamp or result.stamp != source.stamp:
+                    yield f"{result} lacks the header {source.stamp}"
+            dead = [it.value or b"" for it in self.transactions if it.stream == stream and it.result.get("reason") == "malformed"]
+            found = sorted((it.value or b"", (it.stamp or b"").decode()) for it in self.topics[f"{stream}.dead-letters"])
+            self.counts["dead letters"] += len(found)
+            if len(found) < len(dead):
+                yield f"dead letter {len(found)} of {stream} is None, but {len(dead)} are due"
+            else:
+                yield from differences({stream: found}, {stream: sorted((value, stamp_of(value)) for value in dead)})
+
     def emits(self) -> Faults:
         found = defaultdict(list)
         for message in (message for topic in self.model.outputs for message in self.topics[topic]):
@@ -216,7 +236,7 @@ class Judge:
                 yield f"{answer} ran at a time that was {lag_ms:.0f} ms before it was sent"
 
     def verdict(self) -> dict[str, list[str]]:
-        judges = (self.serial, self.inputs, self.emits, self.feed, self.markers, self.never_taken_back, self.calendar)
+        judges = (self.serial, self.inputs, self.outcomes, self.own_topics, self.emits, self.feed, self.markers, self.never_taken_back, self.calendar)
         faults = {judge.__name__: list(judge()) for judge in judges} | {"progress": self.record.incidents}
         return {name: found for name, found in faults.items() if found}
 

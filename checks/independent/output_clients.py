@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 import traceback
+import zlib
 from collections import Counter
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager
@@ -18,17 +19,20 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 from time import monotonic as now
+from types import SimpleNamespace
 from typing import Any
 
 from confluent_kafka import Producer
 
-from clients import LiveTail, Message, request
+from clients import STAMP, LiveTail, Message, request
 from load import documented_settings
 from native_faults import Native
 from output_models import CARDS, Model, Rows, read_csv
 from powered import PATIENCE_S
 
 FEED_PARTITIONS = 3
+# The setting that names each of a stream's topics, by the suffix that it usually has.
+OWN_TOPICS = {"": "topic", ".results": "results", ".posted": "posted", ".dead-letters": "dead_letters"}
 Turns = Generator[bool, None, None]
 
 
@@ -50,6 +54,8 @@ class Record:
     topics: list[Message] = field(default_factory=list)  # All topics as they are in the end.
     states: list[State] = field(default_factory=list)
     pages: list[tuple[int, bool, int, dict]] = field(default_factory=list)  # The card, whether it descends, the limit and the answer.
+    outcomes: list[tuple[dict, dict]] = field(default_factory=list)  # An answer, and what a later look-up of its id gave.
+    has_own_topics: bool = False
     feed_is_on_after: int = 0  # An epoch.
     timers_are_done_by_ms: int = 0
     clock_offset_s: float = field(default_factory=lambda: time.time() - now())
@@ -61,12 +67,33 @@ def keyed_topics(application: Model) -> dict[str, int]:
     return application.outputs | feeds | {f"{application.name}.epochs": 1}
 
 
+def own_name(stream: str, setting: str) -> str:
+    return f"prod.{setting}-of-{stream}.v1"
+
+
+def own_topics_table(stream: str) -> str:
+    names = "".join(f'{setting} = "{own_name(stream, setting)}"\n' for setting in OWN_TOPICS.values())
+    return f'[streams.{stream}]\ncopy_headers = ["{STAMP}"]\n{names}'
+
+
+def stamp_of(value: bytes) -> str:
+    return str(zlib.crc32(value))
+
+
 class Users:
     def __init__(self, cluster: Native, application: Model) -> None:
         self.cluster, self.application, self.record = cluster, application, Record()
         self.served: Counter[str] = Counter()
         self.threads: dict[str, tuple[threading.Thread, threading.Event]] = {}
         self.exporting, self.sink_must_die = threading.Lock(), threading.Event()
+        self.record.has_own_topics = cluster.options.own_topics
+        streams = application.streams * cluster.options.own_topics
+        self.own_names = {stream + suffix: own_name(stream, setting) for stream in streams for suffix, setting in OWN_TOPICS.items()}
+
+    def by_usual_names(self, messages: list[Message]) -> Any:
+        """What is appended to the result reaches `messages` under its topic's usual name."""
+        usual = {own: name for name, own in self.own_names.items()}
+        return SimpleNamespace(append=lambda it: messages.append(it._replace(topic=usual.get(it.topic, it.topic))))
 
     def start(self, name: str, work: Turns) -> None:
         """`work` takes one turn at a time, and says whether that was served."""
@@ -96,7 +123,8 @@ class Users:
         return self.cluster.brokers or ",".join(self.cluster.all_listeners())
 
     def ask(self, method: str, path: str, body: bytes | None = None) -> Any:
-        status, answer = request(random.choice(self.cluster.addresses), method, path, body, 5)
+        headers = {"Ledgerline-Header": f"{STAMP}={stamp_of(body)}"} if self.own_names and body is not None else {}
+        status, answer = request(random.choice(self.cluster.addresses), method, path, body, 5, headers)
         time.sleep(0.005 if status == 200 else 0.05)
         if status not in (200, 429, 503, 504, "refused", "broken"):
             raise RuntimeError(f"{path} got {status}: {answer!r}")
@@ -105,7 +133,7 @@ class Users:
     def produce(self) -> Turns:
         def note(sent: float, error: Any, it: Any) -> None:
             if not error and it.offset() is not None:
-                acknowledged.append(Message(sent, it.topic(), it.partition(), it.offset(), it.key(), it.value(), None))
+                self.by_usual_names(acknowledged).append(Message(sent, it.topic(), it.partition(), it.offset(), it.key(), it.value(), None))
 
         settings = documented_settings("producer") if self.cluster.brokers else {"enable.idempotence": True}
         producer = Producer({**settings, "bootstrap.servers": self.brokers(), "log_level": 0})
@@ -115,7 +143,8 @@ class Users:
                 before = len(acknowledged)
                 for _ in range(self.cluster.options.rate // 50):
                     stream, key, value = draw()
-                    producer.produce(stream, value, key, on_delivery=partial(note, now()))
+                    headers = {STAMP: stamp_of(value)} if self.own_names else {}
+                    producer.produce(self.own_names.get(stream, stream), value, key, headers=headers, on_delivery=partial(note, now()))
                 time.sleep(0.02)
                 producer.poll(0)
                 yield len(acknowledged) > before
@@ -129,6 +158,15 @@ class Users:
             answer = self.ask("POST", f"/v1/streams/{stream}/events", value)
             self.record.posts.append((sent, stream, value, answer))
             yield bool(answer)
+
+    def look_up_outcomes(self) -> Turns:
+        """Asks any node for the id that was answered last. `ask` objects to a 404."""
+        while True:
+            answers = [answer for *_, answer in self.record.posts[-8:] if answer and "id" in answer]
+            if outcome := answers and self.ask("GET", f"/v1/streams/card_events/outcomes/{answers[-1]['id']}"):
+                self.record.outcomes.append((answers[-1], outcome))
+            time.sleep(0.01)
+            yield bool(outcome)
 
     def consume(self, topics: list[str]) -> Turns:
         messages: list[Message] = []

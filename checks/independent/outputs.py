@@ -17,7 +17,7 @@ import disk
 import native_faults
 from clients import Tail
 from output_checks import Judge, forgeries
-from output_clients import FEED_PARTITIONS, Record, State, Users, keyed_topics
+from output_clients import FEED_PARTITIONS, Record, State, Users, keyed_topics, own_topics_table
 from output_models import MODELS, Model
 from powered import PATIENCE_S, say
 from stage import wait_until
@@ -29,16 +29,17 @@ class Fed(native_faults.Native):
     def __init__(self, folder: Path, options: argparse.Namespace, application: Model) -> None:
         super().__init__(options.binary.resolve(), folder, options)
         self.tables, self.has_feed = list(application.tables), not any(step.endswith("@feed") for step in options.steps)
+        self.streams = "".join(map(own_topics_table, application.streams)) * options.own_topics
 
-    def add(self, role: str, shard: int | None = None) -> dict:
-        process = super().add(role, shard)
+    def add(self, role: str, shard: int | None = None, zone: int | None = None) -> dict:
+        process = super().add(role, shard, zone)
         if role == "node" and self.options.brokers:
             process["settings"] = process["settings"].partition("kafka =")[0]
         return process
 
     def tuning_table(self) -> str:
         feed = f"[change_feed]\ntables = {json.dumps(self.tables)}\npartitions = {FEED_PARTITIONS}\nschemas = {json.dumps(self.options.schemas)}\n"
-        return feed * self.has_feed + super().tuning_table()
+        return feed * self.has_feed + self.streams + super().tuning_table()
 
 
 def turn_feed_on(cluster: Fed) -> None:
@@ -48,7 +49,7 @@ def turn_feed_on(cluster: Fed) -> None:
 def replace_nodes(cluster: Fed) -> None:
     cluster.leaving = cluster.every("node")
     for node in cluster.leaving:
-        cluster.add("node", node["shard"])
+        cluster.add("node", node["shard"], node["zone"])
 
 
 CHANGES = {"@feed": native_faults.in_change(turn_feed_on), "@move": native_faults.in_change(replace_nodes)}
@@ -64,14 +65,21 @@ def insist_on_export(users: Users) -> State:
     return state
 
 
-def expect_service(users: Users, when: str) -> None:
+def expect_service(users: Users, when: str, only: tuple[str, ...] = ()) -> None:
     before = users.served.copy()
 
     def waiting() -> list[str]:
-        return [name for name in users.threads if users.served[name] == before[name]]
+        return [name for name in only or users.threads if users.served[name] == before[name]]
 
     if not wait_until(lambda: users.record.incidents or not waiting(), PATIENCE_S) or users.record.incidents:
         raise RuntimeError(f"{waiting()} were not served {when}")
+
+
+def take_step(cluster: Fed, users: Users, name: str, steps: dict) -> None:
+    print(time.strftime("%T"), name, flush=True)
+    steps[name](cluster, {})
+    if name in native_faults.MASKED and cluster.options.replicas > 1:
+        expect_service(users, f"during {name}", ("sender first",))
 
 
 def break_things(cluster: Fed, users: Users) -> None:
@@ -90,14 +98,15 @@ def break_things(cluster: Fed, users: Users) -> None:
         users.start("the outputs' consumer", users.consume(list(application.outputs)))
     if "holds" in application.tables:
         users.start("the reader of pages", users.page())
+    if options.outcomes:
+        users.start("sender of look-ups", users.look_up_outcomes())
     if cluster.has_feed:
         follow_feed()
     expect_service(users, "at the start")
     cluster.do("back-up", cluster.every("node"), quietly=True)
     cluster.traps.skip_fsyncs(cluster.all_of(*options.lying))
     for name in options.steps:
-        print(time.strftime("%T"), name, flush=True)
-        STEPS[name](cluster, {})
+        take_step(cluster, users, name, STEPS)
         began = time.monotonic()
         cluster.up()
         if name.endswith("@feed"):
@@ -124,7 +133,7 @@ def read_the_end(users: Users) -> None:
     users.end("the reader of pages")
     record.timers_are_done_by_ms = time.time_ns() // 10**6 + LONGEST_HOLD_MS
     topics = [stream + suffix for stream in application.streams for suffix in ("", ".results", ".posted")]
-    tail = Tail(users.brokers(), topics + list(keyed_topics(application)), record.topics)
+    tail = Tail(users.brokers(), list(users.own_names.values() or topics) + list(keyed_topics(application)), users.by_usual_names(record.topics))
     is_read = partial(is_at_end, tail, record, application)
 
     def is_over() -> bool:
@@ -149,18 +158,20 @@ def cluster_parser(description: str | None, steps: dict, binary: str, applicatio
     parser.add_argument("--steps", nargs="+", choices=steps, metavar="STEP", required=True, help="TARGET or TARGET@MOMENT; see native_faults.py")
     parser.add_argument("--lying", nargs="+", default=[], choices=("log", "node", "s3"), help="their fsyncs do nothing, so the check must fail")
     parser.add_argument("--schemas", action="store_true", help="in the feed")
+    parser.add_argument("--outcomes", action="store_true", help="also looks up the outcomes of cards' ids")
     parser.add_argument("--store", choices=("s3", "folder"), default="folder")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE")
     numbers = {"seed": 1, "brokers": 0, "shards": 2, "replicas": 2, "lanes": 4, "rate": 300, "memory-mib": 768, "checkpoint-ms": 1500}
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
-    parser.set_defaults(embedded=False, controllers=1, quick_fencing=False, logs=3, copies=3, machines=0, cores=2, fsync_ms=6)
+    parser.set_defaults(own_topics=False, embedded=False, controllers=1, quick_fencing=False, logs=3, copies=3, machines=0, cores=2, fsync_ms=6)
     return parser
 
 
 def parse_options() -> argparse.Namespace:
     parser = cluster_parser(__doc__, STEPS, "`cards`, or `ledgerline` for Tallyway", tuple(MODELS))
     parser.add_argument("--sink", action="store_true", help="also checks `sink postgres`, which needs Debian's PostgreSQL")
+    parser.add_argument("--own-topics", action="store_true", help="names every stream's topics, copies a header, and keeps dead letters")
     parser.add_argument("--forge", action="store_true", help="then falsifies the record of cards, and sees each forgery caught")
     return parser.parse_args()
 

@@ -23,6 +23,7 @@ from confluent_kafka import KafkaException
 import cluster as usual
 import cuts
 import disk
+import hardships
 import machines
 import model
 from clients import ACCOUNT_KEYS, CODECS, read_rows
@@ -35,12 +36,13 @@ from load import Loader, documented_settings
 from powered import PATIENCE_S, Powered, say
 from workload import Workload, genesis
 
-MOMENTS = cuts.MOMENTS | CHANGES
+MOMENTS = cuts.MOMENTS | CHANGES | hardships.MOMENTS
 USUAL_STEPS = (
     "everything", "everything@lanes", "logs@lanes", "everything@checkpoint", "everything@recovery", "ledger@crash",
     "everything@resize", "everything@image",
 )  # fmt: skip
 MASKED = ("node", "log", "broker", *usual.MASKED, *usual.LOG_MASKED, *usual.STRAGGLERS_MASKED)
+MASKED += tuple(target + moment for target in ("node", "log") for moment in hardships.MOMENTS)
 
 
 class Users(Loader):

@@ -16,6 +16,7 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import links
 from clients import request
 from disk import LazyDisk, send
 from log_faults import lose_notes, not_counting
@@ -24,6 +25,7 @@ from stage import Stage, wait_until
 from traps import Traps
 
 PATIENCE_S = 120
+CUT_LINKS = ("@isolated", "@split", "@flapping")
 # A starved broker must not be taken for a dead one.
 CALM_KAFKA = (
     "broker.session.timeout.ms=2000", "broker.heartbeat.interval.ms=300", "replica.lag.time.max.ms=2000",
@@ -77,6 +79,13 @@ class Powered(Stage):
         for name in ("logs", "images", "files"):
             (folder / name).mkdir(parents=True)
         self.traps = Traps(folder / "files", options.fsync_ms)
+        self.mending = ExitStack()  # What ends the faults that last.
+        self.build = None  # The executable of new nodes, once another has been deployed.
+        self.cuts_links = any(step.endswith(CUT_LINKS) for step in (*options.steps, *vars(options).get("later_steps", ())))
+        if self.cuts_links:
+            if options.brokers or options.store == "s3":
+                self.command("local", "fetch")
+            links.keep_network_private()
 
     def start(self):
         options = self.options
@@ -123,6 +132,7 @@ class Powered(Stage):
         disk = self.disk_named(f"machine-{number % machines}" if machines and role != "s3" else name)
         process = {"name": name, "role": role, "number": number, "shard": shard, "pid": None, "port": port}
         process |= {"http": f"127.0.0.1:{port}", "mesh": f"127.0.0.1:{next(self.ports)}"}
+        process |= {"group": links.new_group() if self.cuts_links else None, "build": self.build if role == "node" else None}
         self.processes.append(process | {"dir": str(disk.path / name), "disk": disk.path.name})
         self.traps.add(name)
         return self.processes[-1]
@@ -194,8 +204,9 @@ class Powered(Stage):
         environment = os.environ | ({"JAVA_TOOL_OPTIONS": QUICK_JAVA} if is_java else self.traps.environment(process["name"]))
         with open(self.log_of(process), "a") as log:
             print(time.strftime("---- started at %T"), file=log, flush=True)
-            words = [self.binary, *map(str, self.words(process))]
-            child = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
+            program = [process["build"], *["--versions", self.versions] * (self.versions > 1)] if process["build"] else [self.binary]
+            words = list(map(str, program + self.words(process)))
+            child = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment, group=process["group"])
         self.started[process["name"]], process["pid"] = child, child.pid
 
     def pids(self, processes):
@@ -338,6 +349,7 @@ class Powered(Stage):
             self.switch_on(process)
 
     def up(self):
+        self.mending.close()
         self.start_all()
         # While a reconfiguration is under way, new processes are not ready. Its step waits for it.
         if not self.leaving and not wait_until(lambda: not self.unready(), PATIENCE_S):

@@ -23,7 +23,6 @@ from pathlib import Path
 import disk
 import outputs
 from clients import Message, request
-from cut_changes import next_version
 from output_checks import Judge
 from output_clients import Record, Users
 from output_models import MODELS, millis
@@ -52,17 +51,12 @@ def kill_followers_often(cluster: Backed, _clients: dict) -> None:
         time.sleep(cluster.random.uniform(0, 0.6))
 
 
-def activate_next_version(cluster: Backed, _clients: dict) -> None:
-    next_version(cluster)
-    cluster.insist("version", "activate")
-
-
 outputs.STEPS |= {
     "followers": kill_followers_often,
     "followers@paused": away(signal.SIGSTOP, 8),
     "followers@away": away(signal.SIGKILL, AWAY_S),
     "followers@away+resize": away(signal.SIGKILL, AWAY_S, "nothing@resize"),
-    "version": activate_next_version,
+    "version": outputs.STEPS["nothing@version"],
 }
 
 

@@ -2,9 +2,10 @@
 # The short forms of this check, which scripts/check.sh runs. It installs its Python packages into a scratch folder.
 #
 #   checks/independent/run.sh [--power-cuts | --outputs | --scopes] LEDGERLINE [SEED]    # a fresh seed if none is given
+#   checks/independent/run.sh --release LEDGERLINE [SEED]    # all of release.toml, which CI does not run
 set -euo pipefail
 form=faults
-[[ $1 != --power-cuts && $1 != --outputs && $1 != --scopes ]] || { form=${1#--} && shift; }
+[[ $1 != --power-cuts && $1 != --outputs && $1 != --scopes && $1 != --release ]] || { form=${1#--} && shift; }
 ledgerline=$(realpath "$1")
 seed=${2:-$RANDOM}
 cd "$(dirname "$0")"
@@ -15,7 +16,10 @@ trap 'echo "The check failed with seed $seed. Its record and logs are in $scratc
 ../../scripts/python-environment.sh "$scratch/venv" requirements.txt
 python=$scratch/venv/bin/python
 
-if [[ $form == power-cuts ]]; then
+if [[ $form == release ]]; then
+  # Its last line has the counts, and it names the logs of failed runs itself.
+  "$python" release.py "$ledgerline" "$scratch/runs" --seed "$seed" || exit
+elif [[ $form == power-cuts ]]; then
   "$python" self_test.py
   "$python" power_cuts.py "$ledgerline" "$scratch/cluster" --seed "$seed" --lanes 2 --posters 2 \
     --steps everything logs@trim everything@checkpoint ledger@crash everything@recovery everything@lost-disk

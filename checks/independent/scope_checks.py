@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from math import inf
 from typing import Any, NamedTuple
 
-from output_checks import Faults, Judge, Transaction, differences
+from output_checks import Faults, Judge, Transaction, differences, javas_partition
 from output_clients import Record
 from scope_model import TABLES, Desk, Key, Row, Table, cells, matching, place, run_script, starting_rows
 
@@ -93,6 +93,9 @@ class ScopeJudge(Judge):
         self.counts["timers: " * bool(it.timer) + expected.get("reason", "applied")] += 1
         if expected["status"] == "rejected":
             return None if expected["reason"] == "failed" or it.result.get("detail") else "it has no detail"
+        if script["emits"]:
+            number = str(TABLES.index(table))
+            self.expected_emits["echoes", javas_partition(number.encode(), Desk.outputs["echoes"])].append((number, {"tag": script["tag"]}))
         self.ticks += table == "leases"
         self.counts["expired"] += len(self.rows[table]) - len(before)
         # A put makes a new tuple, and renews its row even if that is equal.
@@ -175,7 +178,7 @@ class ScopeJudge(Judge):
         yield from differences(found, self.expected_changes if self.has_feed else {})
 
     def verdict(self) -> dict[str, list[str]]:
-        faults = {judge.__name__: list(judge()) for judge in (self.serial, self.inputs, self.input_order, self.feed)}
+        faults = {judge.__name__: list(judge()) for judge in (self.serial, self.inputs, self.input_order, self.emits, self.feed)}
         return {name: found for name, found in (faults | {"progress": self.record.incidents}).items() if found}
 
 

@@ -97,12 +97,12 @@ def run_script(script: dict, before: Table) -> tuple[dict, Table]:
 
 
 class Desk(Model):
-    name, streams = "desk", ["scripts"]
+    name, streams, outputs = "desk", ["scripts"], {"echoes": 3}
     tables = {table: (2, {}) for table in TABLES}
 
     def __init__(self) -> None:
         super().__init__({})
-        self.version = 1
+        self.version, self.emits = 1, False
 
     def write_tables(self, folder: Path) -> None:
         folder.mkdir(parents=True)
@@ -149,6 +149,7 @@ class Desk(Model):
                 steps = [{"write": [key(), row() | {"name": "y" * (LONGEST_ENTRY + 1)}]}]
             elif luck < 0.15:
                 steps.append({"later": [dice.choice((None, 0, 300, 1500)), script()]})
-            return {"tag": f"{name}-{next(numbers)}", "table": table, "leaves": table in TABLES[:2] and dice.random() < 0.15, "steps": steps}
+            leaves = table in TABLES[:2] and dice.random() < 0.15
+            return {"tag": f"{name}-{next(numbers)}", "table": table, "leaves": leaves, "emits": self.emits, "steps": steps}
 
         return lambda: ("scripts", str(dice.randrange(16)), json.dumps(script()).encode())

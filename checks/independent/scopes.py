@@ -18,9 +18,9 @@ from urllib.parse import quote
 
 import cuts
 import disk
+import native_faults
 import outputs
 from clients import Tail, request
-from cut_changes import Repeating, await_moment
 from output_clients import Turns, Users, keyed_topics
 from output_models import read_csv
 from powered import PATIENCE_S
@@ -43,6 +43,7 @@ class Readers(Users):
     def __init__(self, cluster: outputs.Fed) -> None:
         super().__init__(cluster, Desk())
         self.record, self.timers_left, self.version_at = Views(), 0, dict[int, int]()
+        self.application.emits = cluster.options.emits
 
     def walk(self) -> Turns:
         while True:
@@ -99,19 +100,15 @@ class Readers(Users):
                     self.record.audits.append((epoch, script, json.loads(answer) if status == 200 else {"status": status}))
 
 
-def launch(stack: ExitStack, cluster: outputs.native_faults.Native, *words: object) -> subprocess.Popen:
+def launch(stack: ExitStack, cluster: native_faults.Native, *words: object) -> subprocess.Popen:
     with open(cluster.folder / f"logs/{words[0]}.log", "a") as log:
         child = stack.enter_context(subprocess.Popen([cluster.binary, *map(str, words)], stdout=log, stderr=log))
     stack.callback(child.kill)
     return child
 
 
-def add_indexes(cluster: outputs.Fed, _clients: dict, target: str) -> None:
-    command = Repeating(cluster, "version", "activate")
-    if target != "nothing":
-        cuts.strike(cluster, target, await_moment(cluster, command, False))
-        cluster.start_all()
-    command.finish("under load")
+def holds_next_version(_cluster: outputs.Fed) -> None:
+    """The nodes have had it from their start."""
 
 
 def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
@@ -127,7 +124,8 @@ def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
 
 
 STEPS = {name: step for name, step in outputs.STEPS.items() if not name.endswith("@feed")} | {"refused": refuse_index}
-STEPS |= {f"{target}@version": partial(add_indexes, target=target) for target in cuts.TARGETS}
+STEPS |= {f"{target}@version": partial(native_faults.in_change(holds_next_version, native_faults.VERSION), target=target) for target in cuts.TARGETS}
+STEPS["zone@replaced-in-version"] = partial(native_faults.replace_zone, prepare=holds_next_version, words=native_faults.VERSION)
 
 
 def break_things(cluster: outputs.Fed, users: Readers, stack: ExitStack) -> None:
@@ -144,19 +142,18 @@ def break_things(cluster: outputs.Fed, users: Readers, stack: ExitStack) -> None
     cluster.do("back-up", cluster.every("node"), quietly=True)
     cluster.traps.skip_fsyncs(cluster.all_of(*cluster.options.lying))
     for name in cluster.options.steps:
-        print(time.strftime("%T"), name, flush=True)
-        STEPS[name](cluster, {})
+        outputs.take_step(cluster, users, name, STEPS)
         cluster.up()
         # A cut of everything takes it too.
         follower = follow() if follower.poll() == -signal.SIGKILL else follower
-        users.application.version += name.endswith("@version")
+        users.application.version += name.endswith("version")
         outputs.expect_service(users, f"after {name}")
 
 
 def read_the_end(cluster: outputs.Fed, users: Readers) -> None:
     users.end()
     record, feeds = users.record, list(keyed_topics(users.application)) * cluster.has_feed
-    tail = Tail(users.brokers(), ["scripts", "scripts.results", "scripts.posted", *feeds], record.topics)
+    tail = Tail(users.brokers(), ["scripts", "scripts.results", "scripts.posted", "echoes", *feeds], record.topics)
     is_read = partial(outputs.is_at_end, tail, record, users.application)
     if not wait_until(lambda: is_read() and users.export_tables() and not users.timers_left, PATIENCE_S) or not wait_until(is_read, PATIENCE_S):
         record.incidents.append(f"the ledger was not at rest {PATIENCE_S} s after the last event")
@@ -169,6 +166,7 @@ def read_the_end(cluster: outputs.Fed, users: Readers) -> None:
 def main() -> int:
     parser = outputs.cluster_parser(__doc__, STEPS, "`desk`")
     parser.add_argument("--feed", action="store_true", help="of every table, which makes each write look its old row up")
+    parser.add_argument("--emits", action="store_true", help="each script begins by emitting its tag")
     parser.add_argument("--restores", type=int, default=1, help="how many moments of the backup to restore; default: 1")
     parser.add_argument("--forge", action="store_true", help="then falsifies the record, and sees each forgery caught")
     options = parser.parse_args()

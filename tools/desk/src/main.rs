@@ -8,7 +8,8 @@ mod script;
 
 use std::time::Duration;
 
-use ledgerline::{Application, ApplicationBuilder, BuildError, Index, Record, Table, Timers};
+use ledgerline::{Application, ApplicationBuilder, BuildError};
+use ledgerline::{Index, Output, Record, Table, Timers};
 use serde::{Deserialize, Serialize};
 
 use crate::script::Script;
@@ -36,6 +37,11 @@ struct Tick {
     count: u64,
 }
 
+#[derive(Serialize)]
+struct Echo {
+    tag: String,
+}
+
 const LIFETIME: Duration = Duration::from_secs(2);
 /// Each script on `leases` leaves a tick that expires with its rows, and reports the oldest one. So
 /// the check knows which rows have expired, without knowing the ledger's time.
@@ -43,6 +49,7 @@ const TICKS: Table<(u64, u64), Tick> =
     Table::new("ticks", &["clock", "number"]).ordered_under(1).expires_after(LIFETIME);
 const CLOCKS: Table<u64, Tick> = Table::new("clocks", &["id"]);
 const LATER: Timers<Script> = Timers::of("scripts");
+const ECHOES: Output<Echo> = Output::new("echoes");
 
 /// A table and its indexes.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -91,7 +98,8 @@ fn first<R: Record>(version: u32) -> ApplicationBuilder {
     for kind in Kind::WITH_ALL_INDEXES {
         desk = desk.table(kind.table::<R>()).index(kind.by_name::<R>()).index(kind.by_pair::<R>());
     }
-    desk.table(Kind::Lines.table::<R>()).stream::<Script>("scripts", 4).timers(LATER)
+    let desk = desk.table(Kind::Lines.table::<R>()).stream::<Script>("scripts", 4);
+    desk.timers(LATER).output(ECHOES, 3)
 }
 
 fn second(version: u32) -> ApplicationBuilder {

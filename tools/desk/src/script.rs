@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline::{Event, Keys, Rejection, Timestamp, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::{CLOCKS, Key, Kind, LATER, Row, TICKS, Tick};
+use crate::{CLOCKS, ECHOES, Echo, Key, Kind, LATER, Row, TICKS, Tick};
 
 #[derive(Serialize, Deserialize)]
 pub struct Script {
@@ -13,6 +13,9 @@ pub struct Script {
     table: Kind,
     /// Whether it promises to leave the index of names alone.
     leaves: bool,
+    /// Whether it emits its tag, before any look-up that might discard the attempt.
+    #[serde(default)]
+    emits: bool,
     steps: Vec<Step>,
 }
 
@@ -87,6 +90,9 @@ impl Event for Script {
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Report, Rejection> {
+        if self.emits {
+            transaction.emit(ECHOES, self.table as u8, &Echo { tag: self.tag.clone() });
+        }
         let oldest_tick = (self.table == Kind::Leases).then(|| {
             let tick = Tick { count: transaction.get_or_default(CLOCKS, &0).count + 1 };
             transaction.put(CLOCKS, &0, &tick);

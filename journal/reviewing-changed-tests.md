@@ -698,3 +698,15 @@ These were read by someone who did not make them. Nothing was run.
 | The model's rights, sorting and order of reasons. | It matches the documents, which give no order of reasons. | Count index entries among the keys, and reject an overlong entry at its look-up. |
 | `scopes.py` excuses three cases. | Looser than the known issues need. | Require that a missing row entered and left, and one exact restore for each table. |
 | The port's test has 128 places; a backup must keep its oldest point; its metric is sought in another suite. | As strict, or stricter. | |
+
+## Changes for version 0.2
+
+These were read by someone who did not make them. Nothing was run for these verdicts.
+
+| change | verdict |
+| --- | --- |
+| `a_lease_outlasts_its_ledgers_store_…` ends the lease by `backup end-lease`, and no longer by deleting a file (764f41e1). | Stricter. The old ending is now a fault that must release no node, running or restarted. It goes by `/v1/status`, and not by a refused event; `restores.py --store-loses` does that. |
+| The console's test takes its helpers from `browser.py`, and expects a stage's new name (1ed47f07). | As strict. |
+| An epoch's slices count as progress only up to its batch's transactions (31c38ad2). | Stricter. An endless epoch now fails, where it would have hung the test. |
+| Checkpoints count as progress only up to the last part that was set aside (the same). | Stricter. Before, one outage earned that credit for the rest of the run. |
+| The bound on payloads sums only the largest notes. The model counts index entries among the keys, and rejects an overlong one at a look-up (the same). | Stricter, and what the last reading asked for. `unnamed_letters` now counts without unnamed rows too, which is as strict only while it is 0 then. |

@@ -94,7 +94,7 @@ def start_clients(cluster: Native, folder: Path, options: argparse.Namespace, cl
         java = ["java", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", jars / "*", SOURCES / "Java.java"]
         wanted |= {"once-java": (java, "produce"), "java": (java, "group")}
     if "franz" in options.clients:
-        franz = [folder.parent / "franz"]
+        franz: list = [folder.parent / "franz"]
         wanted |= {"once-franz": (franz, "produce"), "franz": (franz, "group")}
     for name, (program, role, *settings) in wanted.items():
         addresses = cluster.all_listeners() if program is wire else [node["kafka"] for node in cluster.every("node")]

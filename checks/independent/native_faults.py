@@ -96,7 +96,7 @@ def long_off(cluster: Native, _clients: dict) -> None:
     cluster.do("start", other)
 
 
-def replace_zone(cluster: Native, _clients: dict, prepare: Callable | None = None, words: tuple[str, ...] = LAYOUT) -> None:
+def replace_zone(cluster: Native, _clients: dict, also: str = "nothing", prepare: Callable | None = None, words: tuple[str, ...] = LAYOUT) -> None:
     """A zone is lost for good, perhaps in the midst of a change. That is then cancelled if it still can be, and repeated in the end."""
     if prepare:
         prepare(cluster)
@@ -104,7 +104,7 @@ def replace_zone(cluster: Native, _clients: dict, prepare: Callable | None = Non
         await_moment(cluster, command := Repeating(cluster, *words), False)
         command.give_up()
         say("the command last said", command.lines[-1:])
-    cluster.do("kill", lost := any_zone(cluster))
+    cluster.do("kill", (lost := any_zone(cluster)) + cuts.TARGETS[also](cluster))
     cluster.leaving = lost
     for process in lost:
         cluster.add(process["role"], process["shard"], process["zone"])
@@ -120,13 +120,20 @@ def replace_zone(cluster: Native, _clients: dict, prepare: Callable | None = Non
         Repeating(cluster, *words).finish("after a zone was replaced")
 
 
-def in_change(prepare: Callable, words: tuple[str, ...] = LAYOUT) -> Callable:
-    def moment(cluster: Native, _clients: dict, target: str) -> None:
+def in_change(prepare: Callable, words: tuple[str, ...] = LAYOUT, fault: Callable | None = None) -> Callable:
+    """A power cut meets the command, or else a fault that lasts for some seconds."""
+
+    def moment(cluster: Native, clients: dict, target: str) -> None:
         prepare(cluster)
         cluster.publish()
         cluster.start_all()
         command = Repeating(cluster, *words)
-        if target != "nothing":
+        if fault:
+            cluster.do("start", await_moment(cluster, command, False), quietly=True)
+            fault(cluster, clients, target)
+            cluster.mending.close()
+            cluster.start_all()
+        elif target != "nothing":
             cuts.strike(cluster, target, await_moment(cluster, command, False))
             cluster.start_all()
         command.finish("under load")
@@ -177,10 +184,13 @@ MOMENTS = {name: cuts.MOMENTS[name] for name in ("", "@checkpoint", "@trim", "@r
     "@version": in_change(next_version, VERSION),
     "@deploy": in_deploy,
 }
+MOMENTS |= {f"{name}-in-resize": in_change(other_layout, LAYOUT, fault) for name, fault in LASTING.items()}
+MOMENTS |= {f"{name}-in-version": in_change(next_version, VERSION, fault) for name, fault in LASTING.items()}
 STEPS: dict[str, Callable] = {target + name: partial(moment, target=target) for target in cuts.TARGETS for name, moment in MOMENTS.items()}
 STEPS |= {
     "zone@long-off": long_off,
     "zone@replaced": replace_zone,
+    "everything+zone@replaced": partial(replace_zone, also="everything"),
     "zone@replaced-in-lanes": partial(replace_zone, prepare=other_lanes),
     "zone@replaced-in-version": partial(replace_zone, prepare=next_version, words=VERSION),
     "outage": store_outage,

@@ -65,11 +65,11 @@ def insist_on_export(users: Users) -> State:
     return state
 
 
-def expect_service(users: Users, when: str, only: tuple[str, ...] = ()) -> None:
+def expect_service(users: Users, when: str) -> None:
     before = users.served.copy()
 
     def waiting() -> list[str]:
-        return [name for name in only or users.threads if users.served[name] == before[name]]
+        return [name for name in users.threads if users.served[name] == before[name]]
 
     if not wait_until(lambda: users.record.incidents or not waiting(), PATIENCE_S) or users.record.incidents:
         raise RuntimeError(f"{waiting()} were not served {when}")
@@ -78,8 +78,9 @@ def expect_service(users: Users, when: str, only: tuple[str, ...] = ()) -> None:
 def take_step(cluster: Fed, users: Users, name: str, steps: dict) -> None:
     print(time.strftime("%T"), name, flush=True)
     steps[name](cluster, {})
-    if name in native_faults.MASKED and cluster.options.replicas > 1:
-        expect_service(users, f"during {name}", ("sender first",))
+    since, is_masked = time.monotonic(), name in native_faults.MASKED and cluster.options.replicas > 1
+    if is_masked and not wait_until(lambda: any(answer and sent > since for sent, *_, answer in users.record.posts[-20:]), PATIENCE_S):
+        raise RuntimeError(f"no event was answered for {PATIENCE_S} s during {name}")
 
 
 def break_things(cluster: Fed, users: Users) -> None:

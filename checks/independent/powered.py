@@ -81,7 +81,7 @@ class Powered(Stage):
         self.traps = Traps(folder / "files", options.fsync_ms)
         self.mending = ExitStack()  # What ends the faults that last.
         self.build = None  # The executable of new nodes, once another has been deployed.
-        self.cuts_links = any(step.endswith(CUT_LINKS) for step in (*options.steps, *vars(options).get("later_steps", ())))
+        self.cuts_links = any(word in step for word in CUT_LINKS for step in (*options.steps, *vars(options).get("later_steps", ())))
         if self.cuts_links:
             if options.brokers or options.store == "s3":
                 self.command("local", "fetch")

@@ -11,11 +11,12 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -96,6 +97,9 @@ def end_the_ledger(cluster: Backed, users: Users) -> str:
         raise RuntimeError("the backup never named its lease")
     # A follower that saw the fence would halt the ledger, and leave the lease nothing to do.
     cluster.signal_followers(signal.SIGSTOP)
+    for pattern in cluster.options.store_loses:
+        for path in [*(cluster.folder / "disks/store/ledger").glob(pattern)] or [Path(pattern)]:
+            path.unlink()
     said = cluster.command(*fence, "--accept-data-loss")
     fenced, files = time.monotonic(), {path: path.stat().st_mtime_ns for path in cluster.backup.rglob("*")}
     expect_silence(cluster, users)
@@ -159,6 +163,20 @@ def export_moments(cluster: Backed, users: Users) -> dict[int, int]:
     return times
 
 
+def race_to_take_over(cluster: Backed) -> None:
+    """Three embedded ledgers start at once from one copy of the fenced backup. Exactly one may come to answer."""
+    backup = shutil.copytree(cluster.backup, cluster.folder / "contested")
+    with ExitStack() as stack, open(cluster.folder / "logs/rivals.log", "w") as log:
+        rivals = {}
+        for port in [next(cluster.ports) for _ in range(3)]:
+            words = ("serve", "--dir", cluster.folder / f"rival-{port}", "--from-backup", backup, "--listen", address := f"127.0.0.1:{port}", "--memory-mib", 512)
+            rivals[address] = stack.enter_context(subprocess.Popen([cluster.binary, *map(str, words)], stdout=log, stderr=log))
+            stack.callback(rivals[address].kill)
+        wait_until(lambda: all(it.poll() is not None or request(at, "GET", "/readyz")[0] == 200 for at, it in rivals.items()), PATIENCE_S)
+        if (count := sum(request(at, "GET", "/readyz")[0] == 200 for at in rivals)) != 1:
+            raise RuntimeError(f"{count} ledgers have taken over from one backup")
+
+
 def register(users: Users, customer: int) -> str | None:
     """An address that cards' unique index gives to only one customer. Returns why that was rejected."""
     event = json.dumps({"customer": customer, "email": "a@example.com", "name": "A", "card": 1}).encode()
@@ -191,6 +209,7 @@ def run(folder: Path, options: argparse.Namespace) -> int:
 
     say(old.command("backup", "verify", "--from", old.backup), old.listing())
     times = export_moments(old, users)
+    race_to_take_over(old)
     layout = {"seed": options.seed + 1, "ending": "", "shards": old.random.randint(1, 3), "lanes": old.random.randint(1, 4)}
     new = Backed(folder / "new", argparse.Namespace(**vars(options) | layout), new_model())
     new.origin, new.binary = ("--from-backup", old.backup), old.binary
@@ -225,6 +244,7 @@ def run(folder: Path, options: argparse.Namespace) -> int:
 def main() -> int:
     parser = outputs.cluster_parser(__doc__, outputs.STEPS, "`cards`, or `ledgerline` for Tallyway", tuple(MODELS))
     parser.add_argument("--ending", choices=("disaster", "lease", "move"), default="disaster", help="with `lease`, the old ledger is left running")
+    parser.add_argument("--store-loses", nargs="+", default=[], metavar="PATTERN", help="files that a leased ledger's store loses before the fence")
     parser.add_argument("--moments", type=int, default=3, help="how many epochs of the backup to export, and as many times")
     parser.add_argument("--later-steps", nargs="+", choices=outputs.STEPS, metavar="STEP", default=[], help="for the new ledger")
     parser.set_defaults(sink=False)

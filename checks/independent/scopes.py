@@ -124,7 +124,11 @@ def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
 
 
 STEPS = {name: step for name, step in outputs.STEPS.items() if not name.endswith("@feed")} | {"refused": refuse_index}
-STEPS |= {f"{target}@version": partial(native_faults.in_change(holds_next_version, native_faults.VERSION), target=target) for target in cuts.TARGETS}
+IN_VERSION = {f"{name}-in-version": fault for name, fault in native_faults.LASTING.items()} | {"@version": None}
+STEPS |= {
+    target + name: partial(native_faults.in_change(holds_next_version, native_faults.VERSION, fault), target=target)
+    for target in cuts.TARGETS for name, fault in IN_VERSION.items()
+}  # fmt: skip
 STEPS["zone@replaced-in-version"] = partial(native_faults.replace_zone, prepare=holds_next_version, words=native_faults.VERSION)
 
 

@@ -2,7 +2,8 @@
 //! that it read.
 //!
 //! `DESK_VERSION` names its newest version. Version 2 adds a column and indexes to tables that have
-//! rows, and keeps its handler. Version 3 adds an index that cannot be built.
+//! rows, and keeps its handler. Version 3 adds an index that cannot be built. `DESK_HOTFIX`
+//! changes its logic under the same version.
 
 mod script;
 

@@ -1,0 +1,57 @@
+"""Changed logic is forced onto every node by clean stops, under the same version. The earlier build then returns under load."""
+
+import os
+import shutil
+import signal
+import sys
+import threading
+import time
+
+import rig as shared
+from rig import PORT, Rig, call, cli, until
+
+EVENT = '{"tag": "", "table": "users", "leaves": false, "steps": [{"fail": null}]}'
+EARLIER, NODES = shared.BIN, (0, 1)
+
+
+def is_answered(node: int) -> bool:
+    return call(PORT + node, "/v1/streams/scripts/events", EVENT, timeout=2)[0] == 200
+
+
+def keep_posting(node: int) -> None:
+    while True:
+        is_answered(node)
+        time.sleep(0.005)
+
+
+def roll_out(rig: Rig, build: str, how: signal.Signals) -> None:
+    shared.BIN = build
+    for node in NODES:
+        rig.kill(name := f"node{node}", how=how)
+        rig.start(name)
+        until(lambda name=name, node=node: rig.running[name].poll() is not None or call(PORT + node, "/readyz")[0] == 200, 60)
+
+
+with Rig() as rig:
+    rig.write(tuning="memory_mib = 512\ncheckpoint_interval_ms = 60000")
+    cli("init", "--config", rig.config)
+    rig.start("log0", "log1", "log2", "node0", "node1")
+    if until(lambda: all(map(is_answered, NODES)), 120) is None or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200:
+        print("the ledger did not start")
+        sys.exit(2)
+    with open(hotfix := shutil.copy(EARLIER, rig.dir / "hotfix"), "ab") as file:
+        file.write(b"\0")
+    os.environ["DESK_HOTFIX"] = "1"
+    roll_out(rig, hotfix, signal.SIGTERM)
+    for node in NODES * 4:
+        threading.Thread(target=keep_posting, args=(node,), daemon=True).start()
+    if until(lambda: all(map(is_answered, NODES)), 120) is None:
+        print("the hotfix did not take over")
+        sys.exit(0)
+    del os.environ["DESK_HOTFIX"]
+    roll_out(rig, EARLIER, signal.SIGTERM)
+    if until(lambda: any(map(is_answered, NODES)), 5) is not None or any(rig.running[f"node{node}"].poll() is None for node in NODES):
+        print("the earlier build runs again")
+        sys.exit(0)
+    print("BUG: every node has exited:", (rig.dir / "node1.log").read_text().strip().rpartition("\n")[2])
+    sys.exit(1)

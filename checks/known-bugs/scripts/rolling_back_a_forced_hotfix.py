@@ -11,7 +11,7 @@ import rig as shared
 from rig import PORT, Rig, call, cli, until
 
 EVENT = '{"tag": "", "table": "users", "leaves": false, "steps": [{"fail": null}]}'
-EARLIER, NODES = shared.BIN, (0, 1)
+EARLIER, NODES = shared.BIN, (0, 1, 2, 3)
 
 
 def is_answered(node: int) -> bool:
@@ -24,34 +24,34 @@ def keep_posting(node: int) -> None:
         time.sleep(0.005)
 
 
-def roll_out(rig: Rig, build: str, how: signal.Signals) -> None:
+def roll_out(rig: Rig, build: str) -> None:
     shared.BIN = build
     for node in NODES:
-        rig.kill(name := f"node{node}", how=how)
+        rig.kill(name := f"node{node}", how=signal.SIGTERM)
         rig.start(name)
         until(lambda name=name, node=node: rig.running[name].poll() is not None or call(PORT + node, "/readyz")[0] == 200, 60)
 
 
 with Rig() as rig:
-    rig.write(tuning="memory_mib = 512\ncheckpoint_interval_ms = 60000")
+    rig.write(shards=(0, 1, 0, 1), tuning="memory_mib = 512\ncheckpoint_interval_ms = 60000")
     cli("init", "--config", rig.config)
-    rig.start("log0", "log1", "log2", "node0", "node1")
+    rig.start("log0", "log1", "log2", *(f"node{node}" for node in NODES))
     if until(lambda: all(map(is_answered, NODES)), 120) is None or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200:
         print("the ledger did not start")
         sys.exit(2)
     with open(hotfix := shutil.copy(EARLIER, rig.dir / "hotfix"), "ab") as file:
         file.write(b"\0")
     os.environ["DESK_HOTFIX"] = "1"
-    roll_out(rig, hotfix, signal.SIGTERM)
-    for node in NODES * 4:
+    roll_out(rig, hotfix)
+    for node in NODES:
         threading.Thread(target=keep_posting, args=(node,), daemon=True).start()
     if until(lambda: all(map(is_answered, NODES)), 120) is None:
         print("the hotfix did not take over")
         sys.exit(0)
     del os.environ["DESK_HOTFIX"]
-    roll_out(rig, EARLIER, signal.SIGTERM)
+    roll_out(rig, EARLIER)
     if until(lambda: any(map(is_answered, NODES)), 5) is not None or any(rig.running[f"node{node}"].poll() is None for node in NODES):
         print("the earlier build runs again")
         sys.exit(0)
-    print("BUG: every node has exited:", (rig.dir / "node1.log").read_text().strip().rpartition("\n")[2])
+    print("BUG: every node has exited:", (rig.dir / "node3.log").read_text().strip().rpartition("\n")[2])
     sys.exit(1)

@@ -155,12 +155,16 @@ def next_version(cluster):
         cluster.up()
 
 
+def new_build(cluster):
+    cluster.numbers["builds"] += 1
+    with open(build := shutil.copy(cluster.executable, cluster.folder / f"files/build-{cluster.numbers['builds']}"), "ab") as file:
+        file.write(bytes(cluster.numbers["builds"]))
+    return build
+
+
 def in_deploy(cluster, _clients, target):
     """Another build with the same rules is rolled out by the probes, half of the time in the documented order. The cut comes in its midst."""
-    cluster.numbers["builds"] += 1
-    cluster.build = shutil.copy(cluster.executable, cluster.folder / f"files/build-{cluster.numbers['builds']}")
-    with open(cluster.build, "ab") as file:
-        file.write(bytes(cluster.numbers["builds"]))
+    cluster.build = new_build(cluster)
     nodes = cluster.random.sample(cluster.every("node"), len(cluster.every("node")))
     if cluster.random.random() < 0.5:
         first = cluster.one_of_each_shard()
@@ -212,7 +216,7 @@ def in_topic_replacement(cluster, clients, target):
     """Results are kept for 12 minutes, so in a younger ledger the new topic must get every one, at its old offset."""
     topic = cluster.random.choice(RESULTS_TOPICS + POSTED_TOPICS)
     say("deleting", topic)
-    cluster.admin.delete_topics([topic])[topic].result()
+    cluster.delete_topic(topic)
     if not wait_until(lambda: ("topic_lost", topic) in alerts(cluster), PATIENCE_S):
         raise RuntimeError(f"no alert names the deleted topic {topic}")
     if cluster.random.random() < 0.6:

@@ -1,6 +1,8 @@
 """The cluster of native.py, in three zones, and its steps. Each kill is a power cut, unless it is called a crash."""
 
 import argparse
+import json
+import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -88,10 +90,21 @@ def other_layout(cluster: Native) -> None:
     other_lanes(cluster)
 
 
+def expect_borne(cluster: Native, count: int) -> None:
+    def borne() -> int:
+        said = subprocess.run([cluster.binary, "status", "--json", "--config", cluster.config], capture_output=True).stdout
+        return sum(zone["loss_is_borne"] for zone in json.loads(said)["zones"])
+
+    if not wait_until(lambda: borne() == count, PATIENCE_S):
+        raise RuntimeError(f"`status` says of {borne()} zones that their loss would be borne, and should of {count}")
+
+
 def long_off(cluster: Native, _clients: dict) -> None:
     """Once a zone has been dead for 20 s, another log server may lose power."""
+    expect_borne(cluster, ZONES)
     cluster.do("kill", lost := any_zone(cluster))
     time.sleep(30)
+    expect_borne(cluster, 1)
     cluster.do("kill", other := [cluster.random.choice([server for server in cluster.every("log") if server not in lost])])
     cluster.do("start", other)
 

@@ -37,7 +37,7 @@ def export_without_nodes(cluster, clients):
 def replace_topic(cluster, clients, topics, tail):
     """Results are kept for 12 minutes, so in a younger ledger the new topic must get every one, at its old offset."""
     topic = cluster.random.choice(topics)
-    cluster.admin.delete_topics([topic])[topic].result()
+    cluster.delete_topic(topic)
     if not wait_until(lambda: ("topic_lost", topic) in alerts(cluster), PATIENCE_S):
         raise RuntimeError(f"no alert names the deleted topic {topic}")
     clients.probe.expect_answers(f"while {topic} is missing")

@@ -1,6 +1,7 @@
 """Checks scans, look-ups and indexes on tools/desk, while processes fail and disks lose power. The steps are those of outputs.py.
 
 In `TARGET@version`, a version adds indexes. `refused` may follow it, and tries a version whose index cannot be built.
+In `hotfix`, a build with other logic is started under the same version.
 """
 
 import gc
@@ -21,6 +22,7 @@ import disk
 import native_faults
 import outputs
 from clients import Tail, request
+from cut_changes import new_build
 from output_clients import Turns, Users, keyed_topics
 from output_models import read_csv
 from powered import PATIENCE_S
@@ -123,7 +125,25 @@ def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
         raise RuntimeError(f"the refusal names no keys: {said}")
 
 
-STEPS = {name: step for name, step in outputs.STEPS.items() if not name.endswith("@feed")} | {"refused": refuse_index}
+def try_hotfix(cluster: outputs.Fed, _clients: dict) -> None:
+    cluster.do("stop", nodes := cluster.one_of_each_shard())
+    build, os.environ["DESK_HOTFIX"] = new_build(cluster), "1"
+    for node in nodes:
+        node["build"] = build
+        cluster.do("start", [node])
+        node["build"] = cluster.build
+    del os.environ["DESK_HOTFIX"]
+
+    def has_left(node: dict) -> bool:
+        return bool(cluster.started[node["name"]].poll()) and "this build disagrees" in cluster.log_of(node).read_text(errors="replace")[-2000:]
+
+    has_one_left = wait_until(lambda: any(map(has_left, nodes)), PATIENCE_S)
+    cluster.end(nodes)
+    if not has_one_left:
+        raise RuntimeError("no node of the hotfix has exited")
+
+
+STEPS = {name: step for name, step in outputs.STEPS.items() if not name.endswith("@feed")} | {"refused": refuse_index, "hotfix": try_hotfix}
 IN_VERSION = {f"{name}-in-version": fault for name, fault in native_faults.LASTING.items()} | {"@version": None}
 STEPS |= {
     target + name: partial(native_faults.in_change(holds_next_version, native_faults.VERSION, fault), target=target)

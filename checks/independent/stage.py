@@ -6,7 +6,7 @@ import time
 import tomllib
 from contextlib import contextmanager, suppress
 
-from confluent_kafka import KafkaException
+from confluent_kafka import KafkaError, KafkaException
 from confluent_kafka.admin import AdminClient
 
 STOP_PATIENCE_S = 60
@@ -65,6 +65,16 @@ class Cluster(Configured):
     def one_of_each_shard(self):
         nodes = self.random.sample(self.every("node"), len(self.every("node")))
         return list({node["shard"]: node for node in nodes}.values())
+
+    def delete_topic(self, topic):
+        """A busy machine can have the broker fenced that was asked."""
+
+        def is_deleted():
+            asked = self.admin.delete_topics([topic])
+            return not (error := asked[topic].exception()) or error.args[0].code() == KafkaError.UNKNOWN_TOPIC_OR_PART
+
+        if not wait_until(is_deleted, STOP_PATIENCE_S):
+            raise RuntimeError(f"Kafka did not delete {topic}")
 
     def fully_replicated(self):
         with suppress(KafkaException):

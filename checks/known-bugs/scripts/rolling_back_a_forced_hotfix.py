@@ -24,6 +24,10 @@ def keep_posting(node: int) -> None:
         time.sleep(0.005)
 
 
+def lacks_a_shard(rig: Rig) -> bool:
+    return len({node % 2 for node in NODES if rig.running[f"node{node}"].poll() is None}) < 2
+
+
 def roll_out(rig: Rig, build: str) -> None:
     shared.BIN = build
     for node in NODES:
@@ -50,8 +54,9 @@ with Rig() as rig:
         sys.exit(0)
     del os.environ["DESK_HOTFIX"]
     roll_out(rig, EARLIER)
-    if until(lambda: any(map(is_answered, NODES)), 5) is not None or any(rig.running[f"node{node}"].poll() is None for node in NODES):
+    until(lambda: lacks_a_shard(rig) or any(map(is_answered, NODES)), 120)
+    if not lacks_a_shard(rig):
         print("the earlier build runs again")
         sys.exit(0)
-    print("BUG: every node has exited:", (rig.dir / "node3.log").read_text().strip().rpartition("\n")[2])
+    print("BUG: both replicas of a shard have exited, so the ledger is down")
     sys.exit(1)

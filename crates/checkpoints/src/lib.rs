@@ -92,6 +92,7 @@ mod patrol;
 mod pin;
 mod placements;
 mod plan;
+mod recall;
 mod released;
 mod results;
 mod row_file;
@@ -148,6 +149,7 @@ pub use self::part::SortedPart;
 pub use self::patrol::Patrol;
 pub use self::placements::PlacementsChecked;
 pub use self::plan::{Piece, Plan};
+pub use self::recall::KnownResults;
 use self::released::Released;
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
@@ -270,7 +272,7 @@ impl CheckpointStore {
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
             reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(
                 "the ledger is halted: {reason}. Follow \"When old disks come back\", under \"Losing \
-                 a majority\" in docs/order-log.md"
+                 a majority\" in docs/how-to/recover-order-log.md"
             ),
             reason => format!(
                 "the ledger is halted: {reason}\nOnce the cause is fixed and every node is stopped, \

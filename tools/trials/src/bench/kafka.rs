@@ -60,7 +60,7 @@ pub enum KafkaClient {
         /// Settings of the producers that override those, as `NAME=VALUE`.
         settings: Vec<String>,
     },
-    /// A program and its arguments, which speaks as `docs/kafka-clients.md` describes.
+    /// A program and its arguments, which speaks as `tools/trials/README.md` describes.
     Program(Vec<String>),
 }
 
@@ -203,7 +203,10 @@ impl KafkaLink {
                 Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
                     let (signature, value) =
                         (record.header(SIGNATURE_HEADER), record.value.unwrap_or_default());
-                    if sieves[route].is_result(record.offset as u64, signature, value) {
+                    // Only the ledger writes to its own topics, and the sieve would parse each result again.
+                    if self.target.is_native
+                        || sieves[route].is_result(record.offset as u64, signature, value)
+                    {
                         answers.push(Answer::parse(value));
                     }
                 })?,

@@ -214,6 +214,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 | [native-topics-check](runs/native-topics-check.md) | the check of native topics |
 | [outputs-check](runs/outputs-check.md) | the check of outputs and timers |
 | [scopes-check](runs/scopes-check.md) | the check of scopes and indexes |
+| [release-check](runs/release-check.md) | the check of version 0.2, where its features meet |
 | [planted-bugs](runs/planted-bugs.md) | the planted bugs, run again after the fixes |
 
 ## Older words

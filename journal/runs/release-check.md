@@ -1,0 +1,38 @@
+# The independent check of version 0.2
+
+The earlier judges took one feature at a time. The rig with real power cuts could not cut a link or fill a disk, and it left zones out of every run with a resize.
+It now does all that, and [release.toml](../../checks/independent/release.toml) lists the runs. None of the ledger's own code was read for them.
+
+Links are cut by nftables in a private network namespace, where a group id marks each process's connections. The relays of `chaos` would have needed no root, but that rig cannot cut power.
+
+The runs used a lightly optimised build, on ten cores of a machine with a load average of 30 to 480. So no time here is a benchmark.
+
+## What broke
+
+**D80: a large epoch filled the memory again.** The reproduction of [an old bug](../bugs/kept-payloads-outrun-the-disk.md) failed at 4d9425b8. With `memory_mib = 512`, 400 events that each read 100 rows of 64 KB took a node to 1,250 MiB, where it had been 455.
+This time it needed no slow disk (1,262 MiB with a quick one), and it grew with the batch (785 MiB for 200 events).
+
+The other 115 reproductions of earlier bugs were run too, and 111 passed. Two need sidelining and one needs tracks, both of which are deleted. One never got a node to hold events back, at a load of 400.
+
+## Runs that failed
+
+| run | seed | what happened |
+| --- | --- | --- |
+| `indexes-zones`, `disaster`, `lease` | 802508, 427590, 427591 | In the same four minutes, at a load of 350 to 480, `layout apply` was still taking its ninth to eleventh checkpoint. A node of the first needed 2 to 19 s for each restore, against 0.7 s before, and that run's other judges passed. We blame the load, but did not prove it. |
+| `kafka-runbooks` | 427579 | The check's own request to delete a topic failed inside librdkafka, at the same load. It now repeats that request. |
+
+The new expected failure `rolling_back_a_forced_hotfix` first missed its bug three times. It had only one shard, and then it demanded that every node exit, though one shard's replicas are enough.
+
+## Runs that passed
+
+| code | runs, with their seeds |
+| --- | --- |
+| 4d9425b8 | `kafka-power` 802500, `posted-power` 802501, `timers-kafka` 802505, `own-topics-kafka` 802506, `indexes-disks` 802509, `groups-in-changes` 727038, `timers-in-changes` 727039, `indexes-in-changes` 727040 |
+| about 1ed47f07, which changes the lease | `groups-zones-resize` 154504, `groups-disks` 154505, `timers-zones` 154506, `own-topics-native` 154509, `move` 154514, `embedded-power` 154516, `embedded-topics` 154517, `kafka-links` 427578, `large-epochs` 427593, `embedded` 427596, `edges` 427597 |
+
+## What it does not reach
+
+- No run has TLS, tokens, or tables larger than memory, and none judges a wait of under two minutes.
+- Schemas meet kills and restores, but no zone or power cut.
+- A store in a folder stays within reach of an isolated zone.
+- Two known issues of franz-go have no expected failure. One was never reproduced, and the other is the plain effect of a 150 ms timeout in our settings.

@@ -205,7 +205,7 @@ class Judge:
         by_epoch: dict[int, Counter] = defaultdict(Counter)
         for table, message, change in self.changes:
             by_epoch[change["source"]["epoch"]][table, message.partition] += 1
-        exported = {state.epoch for state in self.record.states if state.timers is not None and state.epoch >= self.feed_since}
+        exported = {state.epoch for state in self.record.states if state.origin == "an export" and state.epoch >= self.feed_since}
         marked, so_far = [marker["epoch"] for marker in self.found_markers], Counter[tuple]()
         yield from differences({"the markers": marked}, {"the markers": sorted({*marked, *by_epoch, *exported})})
         for marker in self.found_markers:

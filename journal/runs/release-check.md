@@ -10,7 +10,7 @@ The runs used a lightly optimised build, on ten cores of a machine with a load a
 ## What broke
 
 **D80: a large epoch filled the memory again.** The reproduction of [an old bug](../bugs/kept-payloads-outrun-the-disk.md) failed at 4d9425b8. With `memory_mib = 512`, 400 events that each read 100 rows of 64 KB took a node to 1,250 MiB, where it had been 455.
-This time it needed no slow disk (1,262 MiB with a quick one), and it grew with the batch (785 MiB for 200 events).
+This time it needed no slow disk (1,262 MiB with a quick one), and it grew with the batch (785 MiB for 200 events). 40f409af fixes it.
 
 The other 115 reproductions of earlier bugs were run too, and 111 passed. Two need sidelining and one needs tracks, both of which are deleted. One never got a node to hold events back, at a load of 400.
 
@@ -20,6 +20,7 @@ The other 115 reproductions of earlier bugs were run too, and 111 passed. Two ne
 | --- | --- | --- |
 | `indexes-zones`, `disaster`, `lease` | 802508, 427590, 427591 | In the same four minutes, at a load of 350 to 480, `layout apply` was still taking its ninth to eleventh checkpoint. A node of the first needed 2 to 19 s for each restore, against 0.7 s before, and that run's other judges passed. We blame the load, but did not prove it. |
 | `kafka-runbooks` | 427579 | The check's own request to delete a topic failed inside librdkafka, at the same load. It now repeats that request. |
+| `lease` | 869289 | The judge wanted a marker for an exported epoch without changes. It took every export for a checkpoint, which a backup's random moment need not be. It now demands that of a running ledger's exports only. The record was not kept, so it is not proved that this export was a backup's. |
 
 The new expected failure `rolling_back_a_forced_hotfix` first missed its bug three times. It had only one shard, and then it demanded that every node exit, though one shard's replicas are enough.
 

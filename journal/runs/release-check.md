@@ -12,7 +12,10 @@ The runs used a lightly optimised build, on ten cores of a machine with a load a
 **D80: a large epoch filled the memory again.** The reproduction of [an old bug](../bugs/kept-payloads-outrun-the-disk.md) failed at 4d9425b8. With `memory_mib = 512`, 400 events that each read 100 rows of 64 KB took a node to 1,250 MiB, where it had been 455.
 This time it needed no slow disk (1,262 MiB with a quick one), and it grew with the batch (785 MiB for 200 events). 40f409af fixes it.
 
-The other 115 reproductions of earlier bugs were run too, and 111 passed. Two need sidelining and one needs tracks, both of which are deleted. One never got a node to hold events back, at a load of 400.
+**BK12: `backup positions` counted a marker that the old ledger never wrote** (`disaster`, seed 869288, at 40f409af). The backup ended at an epoch without changes or a checkpoint, and so without a marker.
+The restore's own checkpoint gave it one, at an offset where consumers had read the marker of a lost epoch. The positions claimed that offset as the original's.
+
+The other 115 reproductions of earlier bugs were run too, and 111 passed. Two need sidelining and one needs tracks, both of which are deleted. One never got a node to hold events back, in two tries.
 
 ## Runs that failed
 

@@ -3,6 +3,7 @@
 
 mod bursts;
 mod planning;
+mod records;
 mod slow_epochs;
 mod state_syncs;
 

@@ -81,6 +81,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [topic-segments](topic-segments.md): a week of records in the checkpoint store, found without listing.
 - [native-failover](native-failover.md): which nodes metadata names, and how long stock clients wait when a zone falls silent.
 - [native-latency](native-latency.md): where a produced event's time goes, and loads that we had not tuned to.
+- [native-tail](native-tail.md): cutting bursts into even epochs, a consumer that starved partitions, and what made a cluster answer later.
 - [native-topics-on-separate-machines](native-topics-on-separate-machines.md): whether the slow seconds on one machine are the ledger's own.
 
 ## An outside Kafka
@@ -216,6 +217,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 | [native-topics-check](runs/native-topics-check.md) | the check of native topics |
 | [outputs-check](runs/outputs-check.md) | the check of outputs and timers |
 | [scopes-check](runs/scopes-check.md) | the check of scopes and indexes |
+| [release-check](runs/release-check.md) | the check of version 0.2, where its features meet |
 | [planted-bugs](runs/planted-bugs.md) | the planted bugs, run again after the fixes |
 
 ## Older words

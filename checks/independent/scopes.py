@@ -1,6 +1,7 @@
 """Checks scans, look-ups and indexes on tools/desk, while processes fail and disks lose power. The steps are those of outputs.py.
 
 In `TARGET@version`, a version adds indexes. `refused` may follow it, and tries a version whose index cannot be built.
+In `hotfix`, a build with other logic is started under the same version.
 """
 
 import gc
@@ -18,9 +19,10 @@ from urllib.parse import quote
 
 import cuts
 import disk
+import native_faults
 import outputs
 from clients import Tail, request
-from cut_changes import Repeating, await_moment
+from cut_changes import new_build
 from output_clients import Turns, Users, keyed_topics
 from output_models import read_csv
 from powered import PATIENCE_S
@@ -43,6 +45,7 @@ class Readers(Users):
     def __init__(self, cluster: outputs.Fed) -> None:
         super().__init__(cluster, Desk())
         self.record, self.timers_left, self.version_at = Views(), 0, dict[int, int]()
+        self.application.emits = cluster.options.emits
 
     def walk(self) -> Turns:
         while True:
@@ -57,7 +60,7 @@ class Readers(Users):
                 seen = max([(it["epoch"], it["position"]) for *_, it in self.record.posts[-8:] if it], default=(0, -1))
                 cursor = f"&cursor={walk.pages[-1][1]['next']}" if walk.pages else ""
                 if page := self.ask("GET", f"/v1/{path}&limit={walk.limit}&order={'desc' if walk.descends else 'asc'}{cursor}"):
-                    walk.pages.append((seen, page | {"answered": time.monotonic()}))
+                    walk.pages.append((seen, page))
                 yield bool(page)
                 if not page:
                     break
@@ -99,19 +102,15 @@ class Readers(Users):
                     self.record.audits.append((epoch, script, json.loads(answer) if status == 200 else {"status": status}))
 
 
-def launch(stack: ExitStack, cluster: outputs.native_faults.Native, *words: object) -> subprocess.Popen:
+def launch(stack: ExitStack, cluster: native_faults.Native, *words: object) -> subprocess.Popen:
     with open(cluster.folder / f"logs/{words[0]}.log", "a") as log:
         child = stack.enter_context(subprocess.Popen([cluster.binary, *map(str, words)], stdout=log, stderr=log))
     stack.callback(child.kill)
     return child
 
 
-def add_indexes(cluster: outputs.Fed, _clients: dict, target: str) -> None:
-    command = Repeating(cluster, "version", "activate")
-    if target != "nothing":
-        cuts.strike(cluster, target, await_moment(cluster, command, False))
-        cluster.start_all()
-    command.finish("under load")
+def holds_next_version(_cluster: outputs.Fed) -> None:
+    """The nodes have had it from their start."""
 
 
 def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
@@ -126,8 +125,31 @@ def refuse_index(cluster: outputs.Fed, _clients: dict) -> None:
         raise RuntimeError(f"the refusal names no keys: {said}")
 
 
-STEPS = {name: step for name, step in outputs.STEPS.items() if not name.endswith("@feed")} | {"refused": refuse_index}
-STEPS |= {f"{target}@version": partial(add_indexes, target=target) for target in cuts.TARGETS}
+def try_hotfix(cluster: outputs.Fed, _clients: dict) -> None:
+    cluster.do("stop", nodes := cluster.one_of_each_shard())
+    build, os.environ["DESK_HOTFIX"] = new_build(cluster), "1"
+    for node in nodes:
+        node["build"] = build
+        cluster.do("start", [node])
+        node["build"] = cluster.build
+    del os.environ["DESK_HOTFIX"]
+
+    def has_left(node: dict) -> bool:
+        return bool(cluster.started[node["name"]].poll()) and "this build disagrees" in cluster.log_of(node).read_text(errors="replace")[-2000:]
+
+    has_one_left = wait_until(lambda: any(map(has_left, nodes)), PATIENCE_S)
+    cluster.end(nodes)
+    if not has_one_left:
+        raise RuntimeError("no node of the hotfix has exited")
+
+
+STEPS = {name: step for name, step in outputs.STEPS.items() if not name.endswith("@feed")} | {"refused": refuse_index, "hotfix": try_hotfix}
+IN_VERSION = {f"{name}-in-version": fault for name, fault in native_faults.LASTING.items()} | {"@version": None}
+STEPS |= {
+    target + name: partial(native_faults.in_change(holds_next_version, native_faults.VERSION, fault), target=target)
+    for target in cuts.TARGETS for name, fault in IN_VERSION.items()
+}  # fmt: skip
+STEPS["zone@replaced-in-version"] = partial(native_faults.replace_zone, prepare=holds_next_version, words=native_faults.VERSION)
 
 
 def break_things(cluster: outputs.Fed, users: Readers, stack: ExitStack) -> None:
@@ -144,19 +166,18 @@ def break_things(cluster: outputs.Fed, users: Readers, stack: ExitStack) -> None
     cluster.do("back-up", cluster.every("node"), quietly=True)
     cluster.traps.skip_fsyncs(cluster.all_of(*cluster.options.lying))
     for name in cluster.options.steps:
-        print(time.strftime("%T"), name, flush=True)
-        STEPS[name](cluster, {})
+        outputs.take_step(cluster, users, name, STEPS)
         cluster.up()
         # A cut of everything takes it too.
         follower = follow() if follower.poll() == -signal.SIGKILL else follower
-        users.application.version += name.endswith("@version")
+        users.application.version += name.endswith("version")
         outputs.expect_service(users, f"after {name}")
 
 
 def read_the_end(cluster: outputs.Fed, users: Readers) -> None:
     users.end()
     record, feeds = users.record, list(keyed_topics(users.application)) * cluster.has_feed
-    tail = Tail(users.brokers(), ["scripts", "scripts.results", "scripts.posted", *feeds], record.topics)
+    tail = Tail(users.brokers(), ["scripts", "scripts.results", "scripts.posted", "echoes", *feeds], record.topics)
     is_read = partial(outputs.is_at_end, tail, record, users.application)
     if not wait_until(lambda: is_read() and users.export_tables() and not users.timers_left, PATIENCE_S) or not wait_until(is_read, PATIENCE_S):
         record.incidents.append(f"the ledger was not at rest {PATIENCE_S} s after the last event")
@@ -169,6 +190,7 @@ def read_the_end(cluster: outputs.Fed, users: Readers) -> None:
 def main() -> int:
     parser = outputs.cluster_parser(__doc__, STEPS, "`desk`")
     parser.add_argument("--feed", action="store_true", help="of every table, which makes each write look its old row up")
+    parser.add_argument("--emits", action="store_true", help="each script begins by emitting its tag")
     parser.add_argument("--restores", type=int, default=1, help="how many moments of the backup to restore; default: 1")
     parser.add_argument("--forge", action="store_true", help="then falsifies the record, and sees each forgery caught")
     options = parser.parse_args()

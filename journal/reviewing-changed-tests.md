@@ -710,3 +710,7 @@ These were read by someone who did not make them. Nothing was run for these verd
 | An epoch's slices count as progress only up to its batch's transactions (31c38ad2). | Stricter. An endless epoch now fails, where it would have hung the test. |
 | Checkpoints count as progress only up to the last part that was set aside (the same). | Stricter. Before, one outage earned that credit for the rest of the run. |
 | The bound on payloads sums only the largest notes. The model counts index entries among the keys, and rejects an overlong one at a look-up (the same). | Stricter, and what the last reading asked for. `unnamed_letters` now counts without unnamed rows too, which is as strict only while it is 0 then. |
+| Slices are counted for each lane, in the first later epoch that has any (ab0a1302). | Accepted, though it is a little more patient, and trusts the replica's own count. The cap by transactions keeps the credit finite, so a stall still fails. |
+| A run whose index holds texts starts with no large notes (the same). | As strict, since such starting tables are not legal. |
+| `scopes.py` excuses no page and no change, and needs an exact restore of each table (dcdf990f). | Stricter. |
+| The independent check repeats its own request to delete a topic. | As strict. It still fails if the topic stays. |

@@ -72,7 +72,7 @@ def expect_service(users: Users, when: str) -> None:
         return [name for name in users.threads if users.served[name] == before[name]]
 
     if not wait_until(lambda: users.record.incidents or not waiting(), PATIENCE_S) or users.record.incidents:
-        raise RuntimeError(f"{waiting()} were not served {when}")
+        raise RuntimeError(f"{users.record.incidents[:5]} {when}" if users.record.incidents else f"{waiting()} were not served {when}")
 
 
 def take_step(cluster: Fed, users: Users, name: str, steps: dict) -> None:

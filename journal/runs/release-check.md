@@ -15,7 +15,10 @@ This time it needed no slow disk (1,262 MiB with a quick one), and it grew with 
 **BK12: `backup positions` counted a marker that the old ledger never wrote** (`disaster`, seed 869288, at 40f409af). The backup ended at an epoch without changes or a checkpoint, and so without a marker.
 The restore's own checkpoint gave it one, at an offset where consumers had read the marker of a lost epoch. The positions claimed that offset as the original's.
 
-The other 115 reproductions of earlier bugs were run too, and 111 passed. Two need sidelining and one needs tracks, both of which are deleted. One never got a node to hold events back, in two tries.
+**BK14: a follower wrote to a fenced backup** (`lease`, seed 427591, at 40f409af). It was paused across the fence at epoch 1324, and stored the chunk from 1325 on when it woke. The backup still ended at 1324.
+The run did not print its incidents, as it now does, so we know this from the files' times. The judge is unchanged, so this and the marker can each fail a run. Both are known issues.
+
+The other 115 reproductions of earlier bugs were run too, and 111 passed. Two need sidelining and one needs tracks, both of which are deleted. One never got a node to hold events back, in two tries, probably because an outage of the store no longer does that so soon.
 
 ## Runs that failed
 
@@ -33,6 +36,7 @@ The new expected failure `rolling_back_a_forced_hotfix` first missed its bug thr
 | --- | --- |
 | 4d9425b8 | `kafka-power` 802500, `posted-power` 802501, `timers-kafka` 802505, `own-topics-kafka` 802506, `indexes-disks` 802509, `groups-in-changes` 727038, `timers-in-changes` 727039, `indexes-in-changes` 727040 |
 | about 1ed47f07, which changes the lease | `groups-zones-resize` 154504, `groups-disks` 154505, `timers-zones` 154506, `own-topics-native` 154509, `move` 154514, `embedded-power` 154516, `embedded-topics` 154517, `kafka-links` 427578, `large-epochs` 427593, `embedded` 427596, `edges` 427597 |
+| 40f409af, but with `desk` of 4d9425b8 | `kafka-runbooks` 869274, `groups-zones-resize` 869277, `indexes-disks` 869287, `local` 869292, `chaos` 869293, `schemas`, `random-programs` 869299, `old-ledgers`; and at a load near 70, two that had failed: `indexes-zones` 802508, `disaster` 427590 |
 
 ## What it does not reach
 

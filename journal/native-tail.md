@@ -84,7 +84,7 @@ The follower costs the nodes and log servers no CPU that we could see, and the m
 
 ## The next limit
 
-At the top, an epoch of 16,000 events came every 9.5 ms, and applying its largest group took about 7.7. The engine's thread was four fifths busy, so it comes next. No function takes over 4% of the CPU.
+At the top, an epoch of 16,000 events came every 9.5 ms, and applying its largest group took about 7.7. The engine's thread was four fifths busy, so it comes next. The profile at 1,000,000 native events/s is flat: the kernel's copies into files lead it, with 7%.
 The targets of 2,500,000/s and 4.5 µs are missed, and we found nothing cheap. The top rate of 12 shards was not looked into.
 
 ## Wrong guesses

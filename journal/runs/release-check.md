@@ -10,7 +10,7 @@ The runs used a lightly optimised build, on ten cores of a machine with a load a
 ## What broke
 
 **D80: a large epoch filled the memory again.** The reproduction of [an old bug](../bugs/kept-payloads-outrun-the-disk.md) failed at 4d9425b8. With `memory_mib = 512`, 400 events that each read 100 rows of 64 KB took a node to 1,250 MiB, where it had been 455.
-This time it needed no slow disk (1,262 MiB with a quick one), and it grew with the batch (785 MiB for 200 events). 40f409af fixes it.
+This time it needed no slow disk (1,262 MiB with a quick one), and it grew with the batch (785 MiB for 200 events). 40f409af fixes it: the same batch then peaked at 340 MiB.
 
 **BK12: `backup positions` counted a marker that the old ledger never wrote** (`disaster`, seed 869288, at 40f409af). The backup ended at an epoch without changes or a checkpoint, and so without a marker.
 The restore's own checkpoint gave it one, at an offset where consumers had read the marker of a lost epoch. The positions claimed that offset as the original's.
@@ -27,6 +27,7 @@ The other 115 reproductions of earlier bugs were run too, and 111 passed. Two ne
 | `indexes-zones`, `disaster`, `lease` | 802508, 427590, 427591 | In the same four minutes, at a load of 350 to 480, `layout apply` was still taking its ninth to eleventh checkpoint. A node of the first needed 2 to 19 s for each restore, against 0.7 s before, and that run's other judges passed. We blame the load, but did not prove it. |
 | `kafka-runbooks` | 427579 | The check's own request to delete a topic failed inside librdkafka, at the same load. It now repeats that request. |
 | `lease` | 869289 | The judge wanted a marker for an exported epoch without changes. It took every export for a checkpoint, which a backup's random moment need not be. It now demands that of a running ledger's exports only. The record was not kept, so it is not proved that this export was a backup's. |
+| `lease`, three more times by hand, to see its incidents | 427591 | One passed. One showed the marker, and in one a folder of the backup was touched after the fence. |
 
 The new expected failure `rolling_back_a_forced_hotfix` first missed its bug three times. It had only one shard, and then it demanded that every node exit, though one shard's replicas are enough.
 
@@ -37,6 +38,8 @@ The new expected failure `rolling_back_a_forced_hotfix` first missed its bug thr
 | 4d9425b8 | `kafka-power` 802500, `posted-power` 802501, `timers-kafka` 802505, `own-topics-kafka` 802506, `indexes-disks` 802509, `groups-in-changes` 727038, `timers-in-changes` 727039, `indexes-in-changes` 727040 |
 | about 1ed47f07, which changes the lease | `groups-zones-resize` 154504, `groups-disks` 154505, `timers-zones` 154506, `own-topics-native` 154509, `move` 154514, `embedded-power` 154516, `embedded-topics` 154517, `kafka-links` 427578, `large-epochs` 427593, `embedded` 427596, `edges` 427597 |
 | 40f409af, but with `desk` of 4d9425b8 | `kafka-runbooks` 869274, `groups-zones-resize` 869277, `indexes-disks` 869287, `local` 869292, `chaos` 869293, `schemas`, `random-programs` 869299, `old-ledgers`; and at a load near 70, two that had failed: `indexes-zones` 802508, `disaster` 427590 |
+| aab20ee9, where pages of indexes are exact | `indexes-in-changes` 917543, `indexes-zones` 917548, `indexes-disks` 917549 |
+| CI's short forms | `--outputs` 25327 and `--power-cuts` 182 at 40f409af, and `--scopes` 17189 at aab20ee9 |
 
 ## What it does not reach
 

@@ -218,6 +218,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 | [outputs-check](runs/outputs-check.md) | the check of outputs and timers |
 | [scopes-check](runs/scopes-check.md) | the check of scopes and indexes |
 | [release-check](runs/release-check.md) | the check of version 0.2, where its features meet |
+| [new-seeds](runs/new-seeds.md) | new seeds of both simulators, with random sets of flags |
 | [planted-bugs](runs/planted-bugs.md) | the planted bugs, run again after the fixes |
 
 ## Older words

@@ -101,5 +101,5 @@ Our first fix spared only builds on trial, and seed 27 still failed.
 
 With the extra epochs always allowed, scenarios had 25 in flight, and the check of stale copies allows for 16. Six seeds failed it. The engine now has one limit, so scenarios no longer draw extra epochs. That change to them has had no second reader.
 
-**Still open:** `3041 --scopes --timers --builds` fails at `587a07e9`, and passes here only because its run is drawn anew. Every post was called stale for a minute, while epochs of one or two events took 200 ms and up to 16 were in flight.
+**[Since fixed](bugs/slow-epochs-make-every-post-stale.md):** `3041 --scopes --timers --builds` fails at `587a07e9`, and passes here only because its run is drawn anew. Every post was called stale for a minute, while epochs of one or two events took 200 ms and up to 16 were in flight.
 A gateway stamps a request with its last done epoch, and that was then older than the scenario's grace for keys, of at most 2 s. The real grace is 30 s.

@@ -77,8 +77,8 @@ None gave a wrong answer. Later changes draw these seeds anew, so passing now pr
 
 | seed | what happened | state |
 | --- | --- | --- |
-| `23 --native --change-lanes` | The founder of a new lane lost power 45 ms after it began to lead. Adding the lane then waited for it. | Open, and among the known issues. |
-| `56 --small-limits` | One request ran for 65 s, across about a hundred checkpoints, and then got no answer for 30 s. A retry looks for each piece of its answer from the newest part backwards, which we take for the cause. | Open. With the usual limits, a request's pieces lie in two or three checkpoints. |
+| `23 --native --change-lanes` | The founder of a new lane lost power 45 ms after it began to lead. Adding the lane then waited for it. | [Fixed](../bugs/new-lane-waits-for-its-founder.md). |
+| `56 --small-limits` | One request ran for 65 s, across about a hundred checkpoints, and then got no answer for 30 s. A retry looks for each piece of its answer from the newest part backwards, which we take for the cause. | [Fixed](../bugs/stored-answer-is-sought-piece-by-piece.md). With the usual limits, a request's pieces lie in two or three checkpoints. |
 | `0 --pages --small-limits` | A snapshot waited behind 71 parts that had been set aside, which were uploading at two a second. | Once parts have been set aside, the check now counts each checkpoint on the way to a wanted one as a step. |
 
 `kafka_log`'s `a_restored_source_is_held_before_a_new_record_passes_for_an_old_one_and_results_go_on` failed once at a load average over 100. The node raised `source_lost_tail` and not `source_restored`.

@@ -11,7 +11,7 @@ import sys
 import tarfile
 
 INCLUDE = re.compile(r'(?:include(?:_str|_bytes)?!\(\s*|#\[path = )"([^"]+)"')
-FOR_TESTS = re.compile(r"#\[cfg\((?:doc)?test\)]\n(?:#\[.*\n)*")
+FOR_TESTS = re.compile(r"^#\[cfg\((?:doc)?test\)]\nmod \w+ \{$.*?^}", re.M | re.S)
 
 
 def includes(crates: list[str]) -> None:

@@ -2,7 +2,8 @@
 
     units.py LEDGERLINE NEW_DIR
 
-Only hosts, ports, folders and the two stores are changed. A Kafka client pays, and the backup must restore that.
+Only hosts, ports, folders and the two stores are changed, and the change feed is turned on.
+A Kafka client pays, and the backup must restore that.
 """
 
 import json
@@ -61,10 +62,21 @@ def pay() -> None:
     assert json.loads(run(*kcat, "-C", "-t", "transfers.results", "-c", "1", "-q"))["balance"] == 8800
 
 
+def wait_for_counted_changes() -> None:
+    token = (folder / "secrets/metrics.token").read_text().strip()
+    curl = ["curl", "-sSf", "--noproxy", "*", "--cacert", f"{folder}/secrets/ca.pem", "--oauth2-bearer", token]
+    urls = [f"https://{address}/metrics" for (_, port), address in addresses.items() if port == "7070"]
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not re.search(r'\nledgerline_output_records_total{output="wallets.changes"} [1-9]', run(*curl, *urls)):
+        assert time.monotonic() < deadline, "no node counts the payment's changes"
+        time.sleep(0.2)
+
+
 def main() -> None:
     folder.mkdir()
     tuning = "\n[tuning]\nmemory_mib = 512\ncores = 2\n"
-    config.write_text(localised((DEPLOYED / "ledgerline.toml").read_text()) + tuning)
+    deployed = (DEPLOYED / "ledgerline.toml").read_text().replace("#[change_feed]\n#", "[change_feed]\n")
+    config.write_text(localised(deployed) + tuning)
     backup = folder / "backup.toml"
     backup.write_text(localised((DEPLOYED / "backup.toml").read_text()))
     run(binary, "certificates", "--out", folder / "secrets", "--hosts", "127.0.0.1")
@@ -76,6 +88,7 @@ def main() -> None:
     start("ledgerline-backup", "backup")
     wait_for("Every node is ready", "status", "--config", config)
     pay()
+    wait_for_counted_changes()
     wait_for("It has epoch", "backup", "list", "--from", backup)
     deadline = time.monotonic() + PATIENCE_SECONDS
     while True:

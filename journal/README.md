@@ -27,6 +27,7 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.
 - [even-epochs](even-epochs.md): why the embedded ledger answered later, what limits its top rate, and what other loads cost.
 - [strands](strands.md): an executor's groups ran on several cores, until a shard got several executors.
+- [passes](passes.md): events with scopes on several threads doubled TPC-C, on a branch that is not merged.
 - [tracks](tracks.md): a large conflict group runs on several cores, and what could be split off its longest chain.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.

@@ -22,7 +22,7 @@ from pathlib import Path
 from ledgers import HERE, KINDS, PATIENCE_S, VECTORS, Cluster, Embedded, Ledger, vectors
 
 # The upgrade steps of CHANGELOG.md, as flags of the first start.
-FIRST_START_FLAGS: dict[str, list[str]] = {"61cd04c": ["--application-unchanged"], "cf65cf9": []}
+FIRST_START_FLAGS: dict[str, list[str]] = {"61cd04c": ["--application-unchanged"], "cf65cf9": [], "0.2.0": []}
 PORT_BLOCK = 8
 
 

@@ -204,6 +204,8 @@ wrong guesses. It describes the code at those commits, perhaps in [older words](
 
 | Log | Has |
 | --- | --- |
+| [benchmarks-0.2](runs/benchmarks-0.2.md) | one machine at 0.2, and PostgreSQL and TigerBeetle, with [how those were set up](other-databases.md) |
+| [benchmarks-before-0.2](runs/benchmarks-before-0.2.md) | a summary of all earlier figures |
 | [benchmarks-new-features](runs/benchmarks-new-features.md) | the first figures for the feed, timers, statements, TPC-C and backups |
 | [benchmarks-400-gb](runs/benchmarks-400-gb.md) | 400 GB of tables |
 | [benchmarks-scale](runs/benchmarks-scale.md) | 4, 12 and 16 shards |

@@ -8,6 +8,8 @@
 | the engine's | 1,003,000 to 1,005,999 | `ab0a1302`, merged with main | 0 |
 | real nodes, only `--small-limits` | 1,000,000 to 1,000,119 | `31c38ad2` | 0, though [the search for stored answers](../bugs/stored-answer-is-sought-piece-by-piece.md) was not yet cured |
 | real nodes | 1,000,000 to 1,000,399 | `cec5fb68` | 21 |
+| the engine's | 209 from 1,006,000 on, stopped early | `6b24fb5c`, with all fixes | 0 |
+| real nodes | 19 from 1,000,400 on, stopped early | `6b24fb5c` | 0 |
 
 ## Faults of the ledger
 
@@ -27,7 +29,8 @@ All are fixed. The failed seeds pass now, but most were drawn anew, so that prov
 | --- | --- | --- | --- |
 | 1001254; also `45 --scopes --indexes` | One epoch ran in tiny slices for over 30 s. The check saw no slice that stayed within a shard, and none after an epoch without results. | Slices are counted at the sequencer, for one later epoch, up to each batch's transactions. | A little more patient, and it trusts the replica's count. The cap keeps it finite. |
 | nine with `--indexes` | The starting notes were too large for their index, and the model panicked. | Such runs start without large notes. | As strict. Large rows with that index stay untried. |
-| seven more with `--zones --change-lanes` | A reconfiguration was owed while a zone was down. They were not traced. With five copies, a new lane waits for four servers, as documented. | With five copies and two servers lost, that reconfiguration is owed once they are back. | |
+| seven more with `--zones --change-lanes` | A reconfiguration was owed while a zone was down. They were not traced. With five copies, a new lane waits for four servers, as documented. | With five copies and two servers lost, that reconfiguration is owed once they are back. | None yet. |
+| `341 --scopes --indexes`, before a later change drew it anew | Each epoch published one result, but 309 events were queued and only 152 owed. We infer that those results were of records that the source had lost, which count as no step. | None, so other seeds may fail likewise. | |
 
 ## Checks that were made strict again
 

@@ -58,7 +58,7 @@ impl Init {
         let config = Config::load(&self.config)?;
         ensure!(
             config.is_cluster(),
-            "{} has no [kafka] section and no [[log_servers]]; add them, or run an embedded ledger with `serve`",
+            "{} has no [[log_servers]]; add them for a cluster, or run an embedded ledger with `serve`",
             self.config.display()
         );
         if config.log_servers.is_empty() {

@@ -53,7 +53,7 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
     let export = || run(dir, "snapshot export --last-checkpoint --out out");
 
     write_config(dir, "");
-    assert_says(init_from(WALLETS).unwrap_err(), "no [kafka] section");
+    assert_says(init_from(WALLETS).unwrap_err(), "has no [[log_servers]]");
 
     write_config(dir, &format!("{section}\nallow_event_loss_on_power_cut = true"));
     assert_says(init_from("id,currency,balance\n7,USD,much\n").unwrap_err(), "wallets.csv");

@@ -263,7 +263,8 @@ impl Summary {
                 _ => it[0].to_string(),
             });
             let seconds = Vec::from_iter(stretches).join(", ");
-            writeln!(out, "  slow       seconds with a p99 over {LATENCY_BOUND:?}: {seconds}")?;
+            write!(out, "  slow       {} s with a p99 over ", self.slow_seconds.len())?;
+            writeln!(out, "{LATENCY_BOUND:?}, at second {seconds}")?;
         }
         write!(out, "  rejected   {:.2}%", percent(self.rejections.values().sum(), *events))?;
         for (reason, count) in &self.rejections {

@@ -160,6 +160,7 @@ Each file says how one bug showed, its cause, the fix, what that costs, and the 
 - [A page of an index lacked a row](index-page-lacks-a-row.md)
 - [Schemas dropped members, and let small records grow large](schemas-drop-members.md)
 - [The change feed had an update that changed nothing](update-that-changes-nothing.md)
+- [A restore added a marker to the change feed](restore-adds-a-marker.md)
 - [An event that had been answered was rejected as poison](answered-event-rejected-as-poison.md)
 - [Small payloads held large buffers](small-payloads-held-large-buffers.md)
 - [Payloads that are kept for peers outran a slow disk](kept-payloads-outrun-the-disk.md)

@@ -1,7 +1,8 @@
 //! The change feed's markers, which tell a consumer when it has all of an epoch.
 //!
 //! Each shard that holds a feed reports how many changes its partitions got. Lane 0's sequencer adds
-//! those up, and writes a marker for each epoch that has changes or ends in a checkpoint.
+//! those up, and writes a marker for each epoch that has changes or that the order log ends in a
+//! checkpoint. So every replay writes the same markers.
 
 use std::collections::BTreeMap;
 

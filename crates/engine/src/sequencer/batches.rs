@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_protocol::batch::Batch;
+use ledgerline_protocol::boundary::Boundary;
 use ledgerline_protocol::{Epoch, LaneId, LaneState, Malformed, NodeId, Results};
 
 use crate::context::{Context, Urgency};
@@ -44,7 +45,8 @@ struct Cursors {
 struct Stay {
     /// Whether this replica appended the batch.
     ours: bool,
-    is_checkpoint: bool,
+    /// What ends with the epoch, as the order log has it.
+    logged: Boundary,
     /// For each run, how many results its partition had before it.
     first_results: Vec<u64>,
     state_after: LaneState,
@@ -80,13 +82,14 @@ impl Batches {
     pub fn handle_ordered(
         &mut self,
         batch: Batch,
+        logged: Boundary,
         first_results: Vec<u64>,
         state_after: LaneState,
     ) {
         self.cursors(batch.header.lane).waiting_bytes += batch.bytes;
         let stay = self.batches.entry((batch.header.epoch, batch.header.lane)).or_default();
         (stay.first_results, stay.state_after) = (first_results, state_after);
-        stay.is_checkpoint = batch.header.boundary.is_checkpoint();
+        stay.logged = logged;
         stay.stage = Stage::Waiting(batch);
     }
 
@@ -261,9 +264,10 @@ impl Batches {
         self.batches[&batch].publish(records, context);
     }
 
-    /// Whether an open epoch ends in a checkpoint. Only lane 0's sequencer may ask.
+    /// Whether the order log ends an open epoch in a checkpoint. One that a replay forces does not
+    /// count. Only lane 0's sequencer may ask.
     pub fn ends_in_checkpoint(&self, epoch: Epoch) -> bool {
-        self.batches[&(epoch, LaneId(0))].is_checkpoint
+        self.batches[&(epoch, LaneId(0))].logged.is_checkpoint()
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {

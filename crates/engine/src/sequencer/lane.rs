@@ -166,8 +166,10 @@ impl Lane {
             *replayed = *epoch;
         }
         batch.header.time = super::clock::bounded(batch.header.time, state.time);
+        // The first run may have had no checkpoint here, so nothing published may depend on this one.
+        let logged = batch.header.boundary;
         if self.ends_at == Some(*epoch) {
-            batch.header.boundary = batch.header.boundary.max(Boundary::Checkpoint);
+            batch.header.boundary = logged.max(Boundary::Checkpoint);
         }
         state.time = batch.header.time;
         if !planted!("the-calendar-runs-backwards") {
@@ -195,7 +197,7 @@ impl Lane {
             context.last = Some(*epoch);
         }
         self.sequencer.handle_ordered(&batch, &mut self.head, context);
-        batches.handle_ordered(batch, first_results, self.head.state.clone());
+        batches.handle_ordered(batch, logged, first_results, self.head.state.clone());
     }
 
     /// When to [`advance`](Lane::advance) again at the latest.

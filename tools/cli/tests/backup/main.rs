@@ -2,6 +2,7 @@
 
 mod damage;
 mod disasters;
+mod feeds;
 mod followers;
 mod regions;
 mod site;

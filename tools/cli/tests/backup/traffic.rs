@@ -111,6 +111,13 @@ impl Traffic {
         json(&eventually("it saves", ask).text().unwrap())["epoch"].as_u64().unwrap()
     }
 
+    /// Reads a wallet, and returns the read's epoch.
+    pub fn read(&self, url: &str) -> u64 {
+        let request = self.client.post(format!("{url}/v1/reads"));
+        let answer = request.body(r#"{"rows":[{"table":"wallets","key":1}]}"#).send().unwrap();
+        json(&answer.text().unwrap())["epoch"].as_u64().unwrap()
+    }
+
     pub fn get(&self, url: &str) -> String {
         self.client.get(url).send().unwrap().text().unwrap()
     }

@@ -97,7 +97,9 @@ async fn a_server_of_another_ledger_or_name_is_named_as_such() {
     assert!(refusal(in_its_folder(1).await).await.contains("another log server is using"));
     server.stop().await;
     assert!(refusal(in_its_folder(2).await).await.contains("belongs to log server log-0"));
-    let other_ledger = ServerConfig { ledger: LEDGER + 1, ..config(dir.path(), &servers, 0).await };
+    // The stopped server may not have closed its port yet, so this one gets another.
+    let other_ledger =
+        ServerConfig { ledger: LEDGER + 1, ..config(dir.path(), &members(3).1, 0).await };
     assert!(refusal(other_ledger).await.contains("of ledger 0000000000000007"));
 }
 

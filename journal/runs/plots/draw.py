@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Draws this folder's plots from figures.json. Needs matplotlib."""
+"""Draws a folder's plots from its figures.json: this one, or one that is named, such as docs/plots. Needs matplotlib."""
 
 import json
+import sys
 from pathlib import Path
+from statistics import median
 
 import matplotlib
 
@@ -10,10 +12,14 @@ matplotlib.use("svg")
 matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "ledgerline"})
 from matplotlib import pyplot, ticker
 
-folder = Path(__file__).parent
+folder = Path(sys.argv[1]) if sys.argv[1:] else Path(__file__).parent
 for name, plot in json.loads((folder / "figures.json").read_text()).items():
     figure, axes = pyplot.subplots(figsize=(7.5, 3.6), layout="constrained")
     for label, line in plot["lines"].items():
+        if runs := line.get("runs"):
+            spread = [[median(it) - min(it) for it in runs], [max(it) - median(it) for it in runs]]
+            axes.errorbar(line["x"], list(map(median, runs)), spread, fmt=line["format"], label=label, capsize=3, elinewidth=0.8)
+            continue
         x = line.get("x", range(len(line["y"])))
         axes.plot(x, line["y"], label=label, marker="o" if "x" in line else None)
     for label, x in plot.get("marks", {}).items():

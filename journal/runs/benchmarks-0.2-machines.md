@@ -30,6 +30,8 @@ These ran in turn on one ledger, for 60 s each. `verify` passed on all 273 milli
 Another ledger took 600,000 events/s for 590 s. Two zones were cut off in turn, three times each and for a minute. The second also lost power: its nodes were killed, and its log server lost its unsynced writes and its proofs.
 Nobody stepped in, and all 354 million events were answered. The p50 and p99 were **85 and 680.** Hosts took up to 5% of a node's time, and 16% of one log server's.
 
+**Its `verify` was killed before it had finished,** so these answers count as unchecked.
+
 Five cuts cost under a second. The fifth of the six cost **2,802,** and the last zone's return 2,671. Two more seconds had waits just over 1,000. We did not find the causes.
 
 ## Through Kafka

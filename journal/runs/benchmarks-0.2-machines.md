@@ -30,7 +30,7 @@ These ran in turn on one ledger, for 60 s each. `verify` passed on all 273 milli
 Another ledger took 600,000 events/s for 590 s. Two zones were cut off in turn, three times each and for a minute. The second also lost power: its nodes were killed, and its log server lost its unsynced writes and its proofs.
 Nobody stepped in, and all 354 million events were answered. The p50 and p99 were **85 and 680.** Hosts took up to 5% of a node's time, and 16% of one log server's.
 
-**Its `verify` was killed before it had finished,** so these answers count as unchecked.
+The first `verify` ran out of its 32 GB of memory after 297 million events. With a swap file it passed on every result, and read one entry in 100.
 
 Five cuts cost under a second. The fifth of the six cost **2,802,** and the last zone's return 2,671. Two more seconds had waits just over 1,000. We did not find the causes.
 
@@ -45,3 +45,8 @@ At 250,000 events/s, `floor` and the ledger ran in turn on 12 brokers, for 60 s 
 | the ledger, with a zone cut off for 25 s | 85 / 2,949, and the slowest event took 4,489 |
 
 So the ledger added 54, 61 and 29 to the p99, where the target is 50.
+
+## Both designs under one fault
+
+The same nodes and log servers then served native topics, with four lanes in place of eight, at 250,000 events/s. Each figure is one verified run.
+Without a fault, the p50 and p99 were 51 / 100. With the same zone cut off for 25 s they were **56 / 179, and the slowest event took 717,** against 4,489 through Kafka. They also need 15 fewer machines, so they are what we advise by default.

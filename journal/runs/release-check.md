@@ -47,3 +47,17 @@ The new expected failure `rolling_back_a_forced_hotfix` first missed its bug thr
 - Schemas meet kills and restores, but no zone or power cut.
 - A store in a folder stays within reach of an isolated zone.
 - Two known issues of franz-go have no expected failure. One was never reproduced, and the other is the plain effect of a 150 ms timeout in our settings.
+
+## The last check, at `e877c794`
+
+It ran beside three builds, at load averages of 300 to 480, and was stopped after 15 minutes. Of its 28 runs, 12 passed, 6 failed and 10 had not finished. None was run again.
+
+| run | seed | what happened |
+| --- | --- | --- |
+| `kafka-links`, `kafka-runbooks` | 7370, 7371 | The cluster did not start: Kafka had only two of its three brokers when the topics were created. |
+| `groups-zones-resize` | 7374 | A librdkafka producer with `acks=1` got no answer for 120 s after a resize with a zone cut off. It kept dialling the two removed nodes. All other clients went on. Not explained. |
+| `timers-zones` | 7379 | The feed's consumer was not served after a zone had been split off. Not explained. |
+| `groups-disks` | 7375 | A Java producer had no metadata for 60 s, and failed one record, which had never been acknowledged. The judges of loss and order held. |
+| `lease` | 7386 | Files were written to the backup after the fence, as the known issue of a paused follower says. |
+
+The runs that ended early were not judged for loss or order, except `timers-zones`, where only progress broke.

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 8] = *b"LDGRMESH";
 /// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
-const VERSION: u64 = 13;
+const VERSION: u64 = 14;
 const WELCOME: u8 = 0;
 
 /// Why a listener turned a dialler away.

@@ -148,7 +148,9 @@ def next_version(cluster):
     """The nodes are restarted with one more version, one by one."""
     cluster.versions += 1
     cluster.binary = cluster.folder / f"ledgerline-{cluster.versions}"
-    cluster.binary.write_text(f'#!/bin/sh\nexec "{cluster.executable}" --versions {cluster.versions} "$@"\n')
+    # `version activate` must be the nodes' own build.
+    choice = f'program="{cluster.executable}"; [ "$1" != version ] || program="{cluster.build or cluster.executable}"'
+    cluster.binary.write_text(f'#!/bin/sh\n{choice}\nexec "$program" --versions {cluster.versions} "$@"\n')
     cluster.binary.chmod(0o755)
     for node in cluster.every("node"):
         cluster.do("stop", [node], quietly=True)

@@ -217,7 +217,7 @@ class Powered(Stage):
         found = []
         for pid in set(children(os.getpid())) - {process["pid"] for process in self.processes}:
             with suppress(OSError):
-                found += [pid] * (Path(f"/proc/{pid}/exe").readlink() == self.executable)
+                found += [pid] * (Path(f"/proc/{pid}/exe").readlink() in (self.executable, self.build))
         return found
 
     def end(self, processes, how=signal.SIGKILL):

@@ -42,6 +42,18 @@ pub struct Proposal {
     /// The indexes that it adds to tables which may have rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub indexes: Vec<TableId>,
+    /// How its version was checked, if it activates one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked: Option<Checked>,
+}
+
+/// What a command has checked and been told before it proposed a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    /// The build that has passed the checks.
+    pub build: u64,
+    /// Whether added streams start after the records that their topics held, if the operator said.
+    pub skips_records: Option<bool>,
 }
 
 impl Proposal {
@@ -85,6 +97,12 @@ impl CheckpointStore {
                 Ok(proposal.ok_or_else(|| self.objects.missing(&path))?.identity)
             }
         }
+    }
+
+    /// How the version was checked that a configuration has activated, if it has activated one.
+    pub async fn checked_for(&self, configuration: u32) -> Result<Option<Checked>> {
+        let proposal = self.objects.find::<Proposal>(&proposal_path(configuration)).await?;
+        Ok(proposal.and_then(|proposal| proposal.checked))
     }
 
     /// The ledger's identity after its newest complete checkpoint.
@@ -199,7 +217,7 @@ impl CheckpointStore {
             proposal = self.propose_again(&last, number + 1).await?;
         }
         let number = proposal.configuration();
-        let Proposal { identity, tables, expiring, starts, replacements, indexes } = proposal;
+        let Proposal { identity, tables, expiring, starts, replacements, indexes, .. } = proposal;
         let (mut checkpoint, mut indexed) = (last.checkpoint, last.indexed);
         for table in (0..=u8::MAX).take(tables.len()).skip(last.tables.len()).map(TableId) {
             match indexes.contains(&table) {
@@ -228,8 +246,9 @@ impl CheckpointStore {
         let mut identity = self.identity_in(last.configuration).await?;
         (identity.configuration.number, identity.configuration.rows_compared) = (number, None);
         let (tables, expiring) = (last.tables.clone(), last.expiring.clone());
-        let (starts, replacements, indexes) = Default::default();
-        let proposal = Proposal { identity, tables, expiring, starts, replacements, indexes };
+        let (starts, replacements, indexes, checked) = Default::default();
+        let proposal =
+            Proposal { identity, tables, expiring, starts, replacements, indexes, checked };
         self.objects.create(&proposal_path(number), document::encode_identity(&proposal)).await?;
         self.decide(number, Verdict::Approved).await?;
         Ok(proposal)

@@ -198,6 +198,7 @@ impl CheckpointStore {
             starts,
             replacements,
             indexes,
+            checked: None,
         };
         let own = [
             (proposal_path(1), document::encode_identity(&proposal)),

@@ -31,7 +31,7 @@
 //! poison/        verdicts on events that hang or crash the application
 //! answers/       how often an operator has let a replay change results
 //! placements/    which build is known to find the rows of tables that the application places
-//! forms/         only if the identity is too old to say so: how the columns are stored
+//! forms/         each version's defaults, and how columns are stored if the identity is too old to say
 //! samples/       one per node: some events of each stream, on which a new version is tried
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
@@ -62,6 +62,7 @@ mod contents;
 mod coordinators;
 mod credentials;
 mod damage;
+mod defaults;
 mod delta;
 mod depositions;
 mod disputes;
@@ -122,11 +123,12 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use self::cases::{Case, Finding};
-pub use self::configurations::{Proposal, Verdict};
+pub use self::configurations::{Checked, Proposal, Verdict};
 pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};
 pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
 pub use self::damage::Salvage;
+pub use self::defaults::{CutRow, Defaults};
 pub use self::delta::Delta;
 pub use self::depositions::{Deposition, KnownDepositions};
 pub use self::error::{CheckpointStoreError, Result};

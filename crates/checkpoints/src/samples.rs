@@ -32,7 +32,7 @@ pub struct Sample {
 }
 
 /// Bytes that are stored as Base64.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SampleBytes(pub Vec<u8>);
 
 impl Serialize for SampleBytes {

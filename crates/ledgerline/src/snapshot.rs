@@ -256,7 +256,9 @@ pub(crate) async fn open(
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
     checkpoint_store.identity_in(0).await?.check(application, config)?;
     let identity = checkpoint_store.current_identity().await?;
-    checkpoint_store.check_forms(&identity, identity.version_in(application)?).await?;
+    let version = identity.version_in(application)?;
+    checkpoint_store.check_forms(&identity, version).await?;
+    ledgerline_runtime::defaults::check(&checkpoint_store, version).await?;
     Ok((checkpoint_store, identity))
 }
 

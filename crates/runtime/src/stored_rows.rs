@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, SLOTS, TableId};
+use ledgerline_api::erased::{Firing, LedgerTime, Metadata, SLOTS, StreamId, TableId};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_protocol::Epoch;
 use ledgerline_support::background;
@@ -14,15 +14,21 @@ use ledgerline_support::background;
 const TRIES_WITH_FILES_MISSING: u32 = 4;
 
 /// Which rows to look at.
-struct Scope {
+pub(crate) struct Scope {
     tables: Vec<TableId>,
     slots: Range<u16>,
     /// Rows that have not changed since this checkpoint may be left out.
     since: Option<Epoch>,
 }
 
+impl Scope {
+    pub fn whole(table: TableId) -> Scope {
+        Scope { tables: vec![table], slots: 0..SLOTS, since: None }
+    }
+}
+
 /// The first thing that `find` makes of a stored key and row, and the checkpoint that was searched.
-async fn search<T: Send + 'static>(
+pub(crate) async fn search<T: Send + 'static>(
     checkpoint_store: &CheckpointStore,
     scope: &Scope,
     find: impl Fn(TableId, &[u8], &[u8]) -> Option<T> + Clone + Send + 'static,
@@ -97,10 +103,12 @@ pub async fn check_placements(
     }
 }
 
-/// The tables whose rows `later` might read otherwise than `earlier` does.
+/// The tables whose rows `later` might read otherwise than `earlier` does. Timers are among them, as
+/// their rows hold events.
 pub fn retyped_tables(earlier: &Application, later: &Application) -> Vec<TableId> {
     let both = earlier.tables().iter().zip(later.tables());
-    both.filter(|(old, new)| !new.has_types_of(old)).map(|(old, _)| old.id()).collect()
+    let retyped = both.filter(|(old, new)| !new.has_types_of(old)).map(|(old, _)| old.id());
+    retyped.chain(earlier.timer_tables()).collect()
 }
 
 /// Fails unless `later` reads the rows of these slots as `earlier` does, as far as they have changed
@@ -114,6 +122,9 @@ pub async fn compare_versions(
     let scope = Scope { tables: retyped_tables(earlier, later), slots, since };
     let versions = (earlier.clone(), later.clone());
     let find = move |table: TableId, key: &[u8], stored: &[u8]| {
+        if let Some(stream) = versions.0.stream_of_timer(key) {
+            return fault_in_timer((&versions.0, &versions.1), stream, Firing::of(key, stored)?);
+        }
         let [old, new] = [&versions.0, &versions.1].map(|it| &it.tables()[usize::from(table.0)]);
         new.check_reads_as(old, key, old.live_row(stored, LedgerTime::START)?).err()
     };
@@ -125,4 +136,22 @@ pub async fn compare_versions(
             earlier.version(),
         ),
     }
+}
+
+/// Why the engine would reject a pending timer's event under `later`, unless it would under both.
+fn fault_in_timer(
+    (earlier, later): (&Application, &Application),
+    stream: StreamId,
+    timer: Firing,
+) -> Option<String> {
+    let event = (Some(Metadata::default()), timer.event);
+    let fault = later.fault_in_declaring(stream, event)?;
+    earlier.fault_in_declaring(stream, event).is_none().then(|| {
+        let (stream, event) = (&later.streams()[usize::from(stream.0)].name, timer.event);
+        format!(
+            "the timer `{}` of {stream} holds the event {:.200}, which would be rejected as {fault}",
+            timer.name(),
+            String::from_utf8_lossy(event)
+        )
+    })
 }

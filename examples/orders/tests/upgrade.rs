@@ -1,6 +1,7 @@
 //! Rolling out the second release and activating it while orders arrive, on real processes.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -201,8 +202,8 @@ fn a_cluster_is_upgraded_node_by_node_and_then_at_one_epoch() {
     assert_eq!(site.ship(0).1["reason"], "already_shipped");
 }
 
-#[test]
-fn a_new_stream_whose_source_holds_records_needs_a_start() {
+/// A cluster that holds both versions, with a shipment by `Before` in Kafka, and a way to send more.
+fn site_with_an_early_shipment() -> (Site, impl Fn(&str)) {
     let site = Site::new();
     let shape = format!("--shards 1 --replicas 1 --brokers 1 --port-base {}", site.ports.base());
     site.succeeds(FIRST, &format!("local up --dir ledger --from tables {shape}"));
@@ -217,17 +218,51 @@ fn a_new_stream_whose_source_holds_records_needs_a_start() {
     let (admin, producer): (AdminClient<_>, BaseProducer) =
         (kafka.create().unwrap(), kafka.create().unwrap());
     futures::executor::block_on(admin.create_topics([&topic], &AdminOptions::new())).unwrap();
-    let send = |event| {
+    let send = move |event: &str| {
         let record = BaseRecord::<(), str>::to("shipments").partition(0).payload(event);
         producer.send(record).unwrap();
         producer.flush(Duration::from_secs(60)).unwrap();
     };
     send(r#"{"order":0,"carrier":"Before"}"#);
-    let activate = "version activate --config ledger/ledgerline.toml";
-    site.fails(SECOND, activate, "already holds records");
-    site.succeeds(SECOND, &format!("{activate} --start latest"));
-    send(r#"{"order":0,"carrier":"After"}"#);
+    (site, send)
+}
+
+const ACTIVATE: &str = "version activate --config ledger/ledgerline.toml";
+
+fn first_parcel(site: &Site) -> String {
     let mut exports = (0..300).map(|_| fs::read_to_string(site.export(SECOND).join("parcels.csv")));
-    let parcels = exports.find_map(|text| text.ok().filter(|it| it.lines().count() > 1)).unwrap();
+    exports.find_map(|text| text.ok().filter(|it| it.lines().count() > 1)).unwrap()
+}
+
+#[test]
+fn a_new_stream_whose_source_holds_records_needs_a_start() {
+    let (site, send) = site_with_an_early_shipment();
+    site.fails(SECOND, ACTIVATE, "already holds records");
+    site.succeeds(SECOND, &format!("{ACTIVATE} --start latest"));
+    send(r#"{"order":0,"carrier":"After"}"#);
+    let parcels = first_parcel(&site);
     assert!(parcels.contains("After"), "{parcels}");
+    site.fails(SECOND, &format!("{ACTIVATE} --start earliest"), "with `--start latest`");
+}
+
+#[test]
+fn a_repeated_activation_never_succeeds_with_another_start_than_its_own() {
+    let (site, send) = site_with_an_early_shipment();
+    let mut command = Command::new(SECOND);
+    command.args(ACTIVATE.split(' ')).args(["--start", "latest"]).current_dir(site.root.path());
+    let mut mistaken = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(mistaken.stderr.take().unwrap()).lines();
+    let has_proposed = lines.any(|line| line.unwrap().contains("changing from"));
+    let _ = (mistaken.kill(), mistaken.wait());
+    assert!(has_proposed);
+
+    let repeated = site.run(SECOND, &format!("{ACTIVATE} --start earliest"));
+    let said = String::from_utf8_lossy(&repeated.stderr);
+    // On a busy machine, the kill may come after the approval.
+    if !repeated.status.success() {
+        return assert!(said.contains("approved with `--start latest`"), "{said}");
+    }
+    send(r#"{"order":0,"carrier":"After"}"#);
+    let parcels = first_parcel(&site);
+    assert!(parcels.contains("Before"), "{parcels}");
 }

@@ -12,6 +12,7 @@ pub fn proposal(shards: u16, tables: &[&str]) -> Proposal {
     let tables = tables.iter().map(|&name| name.to_owned()).collect();
     Proposal {
         indexes: Vec::new(),
+        checked: None,
         identity: identity(1, shards),
         tables,
         expiring: Vec::new(),

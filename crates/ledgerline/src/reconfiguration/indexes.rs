@@ -32,10 +32,7 @@ impl Reconfiguration<'_> {
         progress: &mut impl FnMut(&str),
     ) -> Result<()> {
         let store = &self.checkpoint_store;
-        // A proposal that is resumed has been through this, and any other is in the way.
-        if indexes.is_empty()
-            || store.proposal_after(self.running.configuration.number).await?.is_some()
-        {
+        if indexes.is_empty() {
             return Ok(());
         }
         snapshot::take_checkpoint(&self.running, self.config).await?;

@@ -6,8 +6,10 @@
 
 mod indexes;
 mod layout;
+mod rounds;
 mod rows;
 mod samples;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,19 +18,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
-use ledgerline_config::identity::{Configuration, Identity};
+use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
-use ledgerline_config::{Config, NodeConfig, check_topics};
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
-use ledgerline_protocol::{Epoch, Layout, StreamTopic};
+use ledgerline_protocol::{Build, Epoch, StreamTopic};
 use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
 pub use self::indexes::USUAL_INDEX_PAUSE;
 pub(crate) use self::layout::apply_change_feed;
 pub use self::layout::apply_layout;
+use self::rounds::{SHORT_ROUND, are_enough};
+pub use self::version::{Activation, activate_version};
 use crate::{Application, snapshot};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,95 +47,6 @@ const REFUSED: &str = "nothing is activated, and the ledger stays as it was";
 /// The nodes notice a lost topic within a few seconds.
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Events wait while the last delta is saved and loaded. It holds what happened during the last
-/// *round*, in which a checkpoint is taken and every node loads it. Each round has only the events
-/// of the one before to deal with, so they shrink, and are repeated until one is this short.
-const SHORT_ROUND: Duration = Duration::from_millis(500);
-/// How many rounds to run if none is that short, as with a slow checkpoint store. From the lower
-/// bound on, a round that is about as short as any before it is enough.
-const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
-
-/// What [`activate_version`] is asked for.
-#[derive(Clone, Debug, Default)]
-pub struct Activation {
-    /// By default, the newest that the application holds.
-    pub version: Option<u32>,
-    /// It is required if the source of a stream that the version adds holds records.
-    pub start: Option<Start>,
-    /// Streams whose kept samples the version may reject.
-    pub accept_rejections_in: Vec<String>,
-    /// How long a trial of building its new indexes may take. By default, [`USUAL_INDEX_PAUSE`].
-    pub max_index_pause: Option<Duration>,
-}
-
-/// Switches the ledger to a later version that `application` holds, and returns that version's
-/// number once the nodes serve it; `None` if they ran it already.
-pub async fn activate_version(
-    application: &Arc<Application>,
-    config: &Config,
-    Activation { version, start, accept_rejections_in, max_index_pause }: Activation,
-    mut progress: impl FnMut(&str),
-) -> Result<Option<u32>> {
-    application.check_overflow()?;
-    let reconfiguration = Reconfiguration::open(application, config).await?;
-    let (running, version) = (&reconfiguration.running, version.unwrap_or(application.version()));
-    let current = running.version_in(application)?.version();
-    if version == current {
-        return reconfiguration.find_nothing_to_do().await.map(|_| None);
-    }
-    ensure!(
-        version > current,
-        "the ledger runs version {current}, whose rows version {version} may not be able to \
-         read; release the old logic as a new version instead"
-    );
-    let next = application.versions().find(|it| it.version() == version);
-    let next = next.with_context(|| format!("this binary does not hold version {version}"))?;
-    reconfiguration.check_nodes_hold(version).await?;
-
-    let rows_compared = reconfiguration.compare_rows(application, next, &mut progress).await?;
-    let versions = (running.version_in(application)?, next);
-    reconfiguration.try_samples(versions, &accept_rejections_in, &mut progress).await?;
-    let indexes = indexes::added_indexes(versions.0, next);
-    let longest_pause = max_index_pause.unwrap_or(USUAL_INDEX_PAUSE);
-    reconfiguration.try_indexes((next, &indexes), longest_pause, &mut progress).await?;
-
-    let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
-    let layout = Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next);
-    let mut layout = config.route_streams(layout, next, versions.0.streams().len());
-    config.check_stream_names(application)?;
-    check_topics((next, &layout), Some((versions.0, &running.layout)))?;
-    ledgerline_registry::settle_schemas(config, next, &mut layout).await?;
-    let identity = Identity {
-        fingerprint: next.fingerprint(),
-        layout: layout.clone(),
-        configuration: Configuration { rows_compared, ..running.configuration.with_version(next) },
-        ..running.clone()
-    };
-    let mut proposal = Proposal { indexes, ..proposal(identity, next) };
-    if let Some(brokers) = &config.kafka {
-        let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
-        let prepared =
-            kafka::patiently(|| kafka::prepare_next(brokers, (next, &layout), running, store))
-                .await?;
-        // A resumed reconfiguration keeps the start positions of its proposal, since producers may
-        // have begun to write since.
-        if let Some(resumed) =
-            reconfiguration.checkpoint_store.proposal_after(running.configuration.number).await?
-        {
-            reconfiguration.carry_out_as(resumed, &proposal, &mut progress).await?;
-            reconfiguration.check_indexes_built().await?;
-            reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
-            return Ok(Some(version));
-        }
-        let starts = || prepared.starts_at(brokers, next, start, &exported, store);
-        proposal.starts = kafka::patiently(starts).await?;
-        proposal.identity.kafka = Some(prepared.identity);
-    }
-    reconfiguration.carry_out(proposal, &mut progress).await?;
-    reconfiguration.check_indexes_built().await?;
-    reconfiguration.end_comparing(rows_compared.is_some(), progress).await;
-    Ok(Some(version))
-}
 
 /// Switches the ledger to new topics in place of those of `topics` that are lost, and returns once a
 /// complete checkpoint says so. No node has anything to load first, so one replica of each shard
@@ -223,6 +138,7 @@ pub(crate) fn proposal(identity: Identity, version: &Application) -> Proposal {
         starts: Vec::new(),
         replacements: Vec::new(),
         indexes: Vec::new(),
+        checked: None,
     }
 }
 
@@ -294,22 +210,6 @@ impl<'a> Reconfiguration<'a> {
         topics.pop()
     }
 
-    async fn check_nodes_hold(&self, version: u32) -> Result<()> {
-        let mut lacking = String::new();
-        for (name, status) in self.survey(&self.running).await {
-            match status {
-                Ok(status) if status.versions.contains(&version) => {}
-                Ok(status) => lacking += &format!("\n  {name} holds only {:?}", status.versions),
-                Err(problem) => lacking += &format!("\n  {name} {problem}"),
-            }
-        }
-        ensure!(
-            lacking.is_empty(),
-            "first run a binary that holds version {version} on every node:{lacking}"
-        );
-        Ok(())
-    }
-
     async fn carry_out(&self, wanted: Proposal, progress: impl FnMut(&str)) -> Result<()> {
         let proposal = self
             .checkpoint_store
@@ -323,20 +223,19 @@ impl<'a> Reconfiguration<'a> {
         &self,
         proposal: Proposal,
         wanted: &Proposal,
-        mut progress: impl FnMut(&str),
+        progress: impl FnMut(&str),
     ) -> Result<()> {
-        let replaces_the_same = proposal.replacements == wanted.replacements;
-        let (next, wanted) = (&proposal.identity, &wanted.identity);
-        if !replaces_the_same
-            || (next.fingerprint, &next.layout) != (wanted.fingerprint, &wanted.layout)
-            || !next.configuration.has_members_of(&wanted.configuration)
-        {
-            return Err(in_the_way(&proposal));
-        }
+        ensure!(is_same_change(&proposal, wanted), in_the_way(&proposal));
+        self.see_through(&proposal, progress).await
+    }
+
+    /// Approves a stored proposal once its nodes are ready, and returns once they serve it.
+    async fn see_through(&self, proposal: &Proposal, mut progress: impl FnMut(&str)) -> Result<()> {
+        let next = &proposal.identity;
         progress(&format!("changing from {} to {}", describe(&self.running), describe(next)));
         self.prepare(next, &mut progress).await?;
         if self.checkpoint_store.verdict(proposal.configuration()).await?.is_none() {
-            self.check_builds(next).await?;
+            self.check_builds(proposal).await?;
         }
         ensure!(
             self.checkpoint_store.decide(proposal.configuration(), Verdict::Approved).await?
@@ -364,14 +263,27 @@ impl<'a> Reconfiguration<'a> {
         }
     }
 
-    /// Refuses a configuration in which no one build would run in every shard.
-    async fn check_builds(&self, next: &Identity) -> Result<()> {
+    /// Refuses a configuration in which no one build would run in every shard, and a version that
+    /// some node would run in another build than was checked.
+    async fn check_builds(
+        &self,
+        Proposal { identity: next, checked, .. }: &Proposal,
+    ) -> Result<()> {
+        let build_in = |status: Result<Status, _>| status.ok()?.preparation?.build;
+        let surveyed = self.survey(next).await.into_iter();
+        let builds = Vec::from_iter(surveyed.map(|(name, status)| (name, build_in(status))));
+        let checked = checked.map(|checked| Build(checked.build).to_string());
+        for (name, build) in &builds {
+            ensure!(
+                build.as_ref().zip(checked.as_ref()).is_none_or(|(runs, checked)| runs == checked),
+                "{REFUSED}: {name} now runs another build than this command has checked. Run one \
+                 build on every node, and repeat the command with that"
+            );
+        }
         let mut shards_of = BTreeMap::<String, BTreeSet<_>>::new();
-        for (name, status) in self.survey(next).await {
+        for (name, build) in builds {
             // A node that has gone since it was ready may return with any build.
-            let Some(build) = status.ok().and_then(|it| it.preparation?.build) else {
-                return Ok(());
-            };
+            let Some(build) = build else { return Ok(()) };
             shards_of
                 .entry(build)
                 .or_default()
@@ -460,14 +372,6 @@ impl<'a> Reconfiguration<'a> {
     }
 }
 
-/// The first round is never enough, as a node may still be storing the long checkpoint before it.
-fn are_enough(rounds: &[Duration]) -> bool {
-    let Some((last, earlier)) = rounds.split_last() else { return false };
-    let Some(shortest) = earlier.iter().min() else { return false };
-    let has_settled = rounds.len() >= *ROUNDS.start() && *last <= *shortest + *shortest / 4;
-    *last <= SHORT_ROUND || has_settled || rounds.len() >= *ROUNDS.end()
-}
-
 /// What keeps a node from being ready for a configuration, with its new slots as of the `newest`
 /// checkpoint. One that keeps its slots needs only the one before, as it hurries only once the next
 /// has come.
@@ -497,6 +401,14 @@ fn lack_of(
         Some(Stage::Ready(_)) => None,
         Some(stage) => Some(stage.to_string()),
     }
+}
+
+fn is_same_change(stored: &Proposal, wanted: &Proposal) -> bool {
+    let [first, second] =
+        [stored, wanted].map(|Proposal { identity, replacements, checked, .. }| {
+            (identity.fingerprint, &identity.layout, replacements, checked)
+        });
+    first == second && stored.identity.configuration.has_members_of(&wanted.identity.configuration)
 }
 
 fn in_the_way(other: &Proposal) -> anyhow::Error {

@@ -14,19 +14,14 @@ use super::{REFUSED, Reconfiguration};
 use crate::{Application, snapshot};
 
 impl Reconfiguration<'_> {
-    /// Fails if `next` would misread a row, or miss one. Returns the running version, and the
+    /// Fails if `next` would misread a row or a timer, or miss one. Returns the running version, and the
     /// checkpoint after which the nodes must go on comparing.
     pub(super) async fn compare_rows(
         &self,
-        application: &Arc<Application>,
-        next: &Arc<Application>,
+        (current, next): (&Arc<Application>, &Arc<Application>),
         progress: &mut impl FnMut(&str),
     ) -> Result<Option<(u32, Epoch)>> {
-        let (current, store) = (self.running.version_in(application)?, &self.checkpoint_store);
-        // A proposal that is resumed has been through this, and any other is in the way.
-        if let Some(pending) = store.proposal_after(self.running.configuration.number).await? {
-            return Ok(pending.identity.configuration.rows_compared);
-        }
+        let store = &self.checkpoint_store;
         let is_retyped = !retyped_tables(current, next).is_empty();
         let is_placed = !placed_tables(next).is_empty();
         if !is_retyped && !is_placed {

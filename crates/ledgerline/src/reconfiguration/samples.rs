@@ -42,11 +42,6 @@ impl Reconfiguration<'_> {
         if let Some(name) = accepted.iter().find(|name| next.stream_named(name).is_none()) {
             bail!("--accept-rejections-in names `{name}`, but there is no such stream");
         }
-        // A proposal that is resumed has been through this, and any other is in the way.
-        let number = self.running.configuration.number;
-        if self.checkpoint_store.proposal_after(number).await?.is_some() {
-            return Ok(());
-        }
         let mut samples = self.gather_samples(current, progress).await.context(REFUSED)?;
         samples.retain(|it| !accepted.contains(&next.streams()[usize::from(it.stream.0)].name));
         let ((done, findings), versions) = (oneshot::channel(), (current.clone(), next.clone()));

@@ -13,8 +13,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::replay::{ADD, Embedded, KEY, wait_until};
-use crate::upgrades::{activate, propose};
-use crate::{MARKS, Mark, version};
+use crate::upgrades::{activate, approve, propose};
+use crate::{MARKS, Mark};
 
 pub(crate) const MOVING_BUILD: &str = "moving-build";
 const MOVING_VERSION: &str = "moving-version";
@@ -80,15 +80,11 @@ pub fn a_version_is_refused_for_a_key_that_was_stored_after_its_build_had_starte
 pub fn a_version_does_not_begin_if_it_moves_a_key_that_came_during_its_activation() {
     let mut site = Embedded::new();
     restart_as(&mut site, MOVING_VERSION).unwrap();
-    propose(&site, version(2, MOVED_MARKS).upgrades(version(1, MARKS).build().unwrap()));
+    propose(&site);
     assert_eq!(site.add(), 1);
-    // It resumes the proposal, and may wait for the ledger to serve again.
-    let mut activate = activate(&site).spawn().unwrap();
-    let log = || fs::read_to_string(site.path("log")).unwrap();
-    let is_decided = || log().contains(REFUSAL) || log().matches("running from a").count() > 1;
-    wait_until("the version runs or is refused", is_decided);
-    let _ = (activate.kill(), activate.wait());
-    assert!(log().contains(REFUSAL), "{}", log());
+    approve(&site);
+    let log = site.log_after_switch(REFUSAL);
+    assert!(log.contains(REFUSAL), "{log}");
     restart_as(&mut site, HARMLESS_VERSION).unwrap();
     assert_eq!(site.add(), 2);
 }

@@ -2,6 +2,7 @@
 //!
 //! The test starts this same executable as its nodes, so it has no test harness.
 
+mod activations;
 mod builds;
 mod lost_disks;
 mod replay;
@@ -71,16 +72,24 @@ fn version(number: u32, marks: Table<u32, Mark>) -> ApplicationBuilder {
     streams.stream::<salvage::Append>("appends", 1)
 }
 
-fn main() -> ExitCode {
-    if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
-        if let Some(application) = upgrades::application().or_else(samples::application) {
-            return ledgerline::main(application);
-        }
+/// The application that this executable holds, which its file's name decides.
+fn application() -> Application {
+    let others = [upgrades::application, samples::application, activations::application];
+    others.into_iter().find_map(|application| application()).unwrap_or_else(|| {
         let first = version(1, MARKS).build().unwrap();
-        return ledgerline::main(match builds::marks_of_second_version() {
+        match builds::marks_of_second_version() {
             Some(marks) => version(2, marks).upgrades(first).build().unwrap(),
             None => first,
-        });
+        }
+    })
+}
+
+fn main() -> ExitCode {
+    if std::env::args().any(|argument| argument == "--config" || argument == "--dir") {
+        if std::env::args().any(|argument| argument == upgrades::PROPOSE) {
+            upgrades::exit_at_proposal(application());
+        }
+        return ledgerline::main(application());
     }
     for (shards, place) in [(2, "key"), (2, "row"), (2, "result"), (1, "row"), (1, "result")] {
         replicas_that_disagree_stop_the_ledger(shards, place);
@@ -114,6 +123,13 @@ fn main() -> ExitCode {
     samples::an_embedded_ledger_refuses_a_version_that_would_reject_a_kept_event();
     samples::a_cluster_refuses_a_version_that_would_reject_a_kept_event();
     println!("test no version rejects what the ledger has run ... ok");
+    activations::a_command_of_another_build_than_the_nodes_activates_nothing();
+    activations::an_interrupted_activation_is_checked_again_by_the_build_that_finishes_it();
+    activations::a_version_is_refused_if_it_cannot_parse_a_pending_timer();
+    activations::a_build_that_arrives_after_the_approval_is_checked_before_the_version_begins();
+    activations::a_rare_kind_of_event_is_tried_even_after_a_kill_at_its_checkpoint();
+    activations::a_build_is_refused_if_its_default_would_change_a_stored_row();
+    println!("test what was checked is what runs ... ok");
     salvage::a_table_in_rocksdb_is_written_back_to_a_store_that_has_lost_it();
     println!("test a lost table is written back ... ok");
     ExitCode::SUCCESS

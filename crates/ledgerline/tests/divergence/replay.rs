@@ -92,7 +92,7 @@ impl Embedded {
         self.folder.path().join(name)
     }
 
-    fn url(&self, path: &str) -> String {
+    pub(crate) fn url(&self, path: &str) -> String {
         format!("http://127.0.0.1:{}{path}", self.ports.base())
     }
 
@@ -126,6 +126,14 @@ impl Embedded {
             has_ended || has_replayed()
         });
         if has_ended { Err(fs::read_to_string(self.path("log")).unwrap()) } else { Ok(()) }
+    }
+
+    /// The log, once an approved version has begun to run, or has met the `refusal`.
+    pub(crate) fn log_after_switch(&self, refusal: &str) -> String {
+        let log = || fs::read_to_string(self.path("log")).unwrap();
+        let is_decided = || log().contains(refusal) || log().matches("running from a").count() > 1;
+        wait_until("the version runs or is refused", is_decided);
+        log()
     }
 
     fn edit(&self, what: &str) {

@@ -2,15 +2,19 @@
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
-use std::process::Command;
+use std::process::{Command, exit};
 
+use ledgerline::reconfiguration::activate_version;
 use ledgerline::{Application, ApplicationBuilder, Event, Keys, Rejection, Table, Transaction};
+use ledgerline_checkpoints::{CheckpointStore, Verdict};
+use ledgerline_config::Config;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::builds::{build, is_build, restart_as};
-use crate::replay::{Embedded, wait_until};
+use crate::replay::Embedded;
 
 const FIRST: &str = "hosts-first";
 const RETYPED: &str = "hosts-retyped";
@@ -114,7 +118,7 @@ fn older_ledger() -> Embedded {
     swap(&site, "a");
     site.checkpoint();
     site.kill();
-    let config = ledgerline_config::Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
+    let config = Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
     let path = format!("{}/ledger.json", config.checkpoints.url);
     let mut document: serde_json::Value =
         serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
@@ -187,36 +191,40 @@ pub fn a_version_does_not_begin_if_it_misreads_a_row_that_came_during_its_activa
     let mut site = start();
     restart_as(&mut site, STRICT).unwrap();
     swap(&site, "a");
-    let first = version::<Host<String, Ipv4Addr>>(1).build().unwrap();
-    propose(&site, version::<Host<CheckedName, Ipv4Addr>>(2).upgrades(first));
+    propose(&site);
     swap(&site, "");
-    // It resumes the proposal, and may wait for the ledger to serve again.
-    let mut activate = activate(&site).spawn().unwrap();
-    let log = || fs::read_to_string(site.path("log")).unwrap();
-    let is_decided = || log().contains(MISREAD) || log().matches("running from a").count() > 1;
-    wait_until("the version runs or is refused", is_decided);
-    let _ = (activate.kill(), activate.wait());
-    assert!(log().contains(MISREAD), "{}", log());
+    approve(&site);
+    let log = site.log_after_switch(MISREAD);
+    assert!(log.contains(MISREAD), "{log}");
     let refusal = restart_as(&mut site, ALONE).unwrap_err();
     assert!(refusal.contains("this build lacks version 1"), "{refusal}");
     restart_as(&mut site, LENIENT).unwrap();
     assert!(swap(&site, "b").contains(r#""name":"""#));
 }
 
-/// Activates the second version as far as its proposal.
-pub(crate) fn propose(site: &Embedded, both: ApplicationBuilder) {
-    let both = both.build().unwrap().into();
-    let config = ledgerline_config::Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
-    let (proposed, has_proposed) = tokio::sync::oneshot::channel::<()>();
-    let mut proposed = Some(proposed);
-    let progress = |line: &str| _ = proposed.take_if(|_| line.starts_with("changing from"));
-    let activate =
-        ledgerline::reconfiguration::activate_version(&both, &config, Default::default(), progress);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        tokio::select! {
-            biased;
-            _ = has_proposed => {}
-            outcome = activate => panic!("the activation has ended: {outcome:?}"),
-        }
+/// Runs `version activate` as far as its proposal.
+pub(crate) fn propose(site: &Embedded) {
+    let mut command = Command::new(&site.binary);
+    command.args([PROPOSE, "--config"]).arg(site.path("ledger/ledgerline.toml"));
+    assert!(command.status().unwrap().success());
+}
+
+/// The argument with which this executable only [proposes](propose) its newest version.
+pub(crate) const PROPOSE: &str = "propose";
+
+pub(crate) fn exit_at_proposal(application: Application) -> ! {
+    let config = Config::load(std::env::args().next_back().unwrap().as_ref()).unwrap();
+    let progress = |line: &str| _ = line.starts_with("changing from").then(|| exit(0));
+    let application = application.into();
+    let activate = activate_version(&application, &config, Default::default(), progress);
+    panic!("the activation has ended: {:?}", Runtime::new().unwrap().block_on(activate));
+}
+
+/// Approves the pending proposal, as the command that made it would have.
+pub(crate) fn approve(site: &Embedded) {
+    let config = Config::load(&site.path("ledger/ledgerline.toml")).unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let store = CheckpointStore::open(&config.checkpoints).unwrap();
+        assert_eq!(store.decide(1, Verdict::Approved).await.unwrap(), Verdict::Approved);
     });
 }

@@ -28,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::compaction::{self, Retire, Turns};
 use super::failure::{Failure, persist};
 use super::outage::Outage;
+use crate::samples::Samples;
 
 const STORING: &str = "storing a checkpoint";
 /// How long a replica waits for the replica ahead of it to upload.
@@ -73,6 +74,8 @@ pub struct Setup {
     pub inputs: Inputs,
     /// Is told of the checkpoint before which nothing needs the order log, whenever that moves.
     pub retire: Retire,
+    /// The node's samples of the events that a checkpoint covers.
+    pub samples: Arc<Samples>,
 }
 
 /// Saves one replica's checkpoints. It stops when dropped, and none of its methods block.
@@ -103,6 +106,7 @@ impl Checkpointer {
             retention,
             inputs,
             retire,
+            samples,
         } = setup;
         let epoch =
             state_store.epoch().expect("the state store is restored before checkpoints are saved");
@@ -123,6 +127,7 @@ impl Checkpointer {
             completions,
             to_ingest,
             adopt_catalogs,
+            samples,
             inputs: inputs.clone(),
         };
         let (wish, wishes) = watch::channel(SetAside::default());
@@ -259,6 +264,7 @@ struct Uploader {
     writer: Writer,
     to_ingest: mpsc::UnboundedSender<Ingestion>,
     adopt_catalogs: AdoptCatalogs,
+    samples: Arc<Samples>,
     checkpoint_store: CheckpointStore,
     node: NodeId,
     replicas: u8,
@@ -309,6 +315,7 @@ impl Uploader {
             let (sorted, delta) = sort(part.clone(), std::mem::take(&mut flushed), threads).await;
             let place = self.place(&part);
             let upload = async {
+                self.samples.save_novelties().await;
                 let _ = count.subscribe().wait_for(|&count| count == 0).await;
                 let stamp = self.complete(&sorted, place, threads).await?;
                 let catalogs = match sorted.topics {

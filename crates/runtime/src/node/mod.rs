@@ -43,7 +43,7 @@ use crate::log::order::{check_log_holds_newest, stand_down};
 use crate::reconfiguration::Watch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
-use crate::{MemoryGauge, checkpoint};
+use crate::{MemoryGauge, checkpoint, defaults};
 
 /// Where an embedded ledger keeps its order log, within the node's folder.
 pub const ORDER_LOG_FOLDER: &str = "order-log";
@@ -342,6 +342,7 @@ impl Node {
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
             patiently(|| store.raise_format(identity.configuration.number)).await?;
+            defaults::adopt(store, application).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }

@@ -278,6 +278,7 @@ impl Node {
             retention: Retention::default(),
             inputs: inputs.clone(),
             retire: archiver.start(),
+            samples: self.gateway.samples.clone(),
         })
     }
 

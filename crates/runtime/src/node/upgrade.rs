@@ -2,14 +2,15 @@
 //!
 //! `version activate` compares the stored rows under both versions, but events go on until the
 //! switch. So the rows that they have written meanwhile are compared before the new version runs.
+//! Another build than the one which the command has checked compares all of its rows.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_config::identity::Identity;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
+use ledgerline_config::identity::{Configuration, Identity};
 
 use crate::stored_rows::compare_versions;
 
@@ -19,22 +20,23 @@ pub(super) async fn check(
     slots: Range<u16>,
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
-    let Some((version, compared)) = identity.configuration.rows_compared else { return Ok(()) };
-    let has_just_begun = patiently(|| async {
-        let kept = checkpoint_store.checkpoints().await?;
-        let [.., previous, _] = kept[..] else { return Ok(false) };
-        match checkpoint_store.manifest(previous).await {
-            Err(error) if error.is_missing() => Ok(false),
-            found => {
-                let before = checkpoint_store.identity_in(found?.configuration).await?;
-                Ok(before.configuration.version == version)
-            }
-        }
-    });
-    if !has_just_begun.await? {
+    let Configuration { number, rows_compared, .. } = identity.configuration;
+    let checked = match number {
+        0 => None,
+        _ => patiently(|| checkpoint_store.checked_for(number)).await?,
+    };
+    let build = crate::poison::build().await?;
+    let is_checked = checked.is_none_or(|checked| checked.build == build);
+    if is_checked && rows_compared.is_none() {
         return Ok(());
     }
-    let earlier = later.versions().find(|it| it.version() == version).with_context(|| {
+    let version = patiently(|| version_of_previous_checkpoint(checkpoint_store)).await?;
+    let Some(version) = version.filter(|&version| version < later.version()) else { return Ok(()) };
+    let earlier = later.versions().find(|held| held.version() == version);
+    if earlier.is_none() && rows_compared.is_none() {
+        return Ok(());
+    }
+    let earlier = earlier.with_context(|| {
         format!(
             "version {} has only just been activated, and this build lacks version {version}, with \
              which the latest rows must be compared. Start a build that holds both, and leave the \
@@ -42,9 +44,21 @@ pub(super) async fn check(
             later.version()
         )
     })?;
-    let compared = compare_versions(checkpoint_store, (earlier, later), slots, Some(compared));
+    let since = rows_compared.filter(|_| is_checked).map(|(_, epoch)| epoch);
+    let compared = compare_versions(checkpoint_store, (earlier, later), slots, since);
     compared.await.map(drop).context(
         "the version that has just been activated cannot begin. If it misreads a row, start a \
          build in which it reads that row as before. No event has run in it",
     )
+}
+
+/// The version that ran after the checkpoint before the newest, if that is kept.
+async fn version_of_previous_checkpoint(
+    store: &CheckpointStore,
+) -> Result<Option<u32>, CheckpointStoreError> {
+    let [.., previous, _] = store.checkpoints().await?[..] else { return Ok(None) };
+    match store.manifest(previous).await {
+        Err(error) if error.is_missing() => Ok(None),
+        found => Ok(Some(store.identity_in(found?.configuration).await?.configuration.version)),
+    }
 }

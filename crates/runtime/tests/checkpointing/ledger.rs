@@ -137,6 +137,7 @@ impl Ledger {
             catalogs: Vec::new(),
             adopt_catalogs: Box::new(|_, _| {}),
             retention: Retention::default(),
+            samples: ledgerline_runtime::samples::Samples::new("node", 1).into(),
             inputs,
             retire: Box::new(move |oldest| retire.send(oldest.epoch.0).unwrap_or(())),
         });

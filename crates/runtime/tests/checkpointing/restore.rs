@@ -51,6 +51,7 @@ async fn a_restore_takes_no_checkpoint_of_a_later_configuration() {
         starts,
         replacements,
         indexes: Vec::new(),
+        checked: None,
     };
     let next = checkpoint_store.propose(0, next).await.unwrap().configuration();
     checkpoint_store.decide(next, Verdict::Approved).await.unwrap();

@@ -117,6 +117,7 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
             starts: Vec::new(),
             replacements: Vec::new(),
             indexes: Vec::new(),
+            checked: None,
         };
         let upgrades = shape.version > running.configuration.version;
         while let Some(brokers) = config.kafka.as_ref().filter(|_| upgrades) {

@@ -3,6 +3,7 @@
 //! Every conversion goes through the application's own key and row types, so what they refuse
 //! never reaches storage.
 
+mod defaults;
 mod export;
 pub(super) mod index;
 mod narrower;

@@ -3,13 +3,18 @@
 //! A stream has a fixed number of samples. Every event is a candidate for one by its place, and
 //! for one by its length, which lets a rare kind of event stay among common ones. In each period of
 //! epochs the earliest candidate wins. So the node that declares an event and the node that applies
-//! it choose alike, and nearly every call costs only two comparisons.
+//! it choose alike, without talking.
+//!
+//! Beside those, the first event of each [kind](kinds) is kept, however rare that is.
+
+mod kinds;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use ledgerline_api::erased::{PackedKeys, StreamId};
 use ledgerline_checkpoints::{
@@ -19,24 +24,33 @@ use ledgerline_engine::{Call, CallKind};
 use ledgerline_protocol::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use self::kinds::Kinds;
 
 const BY_PLACE: usize = 32;
 const BY_LENGTH: usize = 128;
 const OF_EACH_CALL: usize = BY_PLACE + BY_LENGTH;
+/// The number of every sample that is kept for its kind.
+const BY_KIND: usize = 2 * OF_EACH_CALL;
 /// A period is 2,048 epochs, which is up to a minute under load.
 const PERIOD_BITS: u32 = 11;
 /// Enough for every position of an epoch.
 const POSITION_BITS: u32 = 32;
-/// The streams share this equally.
+/// The streams share this equally, and as much again for samples by kind.
 const MAX_BYTES: usize = 4 << 20;
 /// About what a sample, or one of its rows, takes beside its bytes.
 const OVERHEAD_BYTES: usize = 64;
+/// How long a checkpoint waits for samples to be saved. In an outage it must go on to report that.
+const SAVE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A node's samples. They outlast its replicas, and by way of the checkpoint store its process.
 pub struct Samples {
     node: String,
     streams: Vec<OnceLock<Box<OfStream>>>,
     is_unsaved: AtomicBool,
+    /// Whether a sample of a new kind or length has come since the last checkpoint began.
+    has_novelty: AtomicBool,
     wanted: Notify,
     saver: tokio::sync::Mutex<Option<Saver>>,
 }
@@ -44,6 +58,8 @@ pub struct Samples {
 struct OfStream {
     /// The [`rank`] of each sample's best candidate so far, even if that was too large to keep.
     ranks: [AtomicU64; 2 * OF_EACH_CALL],
+    /// Of the events that were declared, and of those that were applied. `kept` guards additions.
+    kinds: [Kinds; 2],
     kept: Mutex<Kept>,
 }
 
@@ -51,6 +67,8 @@ struct OfStream {
 struct Kept {
     samples: BTreeMap<usize, Sample>,
     bytes: usize,
+    by_kind: Vec<Sample>,
+    bytes_by_kind: usize,
 }
 
 struct Saver {
@@ -74,10 +92,11 @@ fn bytes_of(Sample { event, metadata, rows, .. }: &Sample) -> usize {
 }
 
 impl Samples {
-    pub(crate) fn new(node: &str, streams: usize) -> Samples {
+    /// None yet, for an application with so many streams.
+    pub fn new(node: &str, streams: usize) -> Samples {
         let streams = (0..streams).map(|_| OnceLock::new()).collect();
-        let (is_unsaved, wanted, saver) = Default::default();
-        Samples { node: node.into(), streams, is_unsaved, wanted, saver }
+        let (is_unsaved, has_novelty, wanted, saver) = Default::default();
+        Samples { node: node.into(), streams, is_unsaved, has_novelty, wanted, saver }
     }
 
     /// Adds to `taken` what a call of the application is given, if it is the best candidate so far.
@@ -85,26 +104,41 @@ impl Samples {
     #[inline]
     pub(crate) fn consider(&self, call: &Call, taken: &mut Vec<Sample>) {
         let Some(stream) = self.of(call.partition.stream) else { return };
-        let first = if call.id.kind == CallKind::Apply { OF_EACH_CALL } else { 0 };
+        let is_applied = usize::from(call.id.kind == CallKind::Apply);
+        let first = is_applied * OF_EACH_CALL;
         let place = call.id.epoch.0.wrapping_add(call.id.position) as usize;
         let rank = rank(call.id.epoch, call.id.position);
         for number in [place % BY_PLACE, BY_PLACE + call.event.len() % BY_LENGTH] {
             if stream.ranks[first + number].load(Relaxed) < rank {
-                taken.extend(self.take(stream, first + number, call));
+                stream.ranks[first + number].fetch_max(rank, Relaxed);
+                taken.extend(self.take(first + number, call));
+            }
+        }
+        let (kinds, event) = (&stream.kinds[is_applied], call.payload());
+        if kinds.is_new(event) {
+            match self.take(BY_KIND, call) {
+                Some(sample) => taken.push(sample),
+                None => {
+                    let _turn = stream.kept.lock();
+                    kinds.learn(event);
+                }
             }
         }
     }
 
     #[inline]
     fn of(&self, stream: StreamId) -> Option<&OfStream> {
-        let new = || OfStream { ranks: [const { AtomicU64::new(0) }; _], kept: Mutex::default() };
+        let new = || OfStream {
+            ranks: [const { AtomicU64::new(0) }; _],
+            kinds: [Kinds::new(), Kinds::new()],
+            kept: Mutex::default(),
+        };
         Some(self.streams.get(usize::from(stream.0))?.get_or_init(|| Box::new(new())))
     }
 
     #[cold]
-    fn take(&self, stream: &OfStream, number: usize, call: &Call) -> Option<Sample> {
+    fn take(&self, number: usize, call: &Call) -> Option<Sample> {
         let (epoch, position) = (call.id.epoch, call.id.position);
-        stream.ranks[number].fetch_max(rank(epoch, position), Relaxed);
         // An event's rows may take 64 MiB, which must not be copied in vain.
         if (0..call.keys).filter_map(call.row).map(<[u8]>::len).sum::<usize>() > self.share() {
             return None;
@@ -138,21 +172,39 @@ impl Samples {
     /// Takes in a sample, unless it has a better one with that number, or no room.
     pub(crate) fn keep(&self, sample: Sample) {
         let Some(stream) = self.of(sample.stream) else { return };
-        let Some(best) = stream.ranks.get(sample.number) else { return };
+        let Some(best) = stream.ranks.get(sample.number) else {
+            return self.keep_by_kind(stream, sample);
+        };
         let (own, mut kept) = (rank(sample.epoch, sample.position), stream.kept.lock());
         best.fetch_max(own, Relaxed);
         let old = kept.samples.get(&sample.number);
         let bytes = kept.bytes - old.map_or(0, bytes_of) + bytes_of(&sample);
         if old.is_none_or(|old| rank(old.epoch, old.position) < own) && bytes <= self.share() {
             kept.bytes = bytes;
-            kept.samples.insert(sample.number, sample);
+            let is_by_length = sample.number % OF_EACH_CALL >= BY_PLACE;
+            let is_first = kept.samples.insert(sample.number, sample).is_none();
             self.is_unsaved.store(true, Relaxed);
+            self.has_novelty.fetch_or(is_first && is_by_length, Relaxed);
+        }
+    }
+
+    fn keep_by_kind(&self, stream: &OfStream, sample: Sample) {
+        let mut kept = stream.kept.lock();
+        let is_new = stream.kinds[usize::from(sample.rows.is_some())].learn(&sample.event.0);
+        let bytes = kept.bytes_by_kind + bytes_of(&sample);
+        if is_new && bytes <= self.share() {
+            kept.bytes_by_kind = bytes;
+            kept.by_kind.push(sample);
+            self.is_unsaved.store(true, Relaxed);
+            self.has_novelty.store(true, Relaxed);
         }
     }
 
     fn all(&self) -> Vec<Sample> {
         let streams = self.streams.iter().filter_map(OnceLock::get);
-        streams.flat_map(|it| Vec::from_iter(it.kept.lock().samples.values().cloned())).collect()
+        let copy =
+            |kept: &Kept| Vec::from_iter(kept.samples.values().chain(&kept.by_kind).cloned());
+        streams.flat_map(|stream| copy(&stream.kept.lock())).collect()
     }
 
     /// The best of the samples that these nodes have saved, for an application with so many streams.
@@ -168,7 +220,18 @@ impl Samples {
         Ok(best.all())
     }
 
-    /// A checkpoint is complete, so a restart would no longer see the events before it.
+    /// A checkpoint is about to be saved, after which no restart sees the events before it. So it
+    /// waits for any sample that has no like in the store.
+    pub(crate) async fn save_novelties(self: &Arc<Self>) {
+        if self.has_novelty.swap(false, Relaxed) {
+            let samples = self.clone();
+            let save =
+                async move { samples.has_novelty.fetch_or(samples.save().await.is_err(), Relaxed) };
+            let _ = timeout(SAVE_PATIENCE, tokio::spawn(save)).await;
+        }
+    }
+
+    /// A checkpoint is complete.
     pub(crate) fn save_soon(&self) {
         self.wanted.notify_one();
     }

@@ -19,6 +19,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import features
 from ledgers import HERE, KINDS, PATIENCE_S, VECTORS, Cluster, Embedded, Ledger, vectors
 
 # The upgrade steps of CHANGELOG.md, as flags of the first start.
@@ -77,12 +78,16 @@ def check_refusal(earlier: Path, ledger: Ledger, out: Path) -> None:
 
 
 def check(archive: Path, site: Path, binary: Path, earlier: list[Path]) -> None:
-    release, kind, _ = archive.name.split("-")
+    release, *example, kind, _ = archive.name.split("-")
+    binary = binary.with_name(example[0]) if example else binary
     subprocess.run(["tar", "-xf", archive, "--xattrs", "--no-same-owner", "-C", site], check=True)
     sent = json.loads((site / "sent.json").read_text())
     port = reserve_ports(Cluster.PORTS)
     ledger, copy = KINDS[kind](binary, site / "ledger", port), Embedded(binary, site / "copy", port)
     try:
+        if example:
+            features.check(ledger, copy, site)
+            return
         if isinstance(ledger, Cluster):
             ledger.move_ports()
         ledger.start(*FIRST_START_FLAGS[release])

@@ -7,6 +7,7 @@ import re
 import select
 import signal
 import subprocess
+import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -50,12 +51,22 @@ class Ledger:
     def start(self, *flags: str | Path) -> None:
         raise NotImplementedError
 
+    def create(self) -> None:
+        """Makes and starts a ledger of Tallyway."""
+        raise NotImplementedError
+
     def stop(self) -> None:
         raise NotImplementedError
 
     def kill_nodes(self) -> None:
         """Kills all of Ledgerline's own processes."""
         raise NotImplementedError
+
+    def move_ports(self, former: int) -> None:
+        """Has the stopped ledger listen from `self.port` on, and not from the `former` port."""
+        step = self.port - former
+        moved = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + step), self.config.read_text())
+        self.config.write_text(moved)
 
     def restart(self) -> None:
         self.kill_nodes()
@@ -150,15 +161,13 @@ class Cluster(Ledger):
         tuning = [word for line in TUNING for word in ("--tune", line)]
         self.start("--brokers", "1", "--port-base", str(self.port), "--from", VECTORS / "genesis", *tuning)
 
-    def move_ports(self) -> None:
-        """Has the stopped cluster listen from `self.port` on."""
+    def move_ports(self, former: int | None = None) -> None:
         shape_file = self.folder / "local.json"
         shape = json.loads(shape_file.read_text())
         step = self.port - shape["port_base"]
         ports = {name: [port + step for port in pair] for name, pair in shape["ports"].items()}
         shape_file.write_text(json.dumps(shape | {"port_base": self.port, "ports": ports}))
-        moved = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + step), self.config.read_text())
-        self.config.write_text(moved)
+        super().move_ports(shape["port_base"])
 
     def stop(self) -> None:
         if (self.folder / "local.json").exists():
@@ -196,3 +205,19 @@ class Cluster(Ledger):
 
 
 KINDS: dict[str, type[Embedded] | type[Cluster]] = {"embedded": Embedded, "cluster": Cluster}
+
+
+def make_archives(binary: Path, prefix: str, port: int, make: Callable[[Ledger, str, Path], None]) -> None:
+    """Archives what `make` leaves in a folder, for each kind of ledger and each way of ending."""
+    for kind in KINDS:
+        for ending in ("stopped", "killed"):
+            with tempfile.TemporaryDirectory() as site:
+                ledger = KINDS[kind](binary.resolve(), Path(site, "ledger"), port)
+                try:
+                    make(ledger, ending, Path(site))
+                finally:
+                    ledger.stop()
+                archive = HERE / "archives" / f"{prefix}-{kind}-{ending}.tar.xz"
+                logs = ["--exclude=output.log*", "--exclude=ledger.log", "--exclude=LOG", "--exclude=LOG.old.*"]
+                subprocess.run(["tar", "-cJSf", archive, "--xattrs", *logs, "-C", site, "."], check=True)
+                print(f"{archive.name}: {archive.stat().st_size >> 10} KiB")

@@ -7,13 +7,11 @@ holds an export of that checkpoint, and the answers that were given.
 """
 
 import json
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
-from ledgers import HERE, KINDS, PATIENCE_S, Cluster, vectors
+from ledgers import PATIENCE_S, Cluster, Ledger, make_archives, vectors
 
 CHECKPOINTED, SENT = 20, 60
 
@@ -28,32 +26,22 @@ def keep_records_for_ever(cluster: Cluster) -> None:
         change.result()
 
 
-def make(binary: Path, kind: str, ending: str, port: int, site: Path) -> None:
-    ledger, answers = KINDS[kind](binary, site / "ledger", port), []
-    try:
-        ledger.create()
-        if isinstance(ledger, Cluster):
-            keep_records_for_ever(ledger)
-        for number, vector in enumerate(vectors()[:SENT]):
-            if number == CHECKPOINTED:
-                ledger.export(site / "export")
-            answers.append(ledger.send(number, vector))
-        if ending == "killed":
-            ledger.kill_nodes()
-    finally:
-        ledger.stop()
+def make(ledger: Ledger, ending: str, site: Path) -> None:
+    answers = []
+    ledger.create()
+    if isinstance(ledger, Cluster):
+        keep_records_for_ever(ledger)
+    for number, vector in enumerate(vectors()[:SENT]):
+        if number == CHECKPOINTED:
+            ledger.export(site / "export")
+        answers.append(ledger.send(number, vector))
+    if ending == "killed":
+        ledger.kill_nodes()
     (site / "sent.json").write_text(json.dumps({"exported": CHECKPOINTED, "answers": answers}))
 
 
 def main(binary: str, release: str, port: str) -> None:
-    for kind in KINDS:
-        for ending in ("stopped", "killed"):
-            with tempfile.TemporaryDirectory() as site:
-                make(Path(binary).resolve(), kind, ending, int(port), Path(site))
-                archive = HERE / "archives" / f"{release}-{kind}-{ending}.tar.xz"
-                logs = ["--exclude=output.log*", "--exclude=ledger.log", "--exclude=LOG", "--exclude=LOG.old.*"]
-                subprocess.run(["tar", "-cJSf", archive, "--xattrs", *logs, "-C", site, "."], check=True)
-                print(f"{archive.name}: {archive.stat().st_size >> 10} KiB")
+    make_archives(Path(binary), release, int(port), make)
 
 
 if __name__ == "__main__":

@@ -5,8 +5,12 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Mul, Neg, Sub, SubAssign};
 use std::str::FromStr;
 
+use num_bigint::BigInt;
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::numbers;
+use crate::rules::Rules;
 
 /// Serde formats see a decimal under this name, cut off after one zero for each of its places.
 const NAME: &str = "$ledgerline::Decimal.000000000000000000000000000000";
@@ -14,15 +18,16 @@ const MOST_PLACES: u8 = 30;
 const STEM_BYTES: usize = NAME.len() - MOST_PLACES as usize;
 /// Parquet's readers and most databases hold 38 digits.
 const MOST_UNITS: u128 = 10u128.pow(38) - 1;
-/// A float keeps any 15 digits.
+/// By the [first rules](Rules::First), a float gives no more units than these.
 const MOST_UNITS_OF_FLOAT: u128 = 10u128.pow(15) - 1;
 const OVERFLOW: &str = "a decimal has more than 38 digits";
+const TOO_LONG_FOR_FLOAT: &str = "write a decimal of more than 15 digits as a string";
 
 /// An exact number of up to 38 digits, `PLACES` of them after the point, like SQL's
 /// `DECIMAL(38, PLACES)`. `PLACES` is at most 30.
 ///
-/// In JSON it is written as a string. It is also read from an integer, or from a number of up to 15
-/// digits. Text with more places is refused, never rounded. An overflow panics, which rejects the event.
+/// In JSON it is written as a string. An event may also give it as a number. A value with more places is
+/// refused, never rounded. A result of more than 38 digits panics, which rejects the event.
 ///
 /// ```
 /// # use ledgerline_api::Decimal;
@@ -65,25 +70,28 @@ impl<const PLACES: u8> Decimal<PLACES> {
     /// The product, with a half rounded to the even neighbour.
     #[must_use]
     pub fn times<const OTHER: u8>(self, factor: Decimal<OTHER>) -> Self {
-        Self::rounded(self.0.checked_mul(factor.0), unit(OTHER))
+        Self::scaled(self.0, factor.0, unit(OTHER))
     }
 
     /// The quotient, with a half rounded to the even neighbour. It panics if `divisor` is zero.
     #[must_use]
     pub fn divided_by<const OTHER: u8>(self, divisor: Decimal<OTHER>) -> Self {
-        Self::rounded(self.0.checked_mul(unit(OTHER) * divisor.0.signum()), divisor.0.abs())
+        Self::scaled(self.0, unit(OTHER) * divisor.0.signum(), divisor.0.abs())
     }
 
     /// The same with other places, and a half rounded to the even neighbour.
     pub fn round<const OTHER: u8>(self) -> Decimal<OTHER> {
-        let scaled = self.0.checked_mul(unit(OTHER.saturating_sub(PLACES)));
-        Decimal::rounded(scaled, unit(PLACES.saturating_sub(OTHER)))
+        let factor = unit(OTHER.saturating_sub(PLACES));
+        Decimal::scaled(self.0, factor, unit(PLACES.saturating_sub(OTHER)))
     }
 
-    fn rounded(dividend: Option<i128>, divisor: i128) -> Self {
-        let dividend = dividend.expect(OVERFLOW);
-        let (floor, rest) = (dividend.div_euclid(divisor), dividend.rem_euclid(divisor));
-        Self::from_units(floor + i128::from((rest, floor & 1) > (divisor - rest, 0)))
+    /// `units * factor / divisor`, rounded once. The divisor is not negative.
+    fn scaled(units: i128, factor: i128, divisor: i128) -> Self {
+        let (floor, rest) = match units.checked_mul(factor) {
+            Some(product) => (product.div_euclid(divisor), product.rem_euclid(divisor)),
+            None => divide_wide_product(units, factor, divisor).expect(OVERFLOW),
+        };
+        Self::from_units(floor.saturating_add(((rest, floor & 1) > (divisor - rest, 0)).into()))
     }
 
     const fn checked(units: Option<i128>) -> Option<Self> {
@@ -92,6 +100,17 @@ impl<const PLACES: u8> Decimal<PLACES> {
             _ => None,
         }
     }
+}
+
+/// The floor and the remainder, for a product that outgrows 128 bits. `None` if the floor does too.
+#[inline(never)]
+fn divide_wide_product(units: i128, factor: i128, divisor: i128) -> Option<(i128, i128)> {
+    if Rules::are_first() {
+        return None;
+    }
+    let product = BigInt::from(units) * factor;
+    let rest = i128::try_from(&product % divisor).ok()?.rem_euclid(divisor);
+    Some((((product - rest) / divisor).try_into().ok()?, rest))
 }
 
 fn unit(places: u8) -> i128 {
@@ -132,8 +151,9 @@ pub fn parse(text: &str, places: u8) -> Option<i128> {
 }
 
 /// The units of a float, if it has so few digits that it cannot have been rounded.
-pub fn of_float(value: f64, places: u8) -> Option<i128> {
-    parse(&value.to_string(), places).filter(|it| it.unsigned_abs() <= MOST_UNITS_OF_FLOAT)
+pub fn of_float(value: f64, places: u8, rules: Rules) -> Option<i128> {
+    let units = parse(&numbers::unrounded_text(value)?, places)?;
+    (rules != Rules::First || units.unsigned_abs() <= MOST_UNITS_OF_FLOAT).then_some(units)
 }
 
 /// Shows so many units of the last of these places.
@@ -199,7 +219,21 @@ impl<const PLACES: u8> SubAssign for Decimal<PLACES> {
 
 impl<const PLACES: u8> Sum for Decimal<PLACES> {
     fn sum<I: Iterator<Item = Self>>(terms: I) -> Self {
-        terms.fold(Self::ZERO, Add::add)
+        if Rules::are_first() {
+            return terms.fold(Self::ZERO, Add::add);
+        }
+        // Only the whole sum has to fit, so that the order of its terms does not matter.
+        let (mut sum, mut carried) = (0i128, BigInt::ZERO);
+        for Self(units) in terms {
+            sum = sum.checked_add(units).unwrap_or_else(|| {
+                carried += sum;
+                units
+            });
+        }
+        if carried != BigInt::ZERO {
+            sum = (carried + sum).try_into().expect(OVERFLOW);
+        }
+        Self::from_units(sum)
     }
 }
 
@@ -275,8 +309,13 @@ impl<'de> Visitor<'de> for Units {
     }
 
     fn visit_f64<E: Error>(self, value: f64) -> Result<i128, E> {
-        of_float(value, self.0).ok_or_else(|| match parse(&value.to_string(), self.0) {
-            Some(_) => E::custom("write a decimal of more than 15 digits as a string"),
+        if !Rules::are_first() {
+            let text = numbers::text_behind(value).ok_or_else(|| E::custom(TOO_LONG_FOR_FLOAT))?;
+            return self.visit_str(&text);
+        }
+        let units = of_float(value, self.0, Rules::First);
+        units.ok_or_else(|| match parse(&value.to_string(), self.0) {
+            Some(_) => E::custom(TOO_LONG_FOR_FLOAT),
             None => self.refusal(value),
         })
     }

@@ -58,6 +58,12 @@ pub trait Codec<E>: Send + Sync + 'static {
         false
     }
 
+    /// Whether it refuses every record that is not UTF-8 text. If so, such a line in a posted batch is
+    /// rejected alone. If not, the whole batch is refused, as its line feeds may lie within binary events.
+    fn reads_only_text(&self) -> bool {
+        false
+    }
+
     /// Appends the form in which `event`, parsed from `value`, travels to its executor.
     fn pack(&self, event: &E, value: &[u8], packed: &mut Vec<u8>) {
         let _ = event;
@@ -73,6 +79,10 @@ pub trait Codec<E>: Send + Sync + 'static {
 pub(crate) struct Json;
 
 impl<E: DeserializeOwned> Codec<E> for Json {
+    fn reads_only_text(&self) -> bool {
+        true
+    }
+
     fn reads_fields(&self) -> bool {
         true
     }

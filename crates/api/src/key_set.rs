@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::erased::timers::Trigger;
 use crate::erased::{KEY_PREFIX_BYTES, Metadata, TableId, TableSchema, table_of, table_scope};
+use crate::rules::Rules;
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
@@ -51,6 +52,8 @@ pub(crate) struct KeySet {
     sought: Vec<u8>,
     /// That of the event that was unpacked last, if a timer has fired it.
     pub trigger: Option<Trigger>,
+    /// Those of the event that was unpacked last.
+    pub rules: Rules,
 }
 
 impl KeySet {
@@ -213,7 +216,13 @@ impl KeySet {
 
     /// Appends the keys as [`PackedKeys`] reads them.
     /// An event may take along the timer that has fired it, and some of its record's metadata.
-    pub fn pack(&self, trigger: Option<Trigger>, metadata: Option<Metadata>, out: &mut Vec<u8>) {
+    pub fn pack(
+        &self,
+        trigger: Option<Trigger>,
+        metadata: Option<Metadata>,
+        rules: Rules,
+        out: &mut Vec<u8>,
+    ) {
         for (key, Access { reads, writes }) in self.iter() {
             let head = u8::from(reads) << 1 | u8::from(writes);
             match u8::try_from(key.len()).ok().filter(|&bytes| bytes < LONG_KEY) {
@@ -226,8 +235,9 @@ impl KeySet {
             out.extend_from_slice(key);
         }
         trigger.into_iter().for_each(|trigger| trigger.write(out));
-        let Some(metadata) = metadata else { return out.push(END) };
-        out.push(END_WITH_METADATA);
+        let flag = if rules == Rules::First { 0 } else { OF_SECOND_RULES };
+        let Some(metadata) = metadata else { return out.push(END | flag) };
+        out.push(END_WITH_METADATA | flag);
         metadata.pack(out);
     }
 
@@ -249,6 +259,7 @@ impl KeySet {
             self.index_new_keys();
         }
         self.trigger = keys.take_trigger();
+        self.rules = keys.rules();
         keys.into_rest().filter(|_| self.trigger.is_none_or(|it| it.index < self.keys.len()))
     }
 
@@ -263,6 +274,8 @@ impl KeySet {
 /// Either byte would stand for a key of length 0.
 const END: u8 = 0;
 const END_WITH_METADATA: u8 = 1;
+/// A flag in either. They would then stand for a key of length 1, which is too short as well.
+const OF_SECOND_RULES: u8 = 4;
 
 /// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
 /// whether it may be written. A byte with its length and rights precedes each.
@@ -273,6 +286,14 @@ impl<'a> PackedKeys<'a> {
     #[inline]
     pub fn into_event(self) -> Option<&'a [u8]> {
         Some(self.into_rest()?.1)
+    }
+
+    /// Passes over the keys that are left, and returns the rules that the event was declared by.
+    #[inline]
+    pub fn rules(&mut self) -> Rules {
+        self.take_trigger();
+        let is_first = self.0.first().is_some_and(|end| end & OF_SECOND_RULES == 0);
+        if is_first { Rules::First } else { Rules::Second }
     }
 
     /// The keys, each with whether it may be read.
@@ -297,9 +318,10 @@ impl<'a> PackedKeys<'a> {
     #[inline]
     fn into_rest(mut self) -> Option<(Metadata<'a>, &'a [u8])> {
         self.take_trigger();
-        match self.0 {
-            [END, event @ ..] => Some((Metadata::NONE, event)),
-            [END_WITH_METADATA, rest @ ..] => Metadata::unpack(rest),
+        let (end, rest) = self.0.split_first()?;
+        match end & !OF_SECOND_RULES {
+            END => Some((Metadata::NONE, rest)),
+            END_WITH_METADATA => Metadata::unpack(rest),
             _ => None,
         }
     }

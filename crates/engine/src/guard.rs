@@ -75,6 +75,8 @@ pub struct Call<'a> {
 pub struct Attempt<'a> {
     /// It is higher for each later one, and the same on every replica.
     pub round: u32,
+    /// Whether it comes before the event's turn, on rows that may never be committed.
+    pub is_scout: bool,
     /// Copies all the rows that it could look up, by their keys.
     pub rows_at_hand: &'a dyn Fn() -> BTreeMap<Vec<u8>, Vec<u8>>,
     pub(crate) look_ups: &'a dyn LookUps,

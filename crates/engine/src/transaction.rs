@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{Rules, StreamId};
 use ledgerline_protocol::codec::{Malformed, Put, Reader, is_stored_key};
 
 /// A declared key.
@@ -44,6 +44,11 @@ pub(crate) enum Transaction<'a> {
     /// A read that its executor has no room for.
     DeferredRead,
 }
+
+/// An [undeclared](Transaction::Undeclared) event names one of these by its place: its rules, and whether
+/// it [digests rejections](ledgerline_api::erased::Declaration::digests_rejections).
+pub(crate) const EVENT_RULES: [(Rules, bool); 3] =
+    [(Rules::First, false), (Rules::First, true), (Rules::Second, false)];
 
 /// What the value of an [undeclared](Transaction::Undeclared) event is.
 #[derive(Clone, Copy, PartialEq, Eq)]

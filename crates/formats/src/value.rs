@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use ledgerline_api::erased::{decimal_of_float, parse_decimal};
+use ledgerline_api::erased::{Rules, decimal_of_float, parse_decimal};
 use ledgerline_api::{Fields, Timestamp, Token};
 
 use crate::Misfit;
@@ -102,7 +102,7 @@ impl<'a> Value<'a> {
     pub fn units(self, places: u8) -> Fit<i128> {
         fit(match self.token() {
             Token::Integer(whole) => parse_decimal(itoa::Buffer::new().format(whole), places),
-            Token::Float(value) => decimal_of_float(value, places),
+            Token::Float(value) => decimal_of_float(value, places, Rules::First),
             _ => str::from_utf8(self.text()?).ok().and_then(|text| parse_decimal(text, places)),
         })
     }

@@ -99,6 +99,10 @@ impl Event for Refund {
 }
 
 impl Codec<Direct> for DirectCodec {
+    fn reads_only_text(&self) -> bool {
+        true
+    }
+
     fn parse(&self, value: &[u8]) -> Result<Direct, Rejection> {
         self.0.parse(value).map(Direct)
     }

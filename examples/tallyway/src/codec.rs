@@ -42,6 +42,10 @@ impl Codec<Movement> for MovementCodec {
         })
     }
 
+    fn reads_only_text(&self) -> bool {
+        true
+    }
+
     fn reads_fields(&self) -> bool {
         true
     }

@@ -171,7 +171,8 @@ impl Application {
         out: &mut Declaration,
     ) -> bool {
         let record = SourceRecord::new(metadata);
-        self.streams[usize::from(stream.0)].declare(&self.tables, (&record, event), out);
+        let (stream, rules) = (&self.streams[usize::from(stream.0)], out.rules);
+        rules.govern(|| stream.declare(&self.tables, (&record, event), out));
         record.seen().is_some()
     }
 

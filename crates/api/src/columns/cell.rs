@@ -8,6 +8,7 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 
 use super::RowError;
+use crate::rules::Rules;
 use crate::{Timestamp, Uuid, decimal};
 
 /// One column's value in one row. It displays as an unquoted CSV field, and serializes as the
@@ -60,7 +61,7 @@ pub enum OwnedCell {
 impl<'a> Cell<'a> {
     /// A float as a decimal with so many places, unless it has more or may have been rounded.
     pub fn decimal_of_float(value: f64, places: u8) -> Option<Self> {
-        decimal::of_float(value, places).map(|units| Self::Decimal(units, places))
+        decimal::of_float(value, places, Rules::Second).map(|units| Self::Decimal(units, places))
     }
 
     pub(crate) fn from_json(json: &'a Value) -> Result<Self, RowError> {

@@ -36,8 +36,10 @@ pub use crate::decimal::{
 };
 pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
 pub use crate::key_set::PackedKeys;
+pub use crate::numbers::json_numbers;
 pub use crate::outcome::{Outcome, OutcomeFrame, Status};
 pub use crate::panics::quietly;
+pub use crate::rules::Rules;
 
 /// How many slots keys are spread over.
 pub const SLOTS: u16 = 4096;

@@ -18,7 +18,7 @@ use crate::executor::run_loop::Stretch;
 use crate::guard::Origin;
 use crate::planner::plan::Use;
 use crate::schemas::undeclared::ReceivedSchemas;
-use crate::transaction::{Form, Key, Transaction};
+use crate::transaction::{EVENT_RULES, Form, Key, Transaction};
 
 /// A slice ends at about this many keys, which bounds the memory that planning it takes.
 const KEYS_PER_SLICE: usize = 1 << 16;
@@ -170,7 +170,7 @@ fn declare(
     if usize::from(stream.0) >= setup.application.streams().len() {
         return Err(Malformed("an event is of an unknown stream"));
     }
-    declaration.digests_rejections = record.flag()?;
+    (declaration.rules, declaration.digests_rejections) = record.one_of(EVENT_RULES)?;
     declaration.serial =
         Serial { epoch: record.number()?, position: record.number()?, ledger: setup.ledger };
     let form = record.one_of([Form::Plain, Form::Firing, Form::Encoded])?;

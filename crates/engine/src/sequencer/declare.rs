@@ -18,7 +18,7 @@ use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::planner::plan::Route;
 use crate::schemas::events::EventDecoder;
 use crate::schemas::undeclared::SentSchemas;
-use crate::transaction::{Form, Key, Transaction};
+use crate::transaction::{EVENT_RULES, Form, Key, Transaction};
 
 /// An executor may [declare an event again](crate::planner::remainder), deeper in its stack and without a
 /// guard. So the first call gets this much less, and is the one to overflow.
@@ -147,6 +147,7 @@ pub(crate) fn declare(
     out.keys.push(false.into());
     let keys_start = out.keys.len();
     out.declaration.digests_rejections = batch.digests_rejections;
+    out.declaration.rules = batch.rules;
     let (mut scratch, mut records) = (Scratch::default(), Vec::new());
     let mut decoder = EventDecoder::new(batch);
     for run in &batch.runs {
@@ -317,7 +318,9 @@ impl Buffers {
             } else {
                 self.keys.truncate(start);
                 self.keys.put_count(0);
-                self.parcel.push(declaration.digests_rejections.into());
+                let rules = (declaration.rules, declaration.digests_rejections);
+                let place = EVENT_RULES.iter().position(|known| *known == rules);
+                self.parcel.push(place.expect("no batch names other rules") as u8);
                 self.parcel.put_number(declaration.serial.epoch);
                 self.parcel.put_number(declaration.serial.position.into());
                 let firing =

@@ -4,6 +4,7 @@
 mod bursts;
 mod planning;
 mod records;
+mod scouts;
 mod slow_epochs;
 mod state_syncs;
 mod successors;

@@ -11,7 +11,7 @@ mod run;
 mod sections;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{CalendarTime, LedgerTime};
+use ledgerline_api::erased::{CalendarTime, LedgerTime, Rules};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::run::{Run, Scratch};
@@ -24,12 +24,13 @@ use crate::topics::{GroupCall, Produced, TopicsSection};
 use crate::{Epoch, LaneId, Partition, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 /// It has the same bytes as the version before, and names [`Planning::Second`].
 const FIRST_VERSION_OF_SECOND_PLANNING: u8 = 5;
 const OLDEST_VERSION: u8 = 2;
 const LAST_VERSION_THAT_DIGESTS_REJECTIONS: u8 = 5;
 const LAST_VERSION_OF_OLDER_RECORDS: u8 = 6;
+const LAST_VERSION_OF_FIRST_RULES: u8 = 7;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -84,6 +85,8 @@ pub struct Batch {
     /// run did. By those, an update may change no column, a schema leaves members out unnoticed, and
     /// executors get every event decoded.
     pub has_older_records: bool,
+    /// The rules by which its format says that its events are read and run.
+    pub rules: Rules,
     /// Its events, partition by partition.
     pub runs: Vec<Run>,
     /// The reads that it orders.
@@ -154,6 +157,9 @@ impl Batch {
         let mut batch = Batch { header, digest, bytes: bytes.len(), ..Batch::default() };
         if version < FIRST_VERSION_OF_SECOND_PLANNING {
             batch.planning = Planning::First;
+        }
+        if version <= LAST_VERSION_OF_FIRST_RULES {
+            batch.rules = Rules::First;
         }
         batch.read_sections(version, reader, bytes)?;
         batch.digests_rejections = version <= LAST_VERSION_THAT_DIGESTS_REJECTIONS;

@@ -258,7 +258,9 @@ impl Guard for Post<'_> {
         };
         match ruling {
             Ruling::Run => {
-                sentry.tenure.samples.consider(call, &mut taken.borrow_mut());
+                if !call.attempt.is_some_and(|attempt| attempt.is_scout) {
+                    sentry.tenure.samples.consider(call, &mut taken.borrow_mut());
+                }
                 let glimpse = Glimpse::of(call);
                 mark.inspect(|mark| mark.set(glimpse, sentry.cases));
                 let words = slot.glimpse.iter().zip(glimpse.0);

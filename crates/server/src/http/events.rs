@@ -163,7 +163,11 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     check_content_type(&head.headers, &body)?;
     let (content_type, ranges) = match route {
         Route::Event => (JSON, Vec::from_iter(std::iter::once(0..body.len()))),
-        Route::Batch => (NDJSON, split_lines(&body)?),
+        Route::Batch => {
+            let application = api.gateway.application().await?;
+            let schema = application.streams().get(usize::from(stream.0));
+            (NDJSON, split_lines(&body, schema.is_some_and(|schema| schema.reads_only_text))?)
+        }
         Route::Frames => (FRAMES, split_frames(&body)?),
     };
     if ranges.is_empty() {

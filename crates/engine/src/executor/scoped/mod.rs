@@ -122,7 +122,8 @@ impl Scoped {
     ) -> Result<bool, Unfinished> {
         let view = View { setup: caller.setup, scoped: self, rows, has_missed: Cell::new(false) };
         let rows_at_hand = &|| view.copy_for(event);
-        let attempt = Attempt { round: self.round, look_ups: &view, rows_at_hand };
+        let (round, is_scout) = (self.round, self.scouts.are_running);
+        let attempt = Attempt { round, is_scout, look_ups: &view, rows_at_hand };
         let row = |key: usize| rows.get(declared[key] as usize);
         caller.apply(
             event,

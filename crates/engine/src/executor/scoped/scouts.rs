@@ -3,13 +3,18 @@
 //! A scout sees the writes of the scouts before it, and all of those are undone afterwards. So no
 //! result depends on anything here, only the number of rounds.
 //!
+//! A handler that reads in a scope may take a missed row for absent, and then write rows that no serial
+//! order could commit. Such rows are *doubtful*. Only those handlers have promised to end on impossible
+//! data, so any other event is not scouted while one of its rows is doubtful.
+//!
 //! Usually only the events that read in a scope are scouted, each until it misses nothing. The others
 //! then run just once, but what they write may send a later event elsewhere than its scout went.
 //! While such surprises come close together, every event is scouted, over a distance that grows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use ledgerline_api::erased::{Effects, MAX_LOOK_UPS, quietly};
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Effects, MAX_LOOK_UPS, PackedKeys, Rules, Status, quietly, table_of};
 use ledgerline_protocol::Limits;
 use ledgerline_protocol::codec::Reader;
 use ledgerline_protocol::limits::KEY_OVERHEAD_BYTES;
@@ -55,6 +60,41 @@ pub(super) struct Scouts {
     /// Before this one, the unexpected are scouted too. It was once so far ahead.
     all_until: usize,
     distance: usize,
+    pub are_running: bool,
+}
+
+/// The numbers of the guessed rows that may be impossible.
+#[derive(Default)]
+struct Doubts(BTreeSet<u32>);
+
+impl Doubts {
+    /// Whether a packed event with these rows may be scouted.
+    fn admit(&self, application: &Application, packed: &[u8], declared: &[u32]) -> bool {
+        !declared.iter().any(|row| self.0.contains(row))
+            || reads_in_scope(application, packed)
+            || PackedKeys(packed).rules() == Rules::First
+    }
+
+    /// Notes the writes of an attempt, whose rows have these `numbers`.
+    fn note(
+        &mut self,
+        (application, packed): (&Application, &[u8]),
+        (effects, has_missed): (&Effects, bool),
+        numbers: &[u32],
+    ) {
+        let is_applied = effects.outcome().read().is_some_and(|end| end.status == Status::Applied);
+        let may_be_misled = has_missed || !self.0.is_empty();
+        if has_missed && !is_applied || may_be_misled && reads_in_scope(application, packed) {
+            self.0.extend(effects.writes().map(|(key, _)| numbers[key]));
+        }
+    }
+}
+
+/// Whether an event's handler may itself look rows up. A scope of an index alone only serves its upkeep.
+fn reads_in_scope(application: &Application, packed: &[u8]) -> bool {
+    let is_index = |key| application.tables()[usize::from(table_of(key).0)].index().is_some();
+    let mut keys = PackedKeys(packed).with_reads();
+    keys.any(|(key, reads)| reads && application.is_scope(key) && !is_index(key))
 }
 
 impl Scouts {
@@ -99,10 +139,21 @@ impl Scoped {
         (at, mut effects): (usize, Effects),
         rows: &mut Worked,
     ) -> Result<(), Unfinished> {
-        let limits = &caller.setup.layout.limits;
+        let (application, limits) = (&*caller.setup.application, &caller.setup.layout.limits);
+        let transaction_of = |turn: Turn| {
+            let stretch = &stretches[usize::from(turn.stretch)];
+            let mut transactions = Reader(&stretch.transactions[turn.offset as usize..]);
+            Transaction::read(&mut transactions).map(|transaction| (stretch.lane, transaction))
+        };
         let rows_of = |turn: Turn| next_rows(&mut &uses[turn.first_use as usize..]);
         let (mut guesses, known, mut still_expected) = (rows.begin_guesses(), rows.len(), vec![]);
-        self.guess(rows_of(self.scouts.turns[at])?, &effects, (rows, &mut guesses));
+        let (paused, mut doubts) = (self.scouts.turns[at], Doubts::default());
+        self.guess(rows_of(paused)?, &effects, (rows, &mut guesses));
+        if let (lane, Transaction::Event(stream, parcel)) = transaction_of(paused)? {
+            let event = caller.read((lane, stream), parcel)?;
+            doubts.note((application, event.packed), (&effects, true), &self.numbers);
+        }
+        self.scouts.are_running = true;
         let mut all = at + 1..self.scouts.pause_at(at);
         while !self.is_full(limits)
             && !self.missed.get_mut().fills_a_round(limits)
@@ -110,13 +161,12 @@ impl Scoped {
             && let Some(next) = all.next().or(self.scouts.expected.front().copied())
         {
             let turn = self.scouts.turns[next];
-            let (stretch, declared) = (&stretches[usize::from(turn.stretch)], rows_of(turn)?);
+            let declared = rows_of(turn)?;
             if declared.iter().any(|&row| rows.is_withheld(row as usize)) {
                 break;
             }
-            self.scouts.expected.pop_front_if(|it| *it == next);
-            let mut transactions = Reader(&stretch.transactions[turn.offset as usize..]);
-            let transaction = Transaction::read(&mut transactions)?;
+            let expected = self.scouts.expected.pop_front_if(|it| *it == next);
+            let (lane, transaction) = transaction_of(turn)?;
             if let Transaction::Read(read) = transaction
                 && usize::from(turn.scoutings) < MOST_SCOUTINGS
                 && self.search(read, rows, caller.setup)?.is_some_and(|it| it.has_missed)
@@ -129,14 +179,20 @@ impl Scoped {
                 && usize::from(turn.scoutings) < MOST_SCOUTINGS
             {
                 turn.scoutings += 1;
-                let event = caller.read((stretch.lane, stream), parcel)?;
-                let its_rows = (declared, rows.are_over(declared, limits.transaction_bytes));
-                if !quietly(|| self.attempt((caller, &event), its_rows, rows, &mut effects))? {
-                    still_expected.push(next);
+                let event = caller.read((lane, stream), parcel)?;
+                if !doubts.admit(application, event.packed, declared) {
+                    still_expected.extend(expected);
+                    continue;
                 }
+                let its_rows = (declared, rows.are_over(declared, limits.transaction_bytes));
+                let has_missed =
+                    !quietly(|| self.attempt((caller, &event), its_rows, rows, &mut effects))?;
+                still_expected.extend(has_missed.then_some(next));
                 self.guess(declared, &effects, (rows, &mut guesses));
+                doubts.note((application, event.packed), (&effects, has_missed), &self.numbers);
             }
         }
+        self.scouts.are_running = false;
         still_expected.into_iter().rev().for_each(|it| self.scouts.expected.push_front(it));
         let added = (known..rows.len()).map(|it| self.keys.get(it).len() + KEY_OVERHEAD_BYTES);
         self.fetched_bytes += added.sum::<usize>();

@@ -1,5 +1,7 @@
 //! Decimals and timestamps are exact, and columns of the richer types outlast a version.
 
+mod exact;
+
 use ledgerline_api::{
     Application, ApplicationBuilder, Decimal, Event, Keys, Record, Rejection, Table, Timestamp,
     Transaction, Uuid,

@@ -3,24 +3,22 @@
 //!
 //! Both steps fill buffers that the caller reuses, so neither allocates once those have grown.
 
+mod logic;
+
 use std::any::TypeId;
-use std::fmt::Write;
-use std::marker::PhantomData;
 use std::sync::Arc;
 
+use self::logic::{Logic, TypedLogic};
 use super::once::Undeclarable;
 use super::timers::{CalendarTime, Firing, Parser, Serial, Trigger};
 use super::{
-    EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes,
-    OutputSchema, ParsedEvent, Rows, TableSchema, once,
+    EventPayload, MAX_EVENT_BYTES, Metadata, Outcome, OutcomeFrame, Outcomes, OutputSchema,
+    ParsedEvent, Rows, TableSchema, once,
 };
-use crate::fields::Fields;
 use crate::key_set::{Access, KeySet, PackedKeys};
-use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
+use crate::rules::Rules;
 use crate::transaction::Writes;
-use crate::{
-    Codec, Event, Keys, Rejection, SourceRecord, Transaction, event, outcome, overflow, panics,
-};
+use crate::{Codec, Event, Rejection, SourceRecord, event, numbers, outcome, overflow, panics};
 
 /// How an event declares its id's outcome.
 const RUNNABLE: Access = Access { reads: true, writes: true };
@@ -38,6 +36,8 @@ pub struct Declaration {
     /// Whether it is in a batch of a version before 6. If it cannot be declared, its id then keeps
     /// the digest of its rejection and not its own, as that batch's receipt expects.
     pub digests_rejections: bool,
+    /// The rules that its batch names. The caller sets them, and the packed event takes them along.
+    pub rules: Rules,
     keys: KeySet,
     packed: Vec<u8>,
     id: String,
@@ -106,7 +106,7 @@ impl Declaration {
             let index = index.expect("a firing's keys begin with its timer");
             Trigger { index, digest: firing.digest(), is_rejected }
         });
-        self.keys.pack(trigger, seen, &mut self.packed);
+        self.keys.pack(trigger, seen, self.rules, &mut self.packed);
     }
 
     /// Leaves only the key of the timer that has fired, if any, and that of the id's outcome, if
@@ -179,6 +179,8 @@ pub struct StreamSchema {
     pub name: String,
     /// How many partitions that topic has.
     pub partitions: u32,
+    /// Whether its codec [reads only text](Codec::reads_only_text).
+    pub reads_only_text: bool,
     /// Whether an overflow in its handler rejects the event.
     pub(crate) catches_overflow: bool,
     pub(crate) can_have_ids: bool,
@@ -195,17 +197,18 @@ pub struct StreamSchema {
 impl StreamSchema {
     pub(crate) fn new<E: Event>(name: &str, partitions: u32, codec: impl Codec<E>) -> Self {
         let codec = Arc::new(codec);
-        let logic = Box::new(TypedLogic { codec: codec.clone(), event: PhantomData });
+        let logic = Box::new(TypedLogic::new(codec.clone()));
         Self {
             name: name.to_owned(),
             partitions,
+            reads_only_text: codec.reads_only_text(),
             catches_overflow: overflow::is_caught::<E>(),
             can_have_ids: event::can_have_id(E::id),
             outcomes: None,
             json_type: None,
             parse_ahead: None,
             outputs: Vec::new(),
-            parser: Arc::new(move |value| codec.parse(value).map(drop)),
+            parser: Arc::new(move |value| numbers::exactly(value, || codec.parse(value).map(drop))),
             logic,
         }
     }
@@ -223,7 +226,9 @@ impl StreamSchema {
     /// Does so for a [packed](Declaration::packed) event. This only repeats what declaring it did.
     pub fn parse_ahead(&self, packed: &[u8]) -> Option<ParsedEvent> {
         let parse = self.parse_ahead?;
-        panics::contain(|| parse(PackedKeys(packed).into_event()?)).ok()?
+        let mut rest = PackedKeys(packed);
+        let (rules, event) = (rest.rules(), rest.into_event()?);
+        rules.govern(|| panics::contain(|| numbers::exactly(event, || parse(event)))).ok()?
     }
 
     pub(crate) fn declare(
@@ -361,7 +366,9 @@ impl StreamSchema {
         out: &mut Effects,
     ) {
         let (schema, mut fault) = ((tables, self.outcomes), None);
-        let applied = panics::contain(|| self.logic.apply(schema, event, rows, out, &mut fault));
+        let rules = out.keys.rules;
+        let apply = || self.logic.apply(schema, event, rows, out, &mut fault);
+        let applied = rules.govern(|| panics::contain(apply));
         out.writes.emits.resolve(&self.outputs, &mut fault);
         let has_missed = rows.2.is_some_and(|it| it.has_missed());
         if has_missed {
@@ -384,105 +391,4 @@ impl StreamSchema {
 
 fn not_unpacked() -> Rejection {
     Rejection::encoding_failed("the event can't be unpacked")
-}
-
-/// The application's tables, and the stream's table of outcomes if it has one.
-type Schema<'a> = (&'a [TableSchema], Option<Outcomes>);
-
-/// Hides a stream's event type.
-trait Logic: Send + Sync {
-    fn declare(
-        &self,
-        schema: Schema,
-        event: (&SourceRecord, &[u8], Option<Firing>),
-        out: &mut Declaration,
-    ) -> Result<(), Rejection>;
-
-    fn pack(&self, record: &SourceRecord, value: &[u8]) -> Result<Vec<u8>, Rejection>;
-
-    fn apply<'r>(
-        &self,
-        schema: Schema,
-        event: (Metadata, &[u8]),
-        rows: Rows<'r>,
-        out: &mut Effects,
-        fault: &mut Option<Rejection>,
-    ) -> Result<(), Rejection>;
-}
-
-struct TypedLogic<E, C> {
-    codec: Arc<C>,
-    event: PhantomData<fn() -> E>,
-}
-
-impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
-    fn declare(
-        &self,
-        (tables, outcomes): Schema,
-        (record, value, firing): (&SourceRecord, &[u8], Option<Firing>),
-        out: &mut Declaration,
-    ) -> Result<(), Rejection> {
-        let unread = Fields::of(value).filter(|_| !self.codec.reads_fields());
-        let json = unread.map(Fields::to_json).transpose()?;
-        let value = json.as_deref().unwrap_or(value);
-        let mut event = self.codec.parse(value)?;
-        record.show_to(&mut event)?;
-        if let Some(id) = event.id() {
-            out.id.clear();
-            write!(out.id, "{id}")
-                .map_err(|_| Rejection::encoding_failed("the id can't be shown"))?;
-            if out.id.len() > MAX_ID_BYTES {
-                return Err(Rejection::too_large("the id", out.id.len() as u64, MAX_ID_BYTES));
-            }
-            out.has_id = true;
-        }
-        out.begin_keys((outcomes, firing), RUNNABLE)?;
-        Keys::collect(tables, (&event, out.serial), &mut out.keys)?;
-        out.pack_keys(firing, false, record.seen());
-        let start = out.packed.len();
-        self.codec.pack(&event, value, &mut out.packed);
-        let bytes = out.packed.len() - start;
-        if bytes > MAX_EVENT_BYTES {
-            return Err(Rejection::too_large("the packed event", bytes as u64, MAX_EVENT_BYTES));
-        }
-        Ok(())
-    }
-
-    fn pack(&self, record: &SourceRecord, value: &[u8]) -> Result<Vec<u8>, Rejection> {
-        let (mut event, mut packed) = (self.codec.parse(value)?, Vec::new());
-        record.show_to(&mut event)?;
-        self.codec.pack(&event, value, &mut packed);
-        Ok(packed)
-    }
-
-    fn apply<'r>(
-        &self,
-        (tables, outcomes): Schema,
-        (metadata, event): (Metadata, &[u8]),
-        rows: Rows<'r>,
-        out: &mut Effects,
-        fault: &mut Option<Rejection>,
-    ) -> Result<(), Rejection> {
-        let mut parsed = out.parsed.take();
-        let mut unpacked;
-        let event = match &mut parsed {
-            Some(parsed) => parsed.downcast_mut::<E>(),
-            None => {
-                unpacked = self.codec.unpack(event);
-                unpacked.as_mut()
-            }
-        };
-        let event = event.ok_or_else(not_unpacked)?;
-        SourceRecord::new(metadata).show_to(event)?;
-        let reserved = if outcomes.is_some() { RESERVED_WITH_REPEATS } else { RESERVED_NAMES };
-        let row = |index| rows.0(index);
-        let rows: Rows = (&row, rows.1, rows.2);
-        let mut transaction = Transaction::new(tables, &mut out.keys, rows, &mut out.writes, fault);
-        transaction.now = out.now;
-        let applied = event.apply(&mut transaction);
-        if TableSchema::any_index(tables) && !applied.as_ref().is_err_and(|it| !it.keeps_writes) {
-            transaction.keep_indexes();
-        }
-        outcome::write_applied(&applied?, reserved, &mut out.outcome)
-    }
 }

@@ -1,0 +1,111 @@
+//! Giving a decimal the text of a JSON number, of which serde passes on only the nearest double.
+//!
+//! Under `flatten`, `tag` and `untagged`, serde has made that double before it knows the field's type,
+//! so no deserializer could hand the text over. Instead, an event in which a decimal has met a double
+//! is searched for numbers that their doubles misstate. If it has any, it is parsed again with those
+//! numbers' texts at hand.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use crate::Fields;
+
+/// A double keeps any 15 digits.
+const DIGITS_OF_DOUBLE: usize = 15;
+
+/// The text behind each double, by its bits. It is `None` if different numbers share that double.
+type Texts = BTreeMap<u64, Option<String>>;
+
+thread_local! {
+    static HAS_MET_DOUBLE: Cell<bool> = const { Cell::new(false) };
+    static TEXTS: RefCell<Texts> = const { RefCell::new(Texts::new()) };
+}
+
+/// What `parse` makes of `event`, when each decimal in it is read from its number's text.
+#[inline]
+pub(crate) fn exactly<T>(event: &[u8], parse: impl Fn() -> T) -> T {
+    HAS_MET_DOUBLE.set(false);
+    let parsed = parse();
+    if HAS_MET_DOUBLE.get() { parse_again(event, parse).unwrap_or(parsed) } else { parsed }
+}
+
+#[inline(never)]
+fn parse_again<T>(event: &[u8], parse: impl Fn() -> T) -> Option<T> {
+    struct ForgetTexts;
+    impl Drop for ForgetTexts {
+        fn drop(&mut self) {
+            TEXTS.take();
+        }
+    }
+
+    let is_short = |text: &str| text.len() <= DIGITS_OF_DOUBLE && !text.contains(['e', 'E']);
+    if Fields::of(event).is_some() || json_numbers(event).all(is_short) {
+        return None;
+    }
+    let mut texts = Texts::new();
+    for text in json_numbers(event) {
+        let number = text.parse().ok().filter(serde_json::Number::is_f64);
+        if let Some(double) = number.and_then(|number| number.as_f64()) {
+            let plain = Some(without_exponent(text).unwrap_or_else(|| text.into()));
+            let known = texts.entry(double.to_bits()).or_insert_with(|| plain.clone());
+            if *known != plain {
+                *known = None;
+            }
+        }
+    }
+    TEXTS.set(texts);
+    let _forget = ForgetTexts;
+    Some(parse())
+}
+
+/// The number that was sent as this double, unless it may have been rounded on its way.
+pub(crate) fn text_behind(double: f64) -> Option<String> {
+    HAS_MET_DOUBLE.set(true);
+    let known = TEXTS.with_borrow(|texts| texts.get(&double.to_bits()).cloned());
+    known.unwrap_or_else(|| unrounded_text(double))
+}
+
+/// A double's digits, if they are so few that it cannot have been rounded.
+pub(crate) fn unrounded_text(double: f64) -> Option<String> {
+    let text = double.to_string();
+    let digits = text.bytes().filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0');
+    (digits.count() <= DIGITS_OF_DOUBLE).then_some(text)
+}
+
+/// The text of each number in valid JSON, in order.
+pub fn json_numbers(mut json: &[u8]) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        while !matches!(json.first()?, b'-' | b'0'..=b'9') {
+            if *json.split_off_first()? == b'"' {
+                while let byte = *json.split_off_first()?
+                    && byte != b'"'
+                {
+                    json.split_off(..usize::from(byte == b'\\'))?;
+                }
+            }
+        }
+        let is_part = |byte: &&u8| matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E');
+        str::from_utf8(json.split_off(..json.iter().take_while(is_part).count())?).ok()
+    })
+}
+
+/// A JSON number in plain digits, the same for all its spellings. `None` if it is far beyond any decimal.
+fn without_exponent(text: &str) -> Option<String> {
+    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (sign, number) = number.strip_prefix('-').map_or(("", number), |rest| ("-", rest));
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let all = [whole, fraction].concat();
+    let from_first = all.trim_start_matches('0');
+    let digits = from_first.trim_end_matches('0');
+    if digits.is_empty() {
+        return Some("0".into());
+    }
+    let before_point =
+        from_first.len() as i64 - fraction.len() as i64 + i64::from(exponent.parse::<i32>().ok()?);
+    let width = usize::from(u8::try_from(before_point.abs()).ok()?);
+    Some(match digits.split_at_checked(width) {
+        _ if before_point <= 0 => format!("{sign}0.{:0<width$}{digits}", ""),
+        Some((whole, fraction)) if !fraction.is_empty() => format!("{sign}{whole}.{fraction}"),
+        _ => format!("{sign}{digits:0<width$}"),
+    })
+}

@@ -24,3 +24,9 @@ for the length of each call.
 
 **A wrong guess.** The scouts' own comment says that no result depends on them, so we first meant to change them for all
 batches. But they decide where a slice ends, and so which large reads wait, and receipts hash that.
+
+## Schemas
+
+The order log holds compiled schemas, so a fixed compiler changes no replay. The readers and writers do, and so a compiled
+schema's own version names their rules. That also covers results, whose schema is in the layout. A new batch never uses a
+remembered schema of the first version: its id is looked up and compiled again.

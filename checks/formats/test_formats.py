@@ -163,7 +163,7 @@ def turn_on(ledger, registry):
 
 def check_bad_records(clients, write):
     rejected = {"status": "rejected", "reason": "malformed"}
-    for number in [0, 2**32 - 1, *range(5000, 5020)]:
+    for number in [0, 2**32 - 1, *range(2**24, 2**24 + 20)]:
         clients.send_bytes(1, b"\0" + number.to_bytes(4) + b"x", rejected | {"detail": f"the registry has no schema {number}"})
         clients.send(1, write)
     whole = write({"id": "t", "time": 0, "from": 1, "to": 2, "amount": 0, "currency": "USD"})

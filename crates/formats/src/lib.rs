@@ -18,6 +18,7 @@ mod value;
 mod walk;
 mod wire;
 
+pub use ledgerline_api::erased::Rules;
 use ledgerline_api::erased::{FIELDS_MAGIC, Outcome, Status};
 use ledgerline_api::{Fields, Token};
 
@@ -89,11 +90,14 @@ impl Decoder {
         let (out, mut budget) = (&mut self.fields, Budget::for_record(record.len()));
         out.clear();
         out.extend_from_slice(FIELDS_MAGIC);
+        let rules = schema.rules();
         match schema.format() {
             Format::Json if Fields::of(body).is_some() => return Err("it is not JSON"),
             Format::Json => return Ok(body),
-            Format::Avro(schema) => schema.read(body, budget, out)?,
-            Format::Protobuf(schema) => schema.read(body, budget, &mut self.entries, out)?,
+            Format::Avro(schema) => schema.read(body, (budget, rules), out)?,
+            Format::Protobuf(schema) => {
+                schema.read(body, (budget, rules), &mut self.entries, out)?
+            }
         }
         budget.spend(0, 0, out)?;
         Ok(out)
@@ -158,7 +162,7 @@ impl Encoder {
         json: &[u8],
     ) -> Result<Encoded<'_>, Misfit<'s>> {
         self.tokens.clear();
-        tokens_of_json(json, &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
+        tokens_of_json(json, target.schema.rules(), &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
         let value = Value::Whole(Fields::of_tokens(&self.tokens));
         target.write((value, json), self.has_older_rules, &mut self.record)
     }
@@ -190,7 +194,8 @@ impl Encoder {
         self.json.clear();
         self.tokens.clear();
         [b"{", outcome.body, b"}"].iter().for_each(|part| self.json.extend_from_slice(part));
-        tokens_of_json(&self.json, &mut self.tokens).ok_or(Misfit::NOT_JSON)?;
+        tokens_of_json(&self.json, target.schema.rules(), &mut self.tokens)
+            .ok_or(Misfit::NOT_JSON)?;
         members.add(Value::Whole(Fields::of_tokens(&self.tokens)))?;
         target.write((Value::Members(&members), json), self.has_older_rules, &mut self.record)
     }
@@ -208,8 +213,8 @@ impl Target {
         record.extend_from_slice(&self.id.to_be_bytes());
         // A record that its topic refuses would hold the partition for good.
         let most_bytes = json.len() + MOST_GROWTH_BYTES;
-        let walk =
-            &mut Walk::new(&self.leaves_out, if has_older_rules { usize::MAX } else { most_bytes });
+        let walked_bytes = if has_older_rules { usize::MAX } else { most_bytes };
+        let walk = &mut Walk::new(&self.leaves_out, walked_bytes, self.schema.rules());
         let written = match self.schema.format() {
             Format::Json => {
                 record.extend_from_slice(json);

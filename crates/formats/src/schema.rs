@@ -8,11 +8,13 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 
-use crate::{avro, protobuf};
+use crate::{Rules, avro, protobuf};
 
 /// The stored form is this byte, and then the [`Format`] in postcard. So an enum within it may only
 /// gain variants at its end.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// It has the same layout, and names [`Rules::First`].
+const FIRST_VERSION: u8 = 1;
 
 /// What a schema says.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,13 +38,31 @@ impl Schema {
 
     /// `None` if it is over the limit.
     pub fn new(format: Format) -> Option<Schema> {
-        let stored = postcard::to_extend(&format, vec![VERSION]).ok()?;
+        Schema::of_version(VERSION, format)
+    }
+
+    fn of_version(version: u8, format: Format) -> Option<Schema> {
+        let stored = postcard::to_extend(&format, vec![version]).ok()?;
         (stored.len() <= Self::MOST_BYTES).then(|| Schema(Arc::new((stored, format))))
     }
 
     /// Undoes [`Schema::stored`].
     pub fn from_stored(stored: &[u8]) -> Option<Schema> {
-        Schema::new(postcard::from_bytes(stored.strip_prefix(&[VERSION])?).ok()?)
+        let [version @ (FIRST_VERSION | VERSION), format @ ..] = stored else { return None };
+        Schema::of_version(*version, postcard::from_bytes(format).ok()?)
+    }
+
+    /// The rules that it was compiled by. Its records are read and written by those too, so that a replay
+    /// gives what the first run did.
+    #[inline]
+    pub fn rules(&self) -> Rules {
+        if self.stored()[0] == FIRST_VERSION { Rules::First } else { Rules::Second }
+    }
+
+    /// Whether an earlier release has compiled it, so that new events need it compiled again.
+    #[inline]
+    pub fn is_outdated(&self) -> bool {
+        self.rules() == Rules::First && *self.format() != Format::Json
     }
 
     /// Its stored form.

@@ -75,6 +75,7 @@ impl<'a> Value<'a> {
     pub fn float(self) -> Fit<f64> {
         match self.token() {
             Token::Float(value) => Ok(value),
+            Token::Bytes(digits) => Value::Bare(Token::Text(digits)).parsed(),
             _ => self.integer().map(|value: i128| value as f64),
         }
     }
@@ -93,16 +94,25 @@ impl<'a> Value<'a> {
         self.text().map(Cow::from).or_else(|_| self.items()?.map(Value::integer::<u8>).collect())
     }
 
+    /// Bytes as an Avro schema spells a default: text with one code point for each.
+    pub fn code_points(self) -> Fit<Vec<u8>> {
+        let text = fit(str::from_utf8(self.text()?).ok())?;
+        text.chars().map(|point| fit(u8::try_from(point).ok())).collect()
+    }
+
     /// RFC 3339 text, or milliseconds.
-    pub fn time(self) -> Fit<Timestamp> {
-        self.integer().map(Timestamp::from_unix_millis).or_else(|_| self.parsed())
+    pub fn time(self, rules: Rules) -> Fit<Timestamp> {
+        let Ok(millis) = self.integer() else { return self.parsed() };
+        let time = Timestamp::from_unix_millis(millis);
+        fit((time.unix_millis() == millis || rules == Rules::First).then_some(time))
     }
 
     /// A decimal's digits, if this many places hold it exactly.
-    pub fn units(self, places: u8) -> Fit<i128> {
+    pub fn units(self, places: u8, rules: Rules) -> Fit<i128> {
         fit(match self.token() {
             Token::Integer(whole) => parse_decimal(itoa::Buffer::new().format(whole), places),
-            Token::Float(value) => decimal_of_float(value, places, Rules::First),
+            Token::Float(value) => decimal_of_float(value, places, rules),
+            Token::Bytes(digits) => return Value::Bare(Token::Text(digits)).units(places, rules),
             _ => str::from_utf8(self.text()?).ok().and_then(|text| parse_decimal(text, places)),
         })
     }

@@ -1,7 +1,9 @@
 //! What the writers keep track of while they walk one value: what is lost of it, and what it has cost.
 
-use crate::Misfit;
+use ledgerline_api::Token;
+
 use crate::value::{Fit, Members, Value};
+use crate::{Misfit, Rules};
 
 /// A record may be so much larger than its JSON.
 pub(crate) const MOST_GROWTH_BYTES: usize = 128 << 10;
@@ -13,6 +15,9 @@ pub(crate) struct Walk<'a> {
     /// The names of the members that may be lost.
     leaves_out: &'a [String],
     pub losses: Losses,
+    pub rules: Rules,
+    /// Whether the value is a field's default, and so is spelled as Avro specifies.
+    pub is_in_default: bool,
     most_bytes: usize,
     steps: usize,
 }
@@ -26,8 +31,15 @@ pub(crate) struct Losses {
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(leaves_out: &'a [String], most_bytes: usize) -> Walk<'a> {
-        Walk { leaves_out, losses: Losses::default(), most_bytes, steps: 0 }
+    pub fn new(leaves_out: &'a [String], most_bytes: usize, rules: Rules) -> Walk<'a> {
+        Walk {
+            leaves_out,
+            losses: Losses::default(),
+            rules,
+            is_in_default: false,
+            most_bytes,
+            steps: 0,
+        }
     }
 
     /// Once it has failed, it always does.
@@ -55,6 +67,9 @@ impl<'a> Walk<'a> {
 
     pub fn double(&mut self, value: Value) -> Fit<f64> {
         let double = value.float()?;
+        if let Token::Bytes(digits) = value.token() {
+            self.round_if(format!("{double:.0}").as_bytes() != digits);
+        }
         self.round_if(value.integer().is_ok_and(|whole: i128| whole != double as i128));
         Ok(double)
     }

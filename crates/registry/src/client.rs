@@ -3,7 +3,7 @@
 //! Only the registry's own word that it lacks a schema is an answer. Every other failure may pass, so
 //! it must reject no event.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -38,11 +38,20 @@ pub struct Registry {
 struct Registered {
     schema: String,
     schema_type: Option<Language>,
-    references: Option<Vec<Reference>>,
+    references: Option<VecDeque<Reference>>,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+/// What a registry has under an id.
+pub enum Found {
+    /// A schema, or one that can never be used.
+    Settled(Resolution),
+    /// The server that was asked lacks it, or one that it refers to. That server may be lagging.
+    Missing(String),
+}
+
+#[derive(Deserialize)]
 struct Reference {
+    name: Option<String>,
     subject: String,
     version: i64,
 }
@@ -78,46 +87,50 @@ impl Registry {
     }
 
     /// The schema with this id, or why there is none to use. An error says nothing about the id.
-    pub async fn look_up(&self, id: u32) -> Result<Resolution> {
+    pub async fn look_up(&self, id: u32) -> Result<Found> {
         let unusable = |why: &str| {
             let why = &why[..why.floor_char_boundary(MOST_PROBLEM_BYTES)];
-            Ok(Err(format!("schema {id} cannot be used: {why}")))
+            Ok(Found::Settled(Err(format!("schema {id} cannot be used: {why}"))))
         };
-        let lacks = || Ok(Err(format!("the registry has no schema {id}")));
+        let lacks = || format!("the registry has no schema {id}");
         let too_large = || unusable("it has over 1 MiB of text, or over 64 references");
         // Registries count in 31 bits, and have no one way to refuse a larger number.
         if i32::try_from(id).is_err() {
-            return lacks();
+            return Ok(Found::Settled(Err(lacks())));
         }
         let request = self.request(Method::GET, &["schemas", "ids", &id.to_string()])?;
         let mut room_bytes = MOST_TEXT_BYTES;
         let root: Registered = match self.send(request, &mut room_bytes).await? {
             Answer::Given(root) => root,
-            Answer::NotFound => return lacks(),
+            Answer::NotFound => return Ok(Found::Missing(lacks())),
             Answer::TooLarge => return too_large(),
         };
         let language = root.schema_type.unwrap_or_default();
         let (mut open, mut seen, mut texts) = (vec![root], BTreeSet::new(), Vec::new());
         while let Some(inner) = open.last_mut().filter(|_| language != Language::Json) {
-            let Some(reference) = inner.references.as_mut().and_then(Vec::pop) else {
+            let Some(reference) = inner.references.as_mut().and_then(VecDeque::pop_front) else {
                 texts.extend(open.pop().map(|it| it.schema));
                 continue;
             };
             let path = ["subjects", &reference.subject, "versions", &reference.version.to_string()];
             let request = self.request(Method::GET, &path)?;
-            if !seen.insert(reference.clone()) {
+            // As in Confluent's registry, the first schema that is met under a name counts.
+            if !seen.insert(reference.name.unwrap_or_else(|| reference.subject.clone())) {
                 continue;
             } else if ["", ".", ".."].contains(&&*reference.subject) {
                 return unusable("it refers to a subject that no URL can name");
             }
             match self.send(request, &mut room_bytes).await? {
                 Answer::Given(referred) if seen.len() <= MOST_REFERENCES => open.push(referred),
-                Answer::NotFound => return unusable("the registry lacks one that it refers to"),
+                Answer::NotFound => {
+                    let why = "the registry lacks one that it refers to";
+                    return Ok(Found::Missing(format!("schema {id} cannot be used: {why}")));
+                }
                 _ => return too_large(),
             }
         }
         match tokio::task::spawn_blocking(move || compile(language, &texts)).await {
-            Ok(Ok(schema)) => Ok(Ok(schema)),
+            Ok(Ok(schema)) => Ok(Found::Settled(Ok(schema))),
             Ok(Err(why)) => unusable(&why),
             Err(error) if error.is_panic() => unusable("its parser has failed"),
             Err(error) => Err(error.into()),

@@ -11,7 +11,7 @@ mod targets;
 use ledgerline_formats::{Format, Schema};
 use serde::{Deserialize, Serialize};
 
-pub use self::client::Registry;
+pub use self::client::{Found, Registry};
 pub use self::targets::settle_schemas;
 
 /// The language of a schema.
@@ -39,8 +39,11 @@ pub fn compile(language: Language, texts: &[impl AsRef<str>]) -> Result<Schema, 
         Language::Json => Format::Json,
         Language::Other => return Err("it is not Avro, Protobuf or JSON".into()),
     };
-    let too_large = || format!("its names and types take over {} KiB", Schema::MOST_BYTES >> 10);
     Schema::new(format).ok_or_else(too_large)
+}
+
+fn too_large() -> String {
+    format!("its names and types take over {} KiB", Schema::MOST_BYTES >> 10)
 }
 
 /// A namespace is copied into every name within it, and a name or a symbol into every decoded event.

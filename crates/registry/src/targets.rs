@@ -13,7 +13,7 @@ use ledgerline_protocol::{Layout, OutputId, StreamTopic};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Language, Registry, compile};
+use crate::{Found, Language, Registry, compile};
 
 /// Gives `layout` the schemas that the file names under `[schemas]`. The registry is asked only about
 /// those that differ from the ones that it has.
@@ -54,7 +54,9 @@ async fn settle(
     let file = wanted.file.as_deref().map(read).transpose()?;
     let origin = xxh3_64(&serde_json::to_vec(&(&subject, &file, wanted.id, &wanted.message))?);
     let check = |schema| check((topic, has_repeats), schema, wanted);
-    if let Some(running) = running.filter(|it| it.origin == origin) {
+    if let Some(running) =
+        running.filter(|it| it.origin == origin && !it.target.schema.is_outdated())
+    {
         // A new version may be the first to run each id once.
         let target = Target { id: running.target.id, ..check(running.target.schema.clone())? };
         return Ok(TopicSchema { topic, origin, target });
@@ -69,8 +71,10 @@ async fn settle(
         }
         (None, id) => {
             let id = id.context("give `file` or `id`")?;
-            let schema = registry.look_up(id).await?.map_err(|why| anyhow!(why))?;
-            Target { id, ..check(schema)? }
+            match registry.look_up(id).await? {
+                Found::Settled(Ok(schema)) => Target { id, ..check(schema)? },
+                Found::Settled(Err(why)) | Found::Missing(why) => bail!(why),
+            }
         }
     };
     Ok(TopicSchema { topic, origin, target })

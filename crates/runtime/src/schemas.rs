@@ -8,12 +8,11 @@ use anyhow::{Context, Result};
 use ledgerline_config::SchemaRegistryConfig;
 use ledgerline_engine::Input;
 use ledgerline_protocol::LaneId;
-use ledgerline_protocol::schemas::Resolution;
-use ledgerline_registry::Registry;
+use ledgerline_registry::{Found, Registry};
 use ledgerline_support::{Alert, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 /// A node has this many look-ups under way, and each keeps its turn for a while after its answer or
@@ -21,6 +20,12 @@ use tokio_util::sync::CancellationToken;
 const AT_ONCE: usize = 8;
 const AFTER_ANSWER: Duration = Duration::from_millis(10);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
+/// A registry's server may lag behind the one that gave a producer its id. So it must deny an id for this
+/// long without a break. The engine then asks once more, for the events that have arrived meanwhile.
+const DENIAL: Duration = Duration::from_secs(45);
+const AFTER_DENIAL: Duration = Duration::from_secs(1);
+/// Registries count up from 1, or from 100,001. Any other id is a stray record's, and is not waited for.
+const LIKELY_IDS: std::ops::Range<u32> = 1..1 << 24;
 
 pub(crate) struct SchemaFinder(Arc<Shared>);
 
@@ -55,7 +60,12 @@ impl SchemaFinder {
         let shared = self.0.clone();
         tokio::spawn(self.0.ended.clone().run_until_cancelled_owned(async move {
             sleep(after).await;
-            while !shared.take_turn(lane, id).await {}
+            let mut denied_since = None;
+            while !shared.take_turn(lane, id, &mut denied_since).await {
+                if denied_since.is_some() {
+                    sleep(AFTER_DENIAL).await;
+                }
+            }
         }));
     }
 }
@@ -68,16 +78,30 @@ impl Drop for SchemaFinder {
 
 impl Shared {
     /// Returns whether the replica has its answer.
-    async fn take_turn(&self, lane: LaneId, id: u32) -> bool {
+    async fn take_turn(&self, lane: LaneId, id: u32, denied_since: &mut Option<Instant>) -> bool {
         let _turn = self.turns.acquire().await;
         match self.ask(id).await {
-            Ok(resolution) => {
+            Ok(Found::Missing(why))
+                if LIKELY_IDS.contains(&id)
+                    && denied_since.get_or_insert_with(Instant::now).elapsed() < DENIAL =>
+            {
+                let why = format!("{why}. If it goes on saying so, those events are rejected");
+                self.failures.lock().insert((id, lane), why);
+                sleep(AFTER_ANSWER).await;
+                false
+            }
+            Ok(found) => {
+                let resolution = match found {
+                    Found::Settled(resolution) => resolution,
+                    Found::Missing(why) => Err(why),
+                };
                 self.failures.lock().remove(&(id, lane));
                 self.inputs.send(Input::Schema { lane, id, resolution });
                 sleep(AFTER_ANSWER).await;
                 true
             }
             Err(error) => {
+                *denied_since = None;
                 if self.failures.lock().is_empty() {
                     tracing::warn!("events wait for schema {id}: {error:#}");
                 }
@@ -89,7 +113,7 @@ impl Shared {
         }
     }
 
-    async fn ask(&self, id: u32) -> Result<Resolution> {
+    async fn ask(&self, id: u32) -> Result<Found> {
         let config = self.config.as_ref().context("this node's file has no [schema_registry]")?;
         let client = match &mut *self.client.lock() {
             Some(client) => client.clone(),
@@ -112,5 +136,39 @@ impl SchemaTroubles {
                  needs it. They go on by themselves once it can: {error}"
             ),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+    use super::*;
+
+    async fn deny_every_id(listener: tokio::net::TcpListener) {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let mut lines = BufReader::new(&mut socket).lines();
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            let answer = b"HTTP/1.1 404 -\r\nconnection: close\r\n\r\n{\"error_code\":40403}";
+            socket.write_all(answer).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn an_id_counts_as_missing_only_once_the_registry_has_denied_it_for_long() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(deny_every_id(listener));
+        let config = serde_json::from_value(serde_json::json!({"url": url})).unwrap();
+        let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
+        let finder = SchemaFinder::new(Some(config), inputs, &troubles);
+        let mut denied_since = None;
+        assert!(!finder.0.take_turn(LaneId(0), 7, &mut denied_since).await);
+        assert!(troubles.alert("node").unwrap().message.contains("has no schema 7"));
+        assert!(
+            finder.0.take_turn(LaneId(0), 7, &mut denied_since.map(|since| since - DENIAL)).await
+        );
+        assert!(finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
+        assert!(troubles.alert("node").is_none());
     }
 }

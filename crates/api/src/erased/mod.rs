@@ -34,6 +34,7 @@ pub use crate::columns::{Cell, Column, ColumnKind, OwnedCell, RowError};
 pub use crate::decimal::{
     format as format_decimal, of_float as decimal_of_float, parse as parse_decimal,
 };
+pub use crate::fields::unions::{field_mark, open_branch, open_only_record};
 pub use crate::fields::{FIELDS_MAGIC, MAX_FIELDS_DEPTH};
 pub use crate::key_set::PackedKeys;
 pub use crate::numbers::json_numbers;

@@ -115,7 +115,7 @@ impl Outcomes {
 /// Of an event, as its codec packed it.
 #[inline]
 pub(super) fn digest(event: &[u8]) -> u64 {
-    xxh3_64(event)
+    xxh3_64(&crate::Fields::without_notes(event))
 }
 
 /// What is packed in the place of an event that cannot be declared.

@@ -1,19 +1,25 @@
 //! Gives [`Fields`] to serde as `serde_json` would give the same fields.
 
 use serde::de::value::{BorrowedStrDeserializer, Error, MapAccessDeserializer, SeqDeserializer};
-use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error as _, MapAccess, SeqAccess, Visitor};
 use serde::forward_to_deserialize_any;
 
-use super::{BYTES, END, Fields, MAX_FIELDS_DEPTH, NULL, OBJECT, Token, damaged, finite, utf8};
+use super::unions::alone_has;
+use super::{
+    BRANCH, BYTES, END, Fields, MAX_FIELDS_DEPTH, NULL, ONLY_RECORD, Token, damaged, finite, utf8,
+};
+use crate::rules::Rules;
 
 pub(super) struct Reader<'a> {
     fields: Fields<'a>,
     depth: usize,
+    /// A record's name, which is read next as if it were a member's.
+    variant: Option<&'a [u8]>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(fields: Fields<'a>) -> Reader<'a> {
-        Reader { fields, depth: 0 }
+        Reader { fields, depth: 0, variant: None }
     }
 
     #[inline(always)]
@@ -37,6 +43,25 @@ impl<'a> Reader<'a> {
             }
             _ => Err(damaged()),
         }
+    }
+
+    /// Moves into the record of a union's branch if a struct stands for that record, and says whether it
+    /// has. A struct may instead have a field for each branch.
+    fn enter_branch(&mut self, name: &str, fields: &[&str]) -> Result<bool, Error> {
+        let mut inner = self.fields;
+        inner.take(BRANCH);
+        let (marks, record) = inner.string().zip(inner.take_text()).ok_or_else(damaged)?;
+        let record = utf8(record)?;
+        if fields.is_empty() || fields.contains(&record) {
+            return Ok(false);
+        }
+        if !name.eq_ignore_ascii_case(record) && !alone_has(marks, fields) {
+            return Err(Error::custom(format!(
+                "expected struct {name}, found `{record}`, which is one of several records in a union"
+            )));
+        }
+        self.fields = inner;
+        Ok(true)
     }
 
     #[inline]
@@ -73,6 +98,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.fields.note_blind_read();
         let token = self.fields.token().ok_or_else(damaged)?;
         self.visit(token, visitor)
     }
@@ -92,10 +118,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 
     /// An empty record is the only way that Avro and Protobuf have to write a variant without data.
     fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        let Some(rest) = self.fields.0.strip_prefix(&[OBJECT, END]) else {
+        let mut rest = self.fields;
+        if rest.token() != Some(Token::Object) || !rest.take_end() {
             return self.deserialize_any(visitor);
-        };
-        self.fields.0 = rest;
+        }
+        self.fields = rest;
         visitor.visit_unit()
     }
 
@@ -119,12 +146,42 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         visitor.visit_newtype_struct(self)
     }
 
+    #[inline]
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        let is_wrapped =
+            self.fields.0.first() == Some(&BRANCH) && self.enter_branch(name, fields)?;
+        let value = match self.fields.token().ok_or_else(damaged)? {
+            // Serde would fill the fields with one byte each.
+            Token::Bytes(_) if !Rules::are_first() => {
+                return Err(Error::custom(format!("expected struct {name}, found bytes")));
+            }
+            token => self.visit(token, visitor)?,
+        };
+        if is_wrapped && !self.fields.take_end() { Err(damaged()) } else { Ok(value) }
+    }
+
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _: &'static str,
-        _: &'static [&'static str],
+        variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if let mut ahead = self.fields
+            && ahead.take(ONLY_RECORD)
+            && let Some(name) = ahead.string()
+            && variants.contains(&utf8(name)?)
+            && self.depth < MAX_FIELDS_DEPTH
+        {
+            (self.variant, self.depth) = (Some(name), self.depth + 1);
+            let value = visitor.visit_enum(MapAccessDeserializer::new(&mut *self));
+            self.depth -= 1;
+            return value;
+        }
         match self.fields.token().ok_or_else(damaged)? {
             Token::Text(name) => visitor.visit_enum(BorrowedStrDeserializer::new(utf8(name)?)),
             Token::Object if self.depth < MAX_FIELDS_DEPTH => {
@@ -145,7 +202,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 
     forward_integers!();
     forward_to_deserialize_any! {
-        bool f32 f64 char str string unit_struct seq tuple tuple_struct map struct identifier
+        bool f32 f64 char str string unit_struct seq tuple tuple_struct map identifier
     }
 }
 
@@ -169,7 +226,8 @@ impl<'de> MapAccess<'de> for Reader<'de> {
         &mut self,
         seed: S,
     ) -> Result<Option<S::Value>, Error> {
-        self.fields.take_text().map(|name| seed.deserialize(Name(utf8(name)?))).transpose()
+        let name = self.variant.take().or_else(|| self.fields.take_text());
+        name.map(|name| seed.deserialize(Name(utf8(name)?))).transpose()
     }
 
     #[inline]

@@ -8,6 +8,7 @@
 //! poison cases hold these bytes, so the magic ends in a version.
 
 mod deserializer;
+pub(crate) mod unions;
 
 use serde::Deserialize;
 use serde::de::Error as _;
@@ -33,6 +34,9 @@ const TIME: u8 = 8;
 const LIST: u8 = 9;
 const OBJECT: u8 = 10;
 const END: u8 = 11;
+/// These open an object too, with a note about its [union](unions).
+const ONLY_RECORD: u8 = 12;
+const BRANCH: u8 = 13;
 
 /// The fields of an Avro or Protobuf event, for a codec that [reads them](crate::Codec::reads_fields).
 #[derive(Clone, Copy, Debug)]
@@ -134,6 +138,7 @@ impl<'a> Fields<'a> {
             LIST => Token::List,
             OBJECT => Token::Object,
             END => Token::End,
+            ONLY_RECORD | BRANCH => self.string().map(|_| Token::Object)?,
             _ => return None,
         })
     }
@@ -173,6 +178,7 @@ impl<'a> Fields<'a> {
     }
 
     fn write_json(&mut self, depth: usize, json: &mut Vec<u8>) -> Result<(), Error> {
+        self.note_blind_read();
         let written = match self.token().filter(|_| depth <= MAX_FIELDS_DEPTH) {
             None | Some(Token::End) => return Err(damaged()),
             Some(Token::Null) => serde_json::to_writer(json, &()),

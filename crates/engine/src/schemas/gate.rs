@@ -12,7 +12,8 @@ use crate::Output;
 use crate::context::Context;
 
 /// That the registry lacks an id counts only for events that were here this long before it was asked.
-/// Their producers had registered by then, and the registry's own replicas have had time to hear of it.
+/// Their producers had registered by then. The shell keeps asking for long enough that the registry's
+/// own replicas have heard of it.
 const REGISTRY_LAG: Duration = Duration::from_secs(1);
 /// A batch takes no event with a new id once it carries this much.
 const CARRIED_BYTES: usize = 256 << 10;
@@ -48,7 +49,12 @@ impl SchemaGate {
                 || arrived_by + REGISTRY_LAG <= *asked_at
                 || planted!("a-missing-schema-stays-missing")
         };
-        self.remembered.get(id).is_some() || self.answers.get(&id).is_some_and(holds)
+        self.remembers(id) || self.answers.get(&id).is_some_and(holds)
+    }
+
+    /// A schema that an earlier release has compiled serves only the batches of that release.
+    fn remembers(&self, id: u32) -> bool {
+        self.remembered.get(id).is_some_and(|schema| !schema.is_outdated())
     }
 
     /// Has the batch carry what it needs for events with these [known](Self::knows) ids, unless it is
@@ -56,7 +62,7 @@ impl SchemaGate {
     pub fn admit(&mut self, ids: &[u32]) -> bool {
         let has_room = self.carried_bytes < CARRIED_BYTES;
         for id in ids {
-            if self.remembered.get(*id).is_none() && !self.carried.contains_key(id) {
+            if !self.remembers(*id) && !self.carried.contains_key(id) {
                 if !has_room {
                     return false;
                 }
@@ -110,5 +116,25 @@ impl SchemaGate {
         if !planted!("a-losing-batch-keeps-its-schemas") {
             self.remembered = state.schemas.clone();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_formats::Schema;
+
+    use super::*;
+
+    #[test]
+    fn a_schema_that_an_earlier_release_compiled_is_looked_up_again_and_replaced() {
+        let [old, new] = [1, 2].map(|version| Schema::from_stored(&[version, 1, 1, 0, 0]).unwrap());
+        let mut gate = SchemaGate::default();
+        gate.remembered.learn(&[(7, Ok(old))]);
+        assert!(!gate.knows(7, Duration::ZERO));
+        gate.open.insert(7, Duration::ZERO);
+        gate.handle_answer(7, Ok(new.clone()));
+        assert!(gate.knows(7, Duration::ZERO) && gate.admit(&[7]));
+        assert_eq!(gate.finish_batch(), [(7, Ok(new))]);
+        assert!(gate.remembers(7));
     }
 }

@@ -34,7 +34,8 @@ pub enum Type {
     Bytes(Option<usize>),
     /// In sixteen fixed bytes.
     Uuid,
-    Decimal {
+    /// As the first rules compiled a decimal.
+    DecimalOfAnyLength {
         places: u8,
         fixed_bytes: Option<usize>,
     },
@@ -42,9 +43,26 @@ pub enum Type {
     Enum(Vec<String>),
     Array(TypeId),
     Map(TypeId),
-    /// If several branches are records, each of those has its name, as a variant of an enum has.
-    Union(Vec<(TypeId, Option<String>)>),
+    Union(Vec<(TypeId, Branch)>),
     Record(Vec<Field>),
+    Decimal {
+        digits: u32,
+        places: u32,
+        fixed_bytes: Option<usize>,
+    },
+}
+
+/// How one of a union's types is told from the others.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Branch {
+    /// By its value alone.
+    Plain,
+    /// As the first rules compiled one of several records: by its name, as a variant of an enum is.
+    Variant(String),
+    /// The union's only record, with its name.
+    OnlyRecord(String),
+    /// One of several, with its name and a [mark](ledgerline_api::erased::field_mark) for each field.
+    Record(String, Vec<[u8; 4]>),
 }
 
 /// What a timestamp counts.

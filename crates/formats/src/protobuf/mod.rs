@@ -105,7 +105,8 @@ pub enum Kind {
     /// With an index into [`Schema::enums`].
     Enum(usize),
     Message(MessageId),
-    /// A type of a file that the registry does not name. A message is given as bytes, and an enum not at all.
+    /// A type of a file that the registry does not name. A message is given as bytes, and an enum as its
+    /// number.
     Undefined,
 }
 

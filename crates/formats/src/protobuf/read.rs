@@ -9,7 +9,7 @@ use ledgerline_api::{Fields, Timestamp, Token};
 
 use super::{DELIMITED, FIXED_32, FIXED_64, Field, Kind, Meaning, Message, Schema, Shape, VARINT};
 use crate::wire::{Budget, Input, OUT_OF_RANGE, unzigzag};
-use crate::{Unreadable, decimal};
+use crate::{Rules, Unreadable, decimal};
 
 const NO_MESSAGE: Unreadable = "it names a message that its schema lacks";
 
@@ -18,6 +18,7 @@ const NO_MESSAGE: Unreadable = "it names a message that its schema lacks";
 pub(crate) struct Entry {
     /// An index into its message's fields.
     field: u32,
+    /// Whether it has another wire type than its field: it is a packed list, or an undefined enum.
     is_packed: bool,
     /// The number. For a delimited value, where it begins in the record, above 32 bits of length.
     bits: u64,
@@ -27,7 +28,7 @@ impl Schema {
     pub(crate) fn read(
         &self,
         body: &[u8],
-        budget: Budget,
+        (budget, rules): (Budget, Rules),
         entries: &mut Vec<Entry>,
         out: &mut Vec<u8>,
     ) -> Result<(), Unreadable> {
@@ -38,7 +39,8 @@ impl Schema {
         let message = message.or_else(|| self.step(None, 0)).ok_or(NO_MESSAGE)?;
         entries.clear();
         entries.push(Entry { field: 0, is_packed: false, bits: input.0.len() as u64 });
-        Reader { schema: self, record: input.0, entries, budget, out }.message(message, 0..1, 0)
+        let mut reader = Reader { schema: self, record: input.0, entries, budget, rules, out };
+        reader.message(message, 0..1, 0)
     }
 }
 
@@ -48,6 +50,7 @@ struct Reader<'a> {
     /// Those of each message that is being read, outermost first.
     entries: &'a mut Vec<Entry>,
     budget: Budget,
+    rules: Rules,
     out: &'a mut Vec<u8>,
 }
 
@@ -71,13 +74,12 @@ impl<'a> Reader<'a> {
             self.entries[first..].iter().rfind(|it| it.field == field).map_or(0, |it| it.bits)
         };
         match message.meaning {
-            Meaning::Timestamp => {
-                let micros = last(0).cast_signed().saturating_mul(1_000_000);
-                let micros = micros.saturating_add((last(1) as i32 / 1000).into());
-                Token::Time(micros.div_euclid(1000), Timestamp::from_unix_micros(micros))
-                    .write(self.out);
+            Meaning::Timestamp => self.timestamp(last(0).cast_signed(), last(1) as i32),
+            Meaning::Decimal => {
+                let is_first = self.rules == Rules::First;
+                let places = if is_first { last(2).cast_signed() } else { (last(2) as i32).into() };
+                decimal::read(self.bytes(last(0)), places, self.rules, self.out)?;
             }
-            Meaning::Decimal => decimal::read(self.bytes(last(0)), last(2), self.out)?,
             Meaning::Object => {
                 let mut next = first;
                 Token::Object.write(self.out);
@@ -100,6 +102,21 @@ impl<'a> Reader<'a> {
         }
         self.entries.truncate(first);
         Ok(())
+    }
+
+    /// What is no time is given as its milliseconds, or failing that as text that no type takes for one.
+    fn timestamp(&mut self, seconds: i64, nanos: i32) {
+        let micros = seconds.saturating_mul(1_000_000).saturating_add((nanos / 1000).into());
+        let (time, has_valid_nanos) =
+            (Timestamp::from_unix_micros(micros), nanos.unsigned_abs() < 1_000_000_000);
+        if time.unix_micros() == micros && has_valid_nanos || self.rules == Rules::First {
+            return Token::Time(micros.div_euclid(1000), time).write(self.out);
+        }
+        let millis = i128::from(seconds) * 1000 + i128::from(nanos.div_euclid(1_000_000));
+        match has_valid_nanos && i64::try_from(millis).is_ok() {
+            true => Token::Integer(millis).write(self.out),
+            false => Token::Text(format!("{seconds} s and {nanos} ns").as_bytes()).write(self.out),
+        }
     }
 
     /// Adds an entry for each known field in the delimited value with these `bits`.
@@ -125,10 +142,11 @@ impl<'a> Reader<'a> {
             let Field { kind, shape, .. } = fields[index];
             let is_packed = wire_type != kind.wire_type();
             if is_packed && (wire_type, shape) != (DELIMITED, Shape::List) {
-                if kind == Kind::Undefined {
-                    continue;
+                match (kind, self.rules, wire_type) {
+                    (Kind::Undefined, Rules::First, _) => continue,
+                    (Kind::Undefined, _, VARINT) => {}
+                    _ => return Err("a field has another type than its schema says"),
                 }
-                return Err("a field has another type than its schema says");
             }
             if let Shape::OneOf(_) = shape {
                 self.clear_rivals(fields, index, first)?;
@@ -178,7 +196,7 @@ impl<'a> Reader<'a> {
         opening.write(self.out);
         for index in sent {
             let Entry { is_packed, bits, .. } = self.entries[index];
-            if is_packed {
+            if is_packed && kind != Kind::Undefined {
                 let mut input = Input(self.bytes(bits));
                 while !input.0.is_empty() {
                     self.budget.spend(1, depth, self.out)?;
@@ -199,7 +217,12 @@ impl<'a> Reader<'a> {
         if let Kind::Message(id) = kind {
             return self.message(self.schema.messages.get(id).ok_or(NO_MESSAGE)?, sent, depth);
         }
-        self.scalar(kind, sent.last().map_or(0, |index| self.entries[index].bits));
+        match sent.last().map(|index| self.entries[index]) {
+            Some(Entry { is_packed: true, bits, .. }) if kind == Kind::Undefined => {
+                self.scalar(Kind::Int32, bits)
+            }
+            entry => self.scalar(kind, entry.map_or(0, |entry| entry.bits)),
+        }
         Ok(())
     }
 

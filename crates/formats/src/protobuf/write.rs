@@ -33,18 +33,19 @@ impl Schema {
         walk: &mut Walk,
         out: &mut Vec<u8>,
     ) -> Written<'s> {
+        let rules = walk.rules;
         let mut put =
             |index: usize, value: Value| self.put_one(fit(of.fields.get(index))?, value, walk, out);
         let integer = |number: i64| Value::Bare(Token::Integer(number.into()));
         match of.meaning {
             Meaning::Wrapper => put(0, value),
             Meaning::Timestamp => {
-                let micros = value.time()?.unix_micros();
+                let micros = value.time(rules)?.unix_micros();
                 put(0, integer(micros.div_euclid(1_000_000)))?;
                 put(1, integer(micros.rem_euclid(1_000_000) * 1000))
             }
             Meaning::Decimal => {
-                let exact = |places| Some((value.units(places).ok()?, places));
+                let exact = |places| Some((value.units(places, rules).ok()?, places));
                 let (units, places) = fit((0..=decimal::MOST_PLACES).find_map(exact))?;
                 put(0, Value::Bare(Token::Text(&decimal::digits(units, 0))))?;
                 put(2, integer(places.into()))

@@ -1,13 +1,20 @@
 //! Records that Confluent's Python client wrote, schemas that evolve, and records and schemas that are bad.
 
+mod avro;
+mod generated;
 mod losses;
+mod protobuf;
+mod references;
 
 use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ledgerline_api::erased::{Declaration, EventPayload, StreamId};
-use ledgerline_api::{Application, Codec, Decimal, Fields, Rejection, Timestamp, Uuid};
+use ledgerline_api::{
+    Application, Codec, Decimal, Event, Fields, Harness, Keys, Rejection, Timestamp, Transaction,
+    Uuid,
+};
 use ledgerline_formats::{Decoder, Encoder, Schema, Target};
 use ledgerline_registry::Language::{Avro, Protobuf};
 use ledgerline_registry::compile;
@@ -51,6 +58,16 @@ enum Payment {
     Cash,
     #[serde(alias = "card")]
     Card { number: u64 },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct One<T> {
+    value: T,
+}
+
+/// A schema as release 0.2.0 stored it, if that knew all its types.
+fn by_first_rules(schema: &Schema) -> Schema {
+    Schema::from_stored(&[&[1], &schema.stored()[1..]].concat()).unwrap()
 }
 
 fn full() -> Order {

@@ -11,7 +11,9 @@ use crate::erased::{Firing, MAX_EVENT_BYTES, MAX_ID_BYTES, Metadata, Outcomes, R
 use crate::event::Json;
 use crate::outcome::{RESERVED_NAMES, RESERVED_WITH_REPEATS};
 use crate::rules::Rules;
-use crate::{Codec, Event, Fields, Keys, Rejection, SourceRecord, Transaction, numbers, outcome};
+use crate::{
+    Codec, Event, Fields, Keys, Rejection, SourceRecord, Transaction, numbers, outcome, panics,
+};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -52,6 +54,16 @@ impl<E: Event, C: Codec<E>> TypedLogic<E, C> {
     /// The event in a record's value, and the bytes that its codec was given.
     #[inline]
     fn parse<'v>(&self, value: &'v [u8]) -> Result<(E, Cow<'v, [u8]>), Rejection> {
+        let Some(fields) = Fields::of(value) else { return self.give_to_codec(value) };
+        let accepts = |probe: &[u8]| {
+            panics::quietly(|| panics::contain(|| self.give_to_codec(probe).is_ok()))
+                .unwrap_or(false)
+        };
+        fields.parse_checked(|| self.give_to_codec(value), accepts)
+    }
+
+    #[inline]
+    fn give_to_codec<'v>(&self, value: &'v [u8]) -> Result<(E, Cow<'v, [u8]>), Rejection> {
         let unmarked = value.strip_prefix(BYTE_ORDER_MARK).filter(|_| !Rules::are_first());
         let given = match (Fields::of(value), unmarked) {
             (Some(fields), _) if !self.codec.reads_fields() => Cow::Owned(fields.to_json()?),

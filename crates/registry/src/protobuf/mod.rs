@@ -1,5 +1,7 @@
 //! From the text of `.proto` files to their compiled form.
 
+mod built_in;
+
 use std::collections::BTreeMap;
 
 use base64::Engine;
@@ -7,43 +9,26 @@ use base64::engine::general_purpose::STANDARD;
 use ledgerline_formats::protobuf::{Field, Kind, Meaning, Message, Schema, Shape};
 use prost_types::field_descriptor_proto::{Label, Type};
 use prost_types::{
-    DescriptorProto, EnumDescriptorProto, FieldDescriptorProto, FileDescriptorProto,
+    DescriptorProto, EnumDescriptorProto, FieldDescriptorProto, FileDescriptorProto, MessageOptions,
 };
 
 use crate::check_name;
 
-/// Types that a schema may import, though registries list no reference for them.
-const WELL_KNOWN: [&str; 3] = [
-    "syntax = 'proto3'; package google.protobuf;
-     message Timestamp { int64 seconds = 1; int32 nanos = 2; }
-     message Duration { int64 seconds = 1; int32 nanos = 2; }
-     message Empty {}
-     message Any { string type_url = 1; bytes value = 2; }
-     message FieldMask { repeated string paths = 1; }
-     message DoubleValue { double value = 1; } message FloatValue { float value = 1; }
-     message Int64Value { int64 value = 1; } message UInt64Value { uint64 value = 1; }
-     message Int32Value { int32 value = 1; } message UInt32Value { uint32 value = 1; }
-     message BoolValue { bool value = 1; } message StringValue { string value = 1; }
-     message BytesValue { bytes value = 1; }",
-    "syntax = 'proto3'; package google.type;
-     message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }
-     message Date { int32 year = 1; int32 month = 2; int32 day = 3; }
-     message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }
-     message LatLng { double latitude = 1; double longitude = 2; }
-     message Decimal { string value = 1; }",
-    "syntax = 'proto3'; package confluent.type;
-     message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
-];
-
 pub(crate) fn compile(texts: &[&str]) -> Result<Schema, String> {
     let files: Vec<_> =
-        WELL_KNOWN.iter().chain(texts).copied().map(parse).collect::<Result<_, _>>()?;
+        built_in::FILES.iter().chain(texts).copied().map(parse).collect::<Result<_, _>>()?;
     let (mut compiler, mut outermost) = (Compiler::default(), Vec::new());
     for file in &files {
         let scope = file.package.as_ref().map(|it| format!(".{it}")).unwrap_or_default();
         let is_proto3 = file.syntax() == "proto3";
         compiler.define(&scope, (&file.message_type, &file.enum_type), is_proto3)?;
-        outermost = full_names(&scope, &file.message_type);
+        // A file that only passes another on stands for that one, which comes just before it.
+        let passes_on = file.message_type.is_empty()
+            && (file.dependency.len(), file.public_dependency.len()) == (1, 1)
+            && texts.len() > 1;
+        if !passes_on {
+            outermost = full_names(&scope, &file.message_type);
+        }
     }
     let outermost = compiler.ids_of(outermost);
     let mut messages = Vec::new();
@@ -59,8 +44,21 @@ pub(crate) fn compile(texts: &[&str]) -> Result<Schema, String> {
 fn parse(text: &str) -> Result<FileDescriptorProto, String> {
     match STANDARD.decode(text) {
         Ok(descriptor) => prost::Message::decode(&descriptor[..]).map_err(|it| it.to_string()),
-        Err(_) => protox_parse::parse("schema", text).map_err(|it| it.to_string()),
+        Err(_) => {
+            let mut file = protox_parse::parse("schema", text).map_err(|it| it.to_string())?;
+            file.message_type.iter_mut().for_each(put_added_entries_last);
+            Ok(file)
+        }
     }
+}
+
+/// A record names its message by its place among those that the text declares. The parser adds one for
+/// each `map` field, and only in those is the option interpreted.
+fn put_added_entries_last(message: &mut DescriptorProto) {
+    let is_added =
+        |nested: &DescriptorProto| nested.options.as_ref().is_some_and(MessageOptions::map_entry);
+    message.nested_type.sort_by_key(is_added);
+    message.nested_type.iter_mut().for_each(put_added_entries_last);
 }
 
 fn full_names(scope: &str, messages: &[DescriptorProto]) -> Vec<String> {
@@ -198,7 +196,7 @@ impl<'a> Compiler<'a> {
     }
 }
 
-/// The parser leaves options as they were written, even those that it adds itself.
+/// The parser leaves options as the text has them.
 fn is_map_entry(message: &DescriptorProto) -> bool {
     message.options.as_ref().is_some_and(|options| {
         let mut names = options.uninterpreted_option.iter().flat_map(|it| &it.name);

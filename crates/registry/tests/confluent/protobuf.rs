@@ -1,0 +1,72 @@
+//! Protobuf's message indexes and built-in types mean what they do to Confluent's serializers.
+
+use super::*;
+
+fn file(body: &str) -> Schema {
+    compile(Protobuf, &[format!("syntax = 'proto3'; {body}")]).unwrap()
+}
+
+#[test]
+fn a_records_indexes_count_only_the_messages_that_its_text_declares() {
+    let nested = "message Push { int32 payer = 1; } message Pull { int32 payee = 1; }";
+    let spelled_out = "repeated LabelsEntry labels = 1;
+        message LabelsEntry { option map_entry = true; string key = 1; string value = 2; }";
+    for (labels, push) in [("map<string, string> labels = 1;", 0), (spelled_out, 1)] {
+        let schema = file(&format!("message Outer {{ {labels} {nested} }}"));
+        assert_eq!(read(&schema, &framed(&[4, 0, 2 * push, 8, 7])), Ok(json!({"payer": 7})));
+        assert_eq!(read(&schema, &framed(&[4, 0, 2 * push + 2, 8, 7])), Ok(json!({"payee": 7})));
+        let ledgerline_formats::Format::Protobuf(compiled) = schema.format() else { panic!() };
+        assert_eq!(compiled.path_of("Outer.Push"), Some(vec![0, push.into()]));
+    }
+}
+
+#[test]
+fn a_value_of_an_undefined_type_is_never_taken_for_unsent_or_for_fields() {
+    let schema = file("message R { optional other.Day value = 1; }");
+    let (number, message) = (framed(&[0, 8, 5]), framed(&[0, 10, 1, 8]));
+    assert_eq!(read(&schema, &number), Ok(One { value: 5 }));
+    assert!(read::<One<Option<String>>>(&schema, &number).is_err());
+    assert!(read::<One<One<u8>>>(&schema, &message).unwrap_err().contains("found bytes"));
+    assert_eq!(read(&by_first_rules(&schema), &number), Ok(json!({})));
+}
+
+#[test]
+fn a_file_that_only_imports_another_publicly_stands_for_it() {
+    let texts = ["message R { int32 value = 1; }", "import public 'r.proto';"];
+    let schema =
+        compile(Protobuf, &texts.map(|body| format!("syntax = 'proto3'; {body}"))).unwrap();
+    assert_eq!(read(&schema, &framed(&[0, 8, 7])), Ok(One { value: 7 }));
+}
+
+#[test]
+fn a_time_beyond_the_year_9999_is_neither_read_nor_written_as_another() {
+    let schema = file("message R { google.protobuf.Timestamp value = 1; }");
+    let record = framed(&[0, 10, 7, 8, 128, 128, 128, 128, 128, 32]);
+    assert!(read::<One<Timestamp>>(&schema, &record).is_err());
+    assert_eq!(read(&schema, &record), Ok(One { value: 1000_i64 << 40 }));
+    assert!(write(&schema, &[0], &One { value: 1000_i64 << 40 }).is_err());
+    assert_eq!(read(&by_first_rules(&schema), &record), Ok(One { value: Timestamp::MAX }));
+}
+
+#[test]
+fn a_decimal_may_have_a_negative_scale() {
+    let schema = file("message R { confluent.type.Decimal value = 1; }");
+    let record = framed(&[&[0, 10, 14, 10, 1, 5, 24, 0xfe][..], &[0xff; 8], &[1]].concat());
+    assert_eq!(read(&schema, &record), Ok(One { value: Decimal::<2>::from(500) }));
+}
+
+/// `make_generated.py` has written them, with every built-in type.
+#[test]
+fn generated_messages_are_read_as_googles_library_wrote_them() {
+    for line in include_str!("generated.jsonl").lines() {
+        let (text, body, expected): (String, String, Value) = serde_json::from_str(line).unwrap();
+        let schema = compile(Protobuf, &[&text]).unwrap();
+        let record = framed(&[vec![0], STANDARD.decode(body).unwrap()].concat());
+        assert_eq!(read(&schema, &record).as_ref(), Ok(&expected), "{text}");
+        assert_eq!(
+            read(&schema, &write(&schema, &[0], &expected).unwrap()),
+            Ok(expected),
+            "{text}"
+        );
+    }
+}

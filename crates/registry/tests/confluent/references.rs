@@ -1,0 +1,47 @@
+//! The references that a look-up follows.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use ledgerline_registry::{Found, Registry};
+
+use super::*;
+
+/// A client of a registry that has these answers, by their paths.
+fn registry_with(answers: Value) -> Registry {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let (status, body) = match answers.get(head[0].split([' ', '?']).nth(1).unwrap()) {
+                Some(answer) => (200, answer.clone()),
+                None => (404, json!({"error_code": 40403})),
+            };
+            write!(socket, "HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n{body}").unwrap();
+        }
+    });
+    Registry::new(&serde_json::from_value(json!({"url": url})).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn the_first_version_of_a_name_counts_and_a_missing_one_is_not_final() {
+    let refer = |name, version| json!({"name": name, "subject": name, "version": version});
+    let origin =
+        |symbols| json!({"type": "enum", "name": "Origin", "symbols": symbols}).to_string();
+    let audit =
+        json!({"type": "record", "name": "Audit", "fields": [{"name": "value", "type": "Origin"}]});
+    let registry = registry_with(json!({
+        "/schemas/ids/1": {"schema": "\"Audit\"", "references": [refer("Origin", 2), refer("Audit", 1)]},
+        "/schemas/ids/2": {"schema": "\"Audit\"", "references": [refer("Audit", 2)]},
+        "/subjects/Audit/versions/1": {"schema": audit.to_string(), "references": [refer("Origin", 1)]},
+        "/subjects/Origin/versions/1": {"schema": origin(json!(["WEB"]))},
+        "/subjects/Origin/versions/2": {"schema": origin(json!(["WEB", "POS"]))},
+    }));
+    let Found::Settled(Ok(schema)) = registry.look_up(1).await.unwrap() else { panic!() };
+    assert_eq!(read(&schema, &framed(&[2])), Ok(json!({"value": "POS"})));
+    for id in [2, 3] {
+        assert!(matches!(registry.look_up(id).await.unwrap(), Found::Missing(_)));
+    }
+}

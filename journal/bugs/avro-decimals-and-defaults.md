@@ -17,3 +17,6 @@ scale.
 **Cost.** A result with a fractional number is scanned once more.
 
 **Test.** `crates/registry/tests/confluent/avro.rs`.
+
+An independent test of clients found two of these too, with the scripts `result_doubles_change_in_a_schema` and
+`protobuf_decimal_of_negative_scale_is_malformed`.

@@ -162,6 +162,7 @@ impl<'a> Compiler<'a> {
             ("long", _) => Type::Long,
             ("float", _) => Type::Float,
             ("double", _) => Type::Double,
+            ("string", "uuid") => Type::UuidText,
             ("string", _) => Type::String,
             ("bytes", _) => decimal_of(json, None).unwrap_or(Type::Bytes(None)),
             ("fixed", "uuid") if json["size"] == 16 => Type::Uuid,

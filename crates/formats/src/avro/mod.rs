@@ -50,6 +50,8 @@ pub enum Type {
         places: u32,
         fixed_bytes: Option<usize>,
     },
+    /// A string that consumers parse as a UUID.
+    UuidText,
 }
 
 /// How one of a union's types is told from the others.

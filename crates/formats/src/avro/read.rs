@@ -47,7 +47,7 @@ impl<'a> Reader<'a> {
             (Type::Int | Type::Long, _) => {
                 Token::Integer(self.input.zigzag()?.into()).write(self.out)
             }
-            (Type::String, _) => Token::Text(self.bytes(None)?).write(self.out),
+            (Type::String | Type::UuidText, _) => Token::Text(self.bytes(None)?).write(self.out),
             (Type::Record(fields), Branch::OnlyRecord(name)) => {
                 open_only_record(name, self.out);
                 self.budget.spend(fields.len(), depth, self.out)?;
@@ -117,7 +117,7 @@ impl<'a> Reader<'a> {
                 Token::Object.write(self.out);
                 self.fields(fields, depth)?;
             }
-            Type::Int | Type::Long | Type::String | Type::Union(_) => {
+            Type::Int | Type::Long | Type::String | Type::UuidText | Type::Union(_) => {
                 return Err("a union holds another");
             }
         }

@@ -26,6 +26,10 @@ impl Schema {
             Type::Long => put_zigzag(value.integer()?, out),
             Type::Float => out.extend(walk.single(value)?.to_le_bytes()),
             Type::Double => out.extend(walk.double(value)?.to_le_bytes()),
+            Type::UuidText => {
+                let is_hyphenated = value.text()?.len() == 36 && value.parsed::<Uuid>().is_ok();
+                put_bytes(fit(is_hyphenated.then_some(value.text()?))?, None, out)?;
+            }
             Type::String => put_bytes(value.text()?, None, out)?,
             Type::Bytes(fixed_bytes) | Type::Decimal { fixed_bytes, .. }
                 if walk.is_in_default && value.text().is_ok() =>

@@ -81,6 +81,8 @@ pub enum Shape {
     List,
     /// Any number of [entries](Meaning::MapEntry).
     Map,
+    /// One, without which consumers refuse the message.
+    Required,
 }
 
 /// The type of a field's values.

@@ -175,7 +175,9 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     fn field(&mut self, field: &Field, sent: Range<usize>, depth: usize) -> Result<(), Unreadable> {
-        if sent.is_empty() && matches!(field.shape, Shape::Optional | Shape::OneOf(_)) {
+        if sent.is_empty()
+            && matches!(field.shape, Shape::Optional | Shape::Required | Shape::OneOf(_))
+        {
             return Ok(());
         }
         field.name.write(self.out);

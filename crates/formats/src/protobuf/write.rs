@@ -55,7 +55,12 @@ impl Schema {
                 let mut chosen = Vec::<&Field>::new();
                 for field in &of.fields {
                     let value = members.get(&field.name).inspect(|_| taken += 1);
-                    let Some(value) = value.filter(|it| !it.is_null()) else { continue };
+                    let Some(value) = value.filter(|it| !it.is_null()) else {
+                        if field.shape == Shape::Required {
+                            return Err(Misfit::WRONG_TYPE.within(&field.name));
+                        }
+                        continue;
+                    };
                     self.put_field(field, value, walk, out).map_err(|it| it.within(&field.name))?;
                     walk.end_field(&field.name);
                     if let Shape::OneOf(_) = field.shape {

@@ -150,6 +150,7 @@ impl<'a> Compiler<'a> {
         let shape = match (field.label(), field.oneof_index, kind) {
             (Label::Repeated, _, Kind::Message(id)) if is_map_entry(self.met[id].1) => Shape::Map,
             (Label::Repeated, ..) => Shape::List,
+            (Label::Required, ..) => Shape::Required,
             _ if field.proto3_optional() => Shape::Optional,
             (_, Some(index), _) => Shape::OneOf(index.cast_unsigned()),
             (_, _, Kind::Message(_) | Kind::Undefined) => Shape::Optional,

@@ -203,3 +203,11 @@ fn a_schema_that_an_earlier_release_compiled_reads_and_writes_as_it_did() {
     assert_eq!(write(&decimal, &[], &"655.36"), Ok(framed(&[6, 1, 0, 0])));
     assert!(union.is_outdated() && !discount_versions()[0].is_outdated());
 }
+
+#[test]
+fn text_that_is_no_uuid_does_not_fit_one() {
+    let schema = holding(json!({"type": "string", "logicalType": "uuid"}));
+    assert!(write(&schema, &[], &One { value: "t-1" }).is_err());
+    let id = One { value: Uuid::max() };
+    assert_eq!(read(&schema, &write(&schema, &[], &id).unwrap()), Ok(id));
+}

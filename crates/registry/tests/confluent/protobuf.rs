@@ -70,3 +70,10 @@ fn generated_messages_are_read_as_googles_library_wrote_them() {
         );
     }
 }
+
+#[test]
+fn a_value_without_a_required_field_does_not_fit() {
+    let schema = compile(Protobuf, &["message R { required int64 value = 1; }"]).unwrap();
+    assert!(write(&schema, &[0], &json!({})).unwrap_err().starts_with("`value` is missing"));
+    assert_eq!(write(&schema, &[0], &One { value: 0 }), Ok(framed(&[0, 8, 0])));
+}

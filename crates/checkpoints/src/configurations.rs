@@ -202,11 +202,11 @@ impl CheckpointStore {
         let Proposal { identity, tables, expiring, starts, replacements, indexes } = proposal;
         let (mut checkpoint, mut indexed) = (last.checkpoint, last.indexed);
         for table in (0..=u8::MAX).take(tables.len()).skip(last.tables.len()).map(TableId) {
-            match indexes.contains(&table) {
-                true => indexed.push((table, checkpoint.epoch)),
-                false => self.write_empty_base(table, checkpoint.epoch).await?,
+            if !indexes.contains(&table) {
+                self.write_empty_base(table, checkpoint.epoch).await?;
             }
         }
+        indexed.extend(indexes.iter().map(|&table| (table, checkpoint.epoch)));
         checkpoint.deal_lanes(&last.layout, &identity.layout, number);
         checkpoint.add_sources(&identity.layout, starts);
         replacements.iter().for_each(|it| checkpoint.replace_topic(&identity.layout, it));

@@ -42,7 +42,7 @@ impl CheckpointStore {
         }
         let (path, number) = (path(version), version.version());
         Err(CheckpointStoreError::Refused(match self.objects.find_whole::<u64>(&path).await? {
-            Some(forms) if forms == version.stored_forms() => return Ok(()),
+            Some(forms) if version.has_forms(forms) => return Ok(()),
             Some(_) => format!(
                 "this binary's version {number} stores a column in another form than the build that \
                  ran before, and would misread rows. Undo the change of that column's type. Only if \

@@ -197,9 +197,17 @@ impl CheckpointStore {
         let pin =
             Pin::new(&self.objects, tables.clone().map(horizon).fold(epoch, Epoch::min)).await;
         let all = around(&slots, layers.await?);
+        // An index that was built again owes nothing to its earlier layers.
+        let precedes_index = |name: &LayerName, table| {
+            let begins = name.from.unwrap_or(name.to);
+            to.indexed
+                .iter()
+                .any(|&(index, built)| index == table && begins < built && name.to <= built)
+        };
         let is_useful = |name: &LayerName, table| {
             let is_in_range = name.holds(table) && from(table) < Some(name.to) && name.to <= epoch;
             is_in_range
+                && !precedes_index(name, table)
                 && overlap(&name.slots, &slots)
                 && !name.is_superseded(table, &all, horizon(table))
         };

@@ -307,7 +307,7 @@ impl Identity {
     /// Whether this configuration runs that very version.
     pub fn is_of(&self, version: &Application) -> bool {
         version.fingerprint() == self.fingerprint
-            && self.configuration.stored_forms.is_none_or(|forms| forms == version.stored_forms())
+            && self.configuration.stored_forms.is_none_or(|forms| version.has_forms(forms))
     }
 
     /// The version that this configuration runs, from among those that `application` holds.
@@ -315,7 +315,8 @@ impl Identity {
         &self,
         application: &'a Arc<Application>,
     ) -> Result<&'a Arc<Application>> {
-        let found = application.versions().find(|it| self.is_of(it));
+        let partial = application.versions().filter_map(|version| version.with_partial_entries());
+        let found = application.versions().chain(partial).find(|version| self.is_of(version));
         found.with_context(|| {
             let (name, needed) = (&self.application, self.configuration.version);
             let held: Vec<_> = application.versions().map(|it| it.version()).collect();

@@ -160,7 +160,7 @@ struct TableFile<'a> {
     /// The number of rows that an export wrote to it, and its checksum if the export has one.
     exported: Option<(u64, Option<String>)>,
     /// The table in the earlier version that exported it, if that had fewer columns.
-    earlier: Option<&'a TableSchema>,
+    earlier: Option<TableSchema>,
 }
 
 impl<'a> TableFile<'a> {
@@ -169,10 +169,14 @@ impl<'a> TableFile<'a> {
         TableFile { table, path, parts, bytes, exported: None, earlier: None }
     }
 
-    fn find_earlier_version(&self, application: &'a Application) -> Option<&'a TableSchema> {
-        let fits = |table: &&TableSchema| self.parts[0].has_columns_of(table);
+    fn find_earlier_version(&self, application: &Application) -> Option<TableSchema> {
+        let fits = |table: &TableSchema| self.parts[0].has_columns_of(table);
         let versions = std::iter::successors(Some(application), |it| it.earlier());
-        let found = versions.filter_map(|it| it.table_named(self.table.name())).find(fits);
+        let held = versions.filter_map(|version| version.table_named(self.table.name())).cloned();
+        // This binary may have dropped the version that made the export.
+        let counts = (1..self.table.columns().len()).rev();
+        let found =
+            held.chain(counts.filter_map(|count| self.table.with_first_columns(count))).find(fits);
         found.filter(|it| it.columns().len() < self.table.columns().len())
     }
 
@@ -244,11 +248,16 @@ impl<'a> TableFile<'a> {
         progress: &ProgressBar,
         visit: impl Fn(&mut State, ReadRow) -> Result<()> + Sync,
     ) -> Result<Vec<State>> {
-        let visit = |state: &mut State, row: ReadRow| match self.earlier {
-            None => visit(state, row),
+        let visit = |state: &mut State, row: ReadRow| match &self.earlier {
+            None => {
+                self.table.check_timer(row.key, row.value).map_err(|error| {
+                    self.parts[row.part].mistake(row.number, error.column, error.problem)
+                })?;
+                visit(state, row)
+            }
             Some(earlier) => visit(state, ReadRow { value: &self.upgrade(earlier, &row)?, ..row }),
         };
-        let table = self.earlier.unwrap_or(self.table);
+        let table = self.earlier.as_ref().unwrap_or(self.table);
         Parts { parts: &self.parts, table, is_export: self.exported.is_some() }
             .scan(progress, visit)
     }

@@ -46,6 +46,8 @@ impl Application {
             outputs,
             has_timers: false,
             earlier: None,
+            with_partial_entries: None,
+            has_partial_entries: false,
         };
         ApplicationBuilder { application, problem: None }
     }
@@ -220,6 +222,9 @@ impl ApplicationBuilder {
         application.streams.iter_mut().for_each(|it| it.outputs.clone_from(&application.outputs));
         if let Some(problem) = problem.or_else(|| check(&application).err()) {
             return Err(BuildError { application: application.name, problem });
+        }
+        if !application.indexes_to_rebuild().is_empty() {
+            application.with_partial_entries = Some(application.keeping_partial_entries().into());
         }
         Ok(application)
     }

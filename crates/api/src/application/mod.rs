@@ -9,12 +9,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::builder::{ApplicationBuilder, BuildError, UncaughtOverflow};
 use crate::erased::{
-    Declaration, Effects, EventPayload, Generator, Metadata, Outcome, OutputSchema, Rows, StreamId,
-    StreamSchema, TableId, TableSchema,
+    Declaration, Effects, EventPayload, Generator, IndexSchema, Metadata, Outcome, OutputSchema,
+    Rows, StreamId, StreamSchema, TableId, TableSchema,
 };
 use crate::{SourceRecord, Table};
 
 /// Everything that the engine needs to run a ledger.
+#[derive(Clone)]
 pub struct Application {
     name: String,
     version: u32,
@@ -23,6 +24,9 @@ pub struct Application {
     outputs: Vec<OutputSchema>,
     has_timers: bool,
     earlier: Option<Arc<Application>>,
+    /// This version as release 0.2.0 ran it, if that kept partial entries in one of its indexes.
+    with_partial_entries: Option<Arc<Application>>,
+    has_partial_entries: bool,
 }
 
 impl Application {
@@ -70,8 +74,47 @@ impl Application {
 
     /// A hash of how each column is stored, which the [fingerprint](Self::fingerprint) leaves out.
     pub fn stored_forms(&self) -> u64 {
-        let forms = Vec::from_iter(self.tables.iter().map(|it| &it.stored_forms));
+        let details = Vec::from_iter(self.tables.iter().map(TableSchema::form_details));
+        if self.has_partial_entries || details.iter().all(Vec::is_empty) {
+            return self.partial_forms();
+        }
+        xxh3_64(&postcard::to_stdvec(&(self.partial_forms(), details)).expect("they are bytes"))
+    }
+
+    /// That hash as release 0.2.0 computed it, without the lengths of some arrays.
+    pub fn partial_forms(&self) -> u64 {
+        let forms = Vec::from_iter(self.tables.iter().map(TableSchema::partial_forms));
         xxh3_64(&postcard::to_stdvec(&forms).expect("names and numbers can be serialized"))
+    }
+
+    /// Whether it stores its rows and entries as a ledger does that has recorded this hash.
+    pub fn has_forms(&self, recorded: u64) -> bool {
+        recorded == self.stored_forms()
+            || self.with_partial_entries.is_none() && recorded == self.partial_forms()
+    }
+
+    /// This version for a ledger whose indexes have yet to be rebuilt, if release 0.2.0 left rows out of
+    /// any. It is needed to replay that ledger's events.
+    pub fn with_partial_entries(&self) -> Option<&Arc<Application>> {
+        self.with_partial_entries.as_ref()
+    }
+
+    /// Whether it is [such a version](Self::with_partial_entries).
+    pub fn has_partial_entries(&self) -> bool {
+        self.has_partial_entries
+    }
+
+    /// The indexes that must be rebuilt before this version takes over from such a one.
+    pub fn indexes_to_rebuild(&self) -> Vec<TableId> {
+        let was_partial =
+            |table: &&TableSchema| table.index().is_some_and(IndexSchema::had_partial_entries);
+        self.tables.iter().filter(was_partial).map(TableSchema::id).collect()
+    }
+
+    fn keeping_partial_entries(&self) -> Application {
+        let mut partial = Application { has_partial_entries: true, ..self.clone() };
+        partial.tables.iter_mut().for_each(IndexSchema::keep_partial_entries);
+        partial
     }
 
     /// The tables whose rows [expire](Table::expires_after).

@@ -11,8 +11,14 @@ use super::{Cell, Column, ColumnKind, OwnedCell, RowError, convert};
 type Built = Result<OwnedCell, RowError>;
 type Never = Impossible<OwnedCell, RowError>;
 
-const BYTE: Column =
-    Column { name: "byte", kind: ColumnKind::U64, nullable: false, bits: 8, variants: &[] };
+const BYTE: Column = Column {
+    name: "byte",
+    kind: ColumnKind::U64,
+    nullable: false,
+    bits: 8,
+    variants: &[],
+    length: None,
+};
 
 /// Makes a cell of this column.
 pub(super) struct Builder<'a>(pub &'a Column);

@@ -12,15 +12,15 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
-use super::RowError;
 use super::trace::reads_uuid;
+use super::{Column, RowError};
 use crate::panics;
 
 /// A type that contains itself would go on asking for ever.
 const MOST_STEPS: usize = 256;
 
 /// One column's stored form.
-#[derive(Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub(crate) struct StoredForm {
     /// What is read, in order. An enum has a list for each of its variants.
     steps: Vec<Vec<&'static str>>,
@@ -29,14 +29,49 @@ pub(crate) struct StoredForm {
     /// Whether the type asks which kind of format it reads, and so may read files in another way.
     #[serde(skip)]
     pub is_twofold: bool,
+    /// That of a list's item, or of each of a struct's fields. `steps` ends at the first one that refuses
+    /// a made-up value.
+    #[serde(skip)]
+    parts: Vec<StoredForm>,
 }
 
 impl StoredForm {
-    /// The form of column number `column` of the key or row `T`.
-    pub fn of<T: DeserializeOwned>(column: usize) -> StoredForm {
+    /// The forms of the columns of a key, or of an index's value. A single column is the whole key, even
+    /// if that is read as a tuple, as an array or an IP address is.
+    pub fn of_key<K: DeserializeOwned>(columns: &[Column]) -> Vec<StoredForm> {
+        if let [_] = columns { vec![Self::at::<K>(&[])] } else { Self::of_row::<K>(columns) }
+    }
+
+    /// The forms of a row's columns.
+    pub fn of_row<R: DeserializeOwned>(columns: &[Column]) -> Vec<StoredForm> {
+        Self::within::<R>(&[], columns)
+    }
+
+    fn within<T: DeserializeOwned>(path: &[usize], columns: &[Column]) -> Vec<StoredForm> {
+        let form = |(place, column): (usize, &Column)| {
+            let path = [path, &[place]].concat();
+            StoredForm {
+                parts: Self::within::<T>(&path, column.kind.parts()),
+                ..Self::at::<T>(&path)
+            }
+        };
+        columns.iter().enumerate().map(form).collect()
+    }
+
+    /// Appends what its serialized form leaves out: the lengths of arrays, and the forms of its parts.
+    pub fn append_details(&self, column: &Column, out: &mut Vec<u8>) {
+        out.extend(column.length.into_iter().flat_map(|length| (length as u64).to_le_bytes()));
+        for (form, part) in self.parts.iter().zip(column.kind.parts()) {
+            crate::stored::append(form, out).expect("names and numbers can be serialized");
+            form.append_details(part, out);
+        }
+    }
+
+    /// The form of what lies at `path` in `T`, which has a position for each struct, tuple or list on the way.
+    pub fn at<T: DeserializeOwned>(path: &[usize]) -> StoredForm {
         let run = |variant| {
             let mut run = Run { variant, ..Run::default() };
-            let read = || drop(T::deserialize(Recorder { run: &mut run, column: Some(column) }));
+            let read = || drop(T::deserialize(Recorder { run: &mut run, path }));
             // A type may refuse the made-up values, but only once it has asked for them.
             let _ = panics::reporting(false, || panics::contain(read));
             run
@@ -44,7 +79,12 @@ impl StoredForm {
         let first = run(0);
         let is_twofold = first.is_twofold.get();
         let Some(names) = first.names else {
-            return StoredForm { steps: vec![first.steps], aliases: 0, is_twofold };
+            return StoredForm {
+                steps: vec![first.steps],
+                aliases: 0,
+                is_twofold,
+                parts: Vec::new(),
+            };
         };
         let mut variants = Vec::from_iter((0..names).map(run).take_while(|it| it.chosen.is_some()));
         // A `#[serde(other)]` variant answers to every later position too. Choices that are all
@@ -53,7 +93,7 @@ impl StoredForm {
             variants.dedup_by_key(|run| run.chosen);
         }
         let steps = Vec::from_iter(variants.into_iter().map(|run| run.steps));
-        StoredForm { aliases: names - steps.len(), steps, is_twofold }
+        StoredForm { aliases: names - steps.len(), steps, is_twofold, parts: Vec::new() }
     }
 
     /// What is read, or of an enum, what its first variant reads.
@@ -63,7 +103,9 @@ impl StoredForm {
 
     /// Whether this reads the bytes of `earlier` in the same way.
     pub fn follows(&self, earlier: &StoredForm) -> bool {
-        self.steps.starts_with(&earlier.steps) && self.aliases == earlier.aliases
+        self.steps.starts_with(&earlier.steps)
+            && self.aliases == earlier.aliases
+            && self.parts.iter().zip(&earlier.parts).all(|(part, old)| part.follows(old))
     }
 }
 
@@ -81,15 +123,15 @@ struct Run {
 
 struct Recorder<'a> {
     run: &'a mut Run,
-    /// The column to look for. It is `None` once that has been reached.
-    column: Option<usize>,
+    /// What is left of the way.
+    path: &'a [usize],
 }
 
 impl<'a> Recorder<'a> {
     /// Notes a step, and returns the recorder for what lies within it.
     fn note(self, step: &'static str) -> Result<Recorder<'a>, RowError> {
         self.run.steps.push(step);
-        if self.run.steps.len() > MOST_STEPS { stop() } else { Ok(Self { column: None, ..self }) }
+        if self.run.steps.len() > MOST_STEPS { stop() } else { Ok(self) }
     }
 }
 
@@ -175,8 +217,11 @@ impl<'de> Deserializer<'de> for Recorder<'_> {
         length: usize,
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        let (to_skip, to_record) = self.column.map_or((0, length), |column| (column, 1));
-        visitor.visit_seq(Elements { run: self.run, to_skip, to_record })
+        let (to_skip, to_record, path) = match self.path {
+            [] => (0, length, self.path),
+            [place, rest @ ..] => (*place, 1, rest),
+        };
+        visitor.visit_seq(Elements { run: self.run, to_skip, to_record, path })
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -194,10 +239,10 @@ impl<'de> Deserializer<'de> for Recorder<'_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, RowError> {
-        let Some(column) = self.column else {
+        let Some((&place, path)) = self.path.split_first() else {
             return self.deserialize_tuple(fields.len(), visitor);
         };
-        let field = (column as u64, Recorder { column: None, ..self });
+        let field = (place as u64, Recorder { path, ..self });
         visitor.visit_map(MapDeserializer::new(std::iter::once(field)))
     }
 
@@ -211,7 +256,8 @@ impl<'de> Deserializer<'de> for Recorder<'_> {
         self.run.names.get_or_insert(names.len());
         let position = if is_first { self.run.variant } else { 0 };
         let Some(name) = names.get(position) else { return stop() };
-        visitor.visit_enum(Variant(self.note("enum")?.note(name)?, position as u32))
+        let within = Recorder { path: &[], ..self.note("enum")?.note(name)? };
+        visitor.visit_enum(Variant(within, position as u32))
     }
 }
 
@@ -227,6 +273,7 @@ struct Elements<'a> {
     run: &'a mut Run,
     to_skip: usize,
     to_record: usize,
+    path: &'a [usize],
 }
 
 impl<'de> SeqAccess<'de> for Elements<'_> {
@@ -237,13 +284,13 @@ impl<'de> SeqAccess<'de> for Elements<'_> {
         seed: S,
     ) -> Result<Option<S::Value>, RowError> {
         let mut unseen = Run { is_skipped: true, ..Run::default() };
-        let (run, left) = match (self.to_skip, self.to_record) {
+        let (run, left, path) = match (self.to_skip, self.to_record) {
             (0, 0) => return Ok(None),
-            (0, _) => (&mut *self.run, &mut self.to_record),
-            _ => (&mut unseen, &mut self.to_skip),
+            (0, _) => (&mut *self.run, &mut self.to_record, self.path),
+            _ => (&mut unseen, &mut self.to_skip, &[][..]),
         };
         *left -= 1;
-        seed.deserialize(Recorder { run, column: None }).map(Some)
+        seed.deserialize(Recorder { run, path }).map(Some)
     }
 }
 

@@ -50,6 +50,9 @@ pub struct Column {
     bits: u8,
     /// An enum's variants, which are stored by their positions.
     variants: &'static [&'static str],
+    /// That of an array. It is hashed among the [stored forms](crate::Application::stored_forms).
+    #[serde(skip)]
+    pub(crate) length: Option<usize>,
 }
 
 impl Column {

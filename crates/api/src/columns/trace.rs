@@ -104,7 +104,8 @@ fn column<T: DeserializeOwned>(path: &[usize], name: &'static str) -> Result<Col
         }
         _ => return Err(COLUMN_TYPES.into()),
     };
-    Ok(Column { name, kind, nullable, bits, variants })
+    let length = if let Shape::Tuple(length) = shape { Some(length) } else { None };
+    Ok(Column { name, kind, nullable, bits, variants, length })
 }
 
 /// Finds the shape of what lies at `path` in `T`.

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, StreamId, TableId, TableSchema};
+use super::{
+    KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, RowError, StreamId, TableId, TableSchema,
+};
 use crate::key_set::{Access, KeySet};
 use crate::{Placement, Rejection, Table, Timestamp, stored};
 
@@ -116,6 +118,7 @@ impl TryFrom<Row<String>> for CheckedRow {
 pub(crate) type Parser = Arc<dyn Fn(&[u8]) -> Result<(), Rejection> + Send + Sync>;
 
 /// What makes a table that of a stream's timers.
+#[derive(Clone)]
 pub(crate) struct TimerTable {
     pub stream: StreamId,
     pub stream_name: &'static str,
@@ -164,6 +167,19 @@ impl TimerTable {
             Rejection::encoding_failed(format!("{stream} can't parse a scheduled event: {cause}"))
         })?;
         Ok(row)
+    }
+}
+
+impl TableSchema {
+    /// Refuses a row if it is a timer whose event its stream cannot parse.
+    pub fn check_timer(&self, key: &[u8], row: &[u8]) -> Result<(), RowError> {
+        let Some(TimerTable { stream_name, parser, .. }) = &self.timers else { return Ok(()) };
+        let event = Firing::of(key, row).map(|timer| timer.event).unwrap_or_default();
+        let parsed = crate::panics::contain(|| parser(event)).flatten();
+        parsed.map_err(|Rejection { reason, detail, .. }| RowError {
+            column: Some("event"),
+            problem: format!("{stream_name} can't parse it: {}", detail.unwrap_or(reason.into())),
+        })
     }
 }
 

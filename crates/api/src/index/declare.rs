@@ -3,12 +3,15 @@
 //! Which entries an event changes is known only once it has run. So whoever may write a row may by
 //! default write any entry of its table's indexes, or of a local index, any under that row's parent.
 //! And whoever may read a scope may use each index that finds only rows of it.
+//!
+//! A local index's scope holds many values. So each that an event promises to keep to also gets a key.
 
 use std::borrow::Borrow;
 
 use super::Index;
-use crate::erased::{table_of, table_scope};
+use crate::erased::{IndexSchema, table_of, table_scope};
 use crate::key_set::Access;
+use crate::rules::Rules;
 use crate::{Keys, Record};
 
 impl Keys<'_> {
@@ -61,6 +64,9 @@ impl Keys<'_> {
             // No row has a value that is too long for an entry.
             let Some(prefix) = index.prefix_of((entries, table), value)? else { return Ok(()) };
             declared.add_stored(entries.parent_of(&prefix).expect("it has a home"), to_entries);
+            if to_entries.writes && entries.has_values_within_homes() && !Rules::are_first() {
+                declared.add_stored(&IndexSchema::key_of_value(&prefix), Access::WRITE);
+            }
             if to_rows != Access::NONE {
                 declared.add_stored(&entries.scope_of_rows(table, &prefix), to_rows);
             }

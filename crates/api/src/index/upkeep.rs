@@ -160,6 +160,7 @@ impl<'a> Transaction<'a> {
         let renews =
             |it: &Move| it.entries.lifetime().is_some() && !planted!("an-entry-expires-early");
         moves.retain(|it| it.old != it.new || renews(it));
+        self.check_promised_values(&moves);
         for Move { entries, old, new, .. } in &moves {
             let is_kept = old == new || new.is_some() && planted!("an-old-entry-stays");
             if let Some(at) =
@@ -179,15 +180,29 @@ impl<'a> Transaction<'a> {
         self.writes.check_room(0).unwrap_or_else(|fault| fault.note_in(self.fault));
     }
 
+    /// Notes a fault if the event has named some values of a local index, and changes another.
+    fn check_promised_values(&mut self, moves: &[Move]) {
+        let named = self.reach.declared;
+        for entries in self.tables.iter().filter(|table| table.has_values_within_homes()) {
+            let mut keys = self.declared.iter().take(named).map(|(key, _)| key);
+            if !keys.any(|key| table_of(key) == entries.id() && !entries.is_scope(key)) {
+                continue;
+            }
+            let is_promised = |entry: &Vec<u8>| {
+                let place = self.declared.position(&IndexSchema::key_of_value(entry));
+                place.is_some_and(|place| place < named)
+            };
+            let own = moves.iter().filter(|moved| moved.entries.id() == entries.id());
+            if !own.flat_map(|moved| moved.old.iter().chain(&moved.new)).all(is_promised) {
+                broken_promise(entries).note_in(self.fault);
+            }
+        }
+    }
+
     /// The place of an entry that the event may write, or else notes a fault.
     fn entry_at(&mut self, entries: &TableSchema, entry: &[u8]) -> Option<usize> {
         if !self.declared.access_in_scopes(entries, entry).writes {
-            let verb = if entries.lifetime().is_some() { "change or renew" } else { "change" };
-            let detail = format!(
-                "the event promised that it would not {verb} this value of {}",
-                entries.name()
-            );
-            Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail).note_in(self.fault);
+            broken_promise(entries).note_in(self.fault);
             return None;
         }
         let place = self.declared.add_stored(entry, Access::NONE);
@@ -212,4 +227,12 @@ impl<'a> Transaction<'a> {
             index.describe_value(table, (key, row)),
         )))
     }
+}
+
+#[cold]
+fn broken_promise(entries: &TableSchema) -> Rejection {
+    let verb = if entries.lifetime().is_some() { "change or renew" } else { "change" };
+    let detail =
+        format!("the event promised that it would not {verb} this value of {}", entries.name());
+    Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail)
 }

@@ -1,6 +1,8 @@
 //! Decimals and timestamps are exact, and columns of the richer types outlast a version.
 
 mod exact;
+mod forms;
+mod promises;
 
 use ledgerline_api::{
     Application, ApplicationBuilder, Decimal, Event, Keys, Record, Rejection, Table, Timestamp,

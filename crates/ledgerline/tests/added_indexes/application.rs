@@ -85,6 +85,10 @@ impl Event for Change {
 
 /// It has version 2 once the test's folder has a file `released`.
 pub fn build() -> Application {
+    let has_file = |name| Path::new(&std::env::var(FOLDER_VARIABLE).unwrap()).join(name).exists();
+    if has_file("coins") {
+        return crate::coins::build(has_file);
+    }
     let version = |number| {
         Application::builder("club", number)
             .table(MEMBERS)
@@ -92,7 +96,7 @@ pub fn build() -> Application {
             .stream::<Change>("changes", 1)
     };
     let first = version(1).build().unwrap();
-    if !Path::new(&std::env::var(FOLDER_VARIABLE).unwrap()).join("released").exists() {
+    if !has_file("released") {
         return first;
     }
     version(2).index(BY_TEAM).index(BY_EMAIL).index(BY_COLOUR).upgrades(first).build().unwrap()

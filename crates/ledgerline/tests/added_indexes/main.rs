@@ -4,6 +4,7 @@
 
 mod application;
 mod busy;
+mod coins;
 mod site;
 
 use std::process::ExitCode;
@@ -21,16 +22,23 @@ fn main() -> ExitCode {
     if std::env::args().any(|it| it == "--config" || it == "--dir") {
         return ledgerline::main(application::build());
     }
-    let start =
-        |(kind, is_cluster)| (kind, thread::spawn(move || add_indexes(&Site::new(is_cluster))));
+    let stories = [
+        ("indexes_are_added_whole_or_not_at_all", add_indexes as fn(&Site)),
+        ("partial_indexes_are_rebuilt", coins::replay_and_rebuild),
+    ];
+    let start = |(name, story): (&str, fn(&Site))| {
+        [("embedded", false), ("cluster", true)].map(|(kind, is_cluster)| {
+            (format!("{kind}_{name}"), thread::spawn(move || story(&Site::new(is_cluster))))
+        })
+    };
     let mut code = ExitCode::SUCCESS;
-    for (kind, thread) in [("embedded", false), ("cluster", true)].map(start) {
+    for (name, thread) in stories.into_iter().flat_map(start) {
         let passed = thread.join().is_ok();
         let verdict = if passed { "ok" } else { "FAILED" };
-        println!("test {kind}_indexes_are_added_whole_or_not_at_all ... {verdict}");
+        println!("test {name} ... {verdict}");
         code = if passed { code } else { ExitCode::FAILURE };
     }
-    println!("test result: {}", if code == ExitCode::SUCCESS { "ok. 2 passed" } else { "FAILED" });
+    println!("test result: {}", if code == ExitCode::SUCCESS { "ok. 4 passed" } else { "FAILED" });
     code
 }
 

@@ -17,6 +17,9 @@ const SEPARATORS: &[u8] = b",;\t|";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// pandas and R write their row labels first, without a name. pandas reads that back as this.
 const INDEX_NAME: &str = "Unnamed: 0";
+const TOTALS: [&str; 6] = ["Total", "TOTAL", "Totals", "Subtotal", "Grand Total", "Grand total"];
+const TOTALS_ROW: &str = "this looks like a spreadsheet's row of totals; delete it or, if it is a \
+    row, put its first value in quotes";
 const CUT_SHORT: &str = "the file ends without a line end, so its last value may be cut short. \
     Copy it again or, if it is whole, add a line end: `echo >> FILE`, or `echo | gzip >> FILE.gz`";
 
@@ -102,7 +105,7 @@ impl<'a> CsvFile<'a> {
         let (mut lines, table) = (chunk.lines(self.separator), self.table);
         let (mut fields, mut key, mut value) = (Vec::new(), Vec::new(), Vec::new());
         while lines.has_more() {
-            let number = lines.line;
+            let (number, is_quoted) = (lines.line, lines.is_at_quote());
             let mistake = |place: usize, problem: &str| {
                 self.part.mistake(number, self.column_at(place).map(|it| it.name), problem)
             };
@@ -112,11 +115,14 @@ impl<'a> CsvFile<'a> {
             }
             // An export of a table with one column may have empty text there, without quotes.
             let may_be_row = is_export && self.header.len() == 1;
-            if !may_be_row && self.is_blank(&fields) {
+            if !may_be_row && self.is_blank(&fields) || !is_export && is_empty_row(&fields) {
                 continue;
             }
             if !is_ended && !self.is_surely_whole(&fields) {
                 return Err(mistake(fields.len() - 1, CUT_SHORT));
+            }
+            if !is_export && !is_quoted && self.looks_like_totals(&fields) {
+                return Err(self.part.mistake(number, None, TOTALS_ROW));
             }
             let encoded = self.check_shape(&fields, is_export).map_err(|(at, it)| mistake(at, &it));
             let encoded = encoded.and_then(|()| {
@@ -126,7 +132,7 @@ impl<'a> CsvFile<'a> {
                 encoded.map_err(|error| self.part.mistake(number, error.column, error.problem))
             });
             match encoded {
-                // A spreadsheet saves an empty row as its separators.
+                // Some writers quote the fields of an empty row too.
                 Err(_) if fields.iter().all(|it| text_of(it).trim_ascii().is_empty()) => continue,
                 encoded => encoded?,
             }
@@ -193,6 +199,16 @@ impl<'a> CsvFile<'a> {
         Ok(())
     }
 
+    /// Whether a row begins with a label of totals, and has no other text.
+    #[inline]
+    fn looks_like_totals(&self, fields: &[Field]) -> bool {
+        let is_text =
+            |place| self.column_at(place).is_some_and(|column| column.kind == ColumnKind::Text);
+        TOTALS.contains(&text_of(&fields[0]).trim_end_matches(':'))
+            && (1..fields.len()).all(|place| fields[place].is_none() || !is_text(place))
+            && fields[1..].iter().any(Option::is_some)
+    }
+
     fn is_blank(&self, fields: &[Field]) -> bool {
         match fields {
             [None] => true,
@@ -213,6 +229,13 @@ impl<'a> CsvFile<'a> {
         let is_it = |source: &Source| matches!(source, Source::File(it) if *it == place);
         self.sources.iter().position(is_it).map(|index| &self.table.columns()[index])
     }
+}
+
+/// A spreadsheet saves an empty row as its separators. Empty text is written `""`.
+#[inline]
+fn is_empty_row(fields: &[Field]) -> bool {
+    let is_space = |text: &str| !text.is_empty() && text.trim_ascii().is_empty();
+    fields.len() > 1 && fields.iter().all(|field| field.as_deref().is_none_or(is_space))
 }
 
 fn text_of<'a>(field: &'a Field) -> &'a str {

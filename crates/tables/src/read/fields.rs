@@ -91,6 +91,10 @@ impl<'a> Lines<'a> {
         Lines { rest, is_cut_short, separator, ends_field, line }
     }
 
+    pub fn is_at_quote(&self) -> bool {
+        self.rest.starts_with('"')
+    }
+
     pub fn has_more(&self) -> bool {
         !self.rest.is_empty() || self.is_cut_short
     }

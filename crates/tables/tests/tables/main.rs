@@ -4,6 +4,7 @@ mod merged_meanwhile;
 mod ordinary_files;
 mod own_exports;
 mod rich_columns;
+mod stray_rows;
 
 use std::fmt::Write;
 use std::fs;

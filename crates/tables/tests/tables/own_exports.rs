@@ -121,3 +121,24 @@ fn an_export_of_an_earlier_version_gets_the_defaults_of_added_columns() {
         assert!(refusal.contains("is from an earlier version"), "{refusal}");
     }
 }
+
+#[test]
+fn a_version_loads_the_export_of_one_that_its_binary_has_dropped() {
+    #[derive(Serialize, Deserialize)]
+    struct Wider {
+        value: u64,
+        #[serde(default)]
+        fee: u64,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct WithoutDefault {
+        value: u64,
+        fee: u64,
+    }
+    for format in [Format::Csv, Format::Parquet] {
+        let load =
+            |then| reload((version::<u64, One<u64>>(1, "t"), then), "id,value\n1,5\n", format);
+        assert_eq!(load(version::<u64, Wider>(2, "t")).unwrap(), "id,value,fee\n1,5,0\n");
+        assert!(load(version::<u64, WithoutDefault>(2, "t")).unwrap_err().contains("`fee`"));
+    }
+}

@@ -174,6 +174,7 @@ impl Effects {
 type ParseAhead = fn(&[u8]) -> Option<ParsedEvent>;
 
 /// One of an application's streams.
+#[derive(Clone)]
 pub struct StreamSchema {
     /// Also the name of its Kafka topic.
     pub name: String,
@@ -191,13 +192,13 @@ pub struct StreamSchema {
     /// The type of its events, if it has the default codec.
     pub(crate) json_type: Option<TypeId>,
     pub(crate) parse_ahead: Option<ParseAhead>,
-    logic: Box<dyn Logic>,
+    logic: Arc<dyn Logic>,
 }
 
 impl StreamSchema {
     pub(crate) fn new<E: Event>(name: &str, partitions: u32, codec: impl Codec<E>) -> Self {
         let codec = Arc::new(codec);
-        let logic = Box::new(TypedLogic::new(codec.clone()));
+        let logic = Arc::new(TypedLogic::new(codec.clone()));
         Self {
             name: name.to_owned(),
             partitions,

@@ -18,6 +18,7 @@ use super::TableSchema;
 use super::order::{Coding, put_escaped, take_escaped};
 use crate::columns::{self, Cell, Column, Fields, RowError, StoredForm};
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, TableId, table_scope};
+use crate::rules::Rules;
 use crate::{Index, Placement, Record, Rejection, Table, panics, stored};
 
 /// An entry's `home`, `value` and `order`.
@@ -29,6 +30,7 @@ struct Entry {
 }
 
 /// What makes a table an index of another.
+#[derive(Clone)]
 pub struct IndexSchema {
     pub(crate) definition: Definition,
     /// How many of the value's columns are in `home`.
@@ -36,6 +38,8 @@ pub struct IndexSchema {
     is_local: bool,
     /// The columns in `order`. A key column of a type that has no order is there as it is stored.
     order: Vec<(usize, Option<Coding>)>,
+    /// The same as release 0.2.0 had it, which kept only the beginning of some arrays.
+    partial_order: Vec<(usize, Option<Coding>)>,
     value_columns: Vec<Column>,
     value_type: TypeId,
     parse: ParseValue,
@@ -44,7 +48,7 @@ pub struct IndexSchema {
 type ParseValue = fn(&[Column], &[String]) -> Result<Vec<u8>, RowError>;
 
 /// All that an index's entries depend on. Columns go by their positions.
-#[derive(PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 pub(crate) struct Definition {
     table: TableId,
     columns: Vec<usize>,
@@ -74,6 +78,15 @@ impl IndexSchema {
         postcard::from_bytes(entry).ok().filter(|key: &&[u8]| key.len() >= KEY_PREFIX_BYTES)
     }
 
+    /// The key that stands for the value of an entry or of a prefix: that of an entry with no `order`.
+    pub(crate) fn key_of_value(entry: &[u8]) -> Vec<u8> {
+        let mut order = &entry[KEY_PREFIX_BYTES..];
+        let _home_and_value = [take_escaped(&mut order), take_escaped(&mut order)];
+        let mut key = entry[..entry.len() - order.len()].to_vec();
+        put_escaped(&[], &mut key);
+        key
+    }
+
     /// Appends the row of the entry for a stored key.
     pub fn append_entry(key: &[u8], out: &mut Vec<u8>) {
         stored::append(key, out).expect("bytes can be written to memory");
@@ -100,23 +113,27 @@ impl IndexSchema {
         let order = if self.is_unique() {
             Vec::new()
         } else {
-            self.order_of(&fields).ok_or_else(misfit)?
+            order_of(&self.order, &fields).ok_or_else(misfit)?
         };
         Ok(Some((home, value, order)))
     }
 
-    fn order_of(&self, fields: &Fields) -> Option<Vec<u8>> {
-        let mut order = Vec::new();
-        for &(column, coding) in &self.order {
-            let field = fields.get(column);
-            coding.unwrap_or(Coding::Array(field.len())).to_sorting(field, &mut order)?;
+    /// Whether release 0.2.0 gave different rows one entry in it.
+    pub fn had_partial_entries(&self) -> bool {
+        !self.is_unique() && self.order != self.partial_order
+    }
+
+    /// Makes it keep the entries that release 0.2.0 did.
+    pub(crate) fn keep_partial_entries(table: &mut TableSchema) {
+        if let Some(index) = &mut table.index {
+            index.order.clone_from(&index.partial_order);
         }
-        Some(order)
     }
 
     /// Orders the keys of rows that share a unique value, as they may until their transaction ends.
     pub(crate) fn rank(&self, table: &TableSchema, key: &[u8]) -> Option<Vec<u8>> {
-        self.order_of(&table.typed.split(table, (key, &[]), 0).filter(|_| self.is_unique())?)
+        let order = if Rules::are_first() { &self.partial_order } else { &self.order };
+        order_of(order, &table.typed.split(table, (key, &[]), 0).filter(|_| self.is_unique())?)
     }
 
     pub(crate) fn has_values<V: Record>(&self) -> bool {
@@ -161,6 +178,13 @@ impl TableSchema {
         }
         let rest = (0..table.key_column_count).filter(|it| !columns.contains(it));
         order.extend(rest.map(|it| coding(&it)));
+        let partial = |&(column, coding): &(usize, _)| match coding {
+            Some(Coding::Array(_)) => {
+                (column, Some(Coding::Array(table.partial_forms()[column].first_steps().len())))
+            }
+            _ => (column, coding),
+        };
+        let partial_order = order.iter().map(partial).collect();
         let begins_with = |&count: &usize| columns.iter().copied().take(count).eq(0..count);
         let parent_columns = table.parent_columns().filter(begins_with);
         let mut entries =
@@ -178,6 +202,7 @@ impl TableSchema {
                 is_unique: index.is_unique,
             },
             order,
+            partial_order,
             value_columns,
             value_type: TypeId::of::<V>(),
             parse: parse_value::<V>,
@@ -206,14 +231,20 @@ impl TableSchema {
         );
         let mut traced = columns::trace::<V, Entry>(names).map_err(|_| misfit.clone())?;
         traced.truncate(names.len());
+        let forms = StoredForm::of_key::<V>(&traced);
         let fits = |(place, &position): (usize, &usize)| {
             let (mut own, steps) =
                 (self.columns[position], self.stored_forms[position].first_steps());
             own.nullable = false;
             let steps = steps.strip_prefix(&["option"]).unwrap_or(steps);
-            own.follows(&traced[place]) && steps == StoredForm::of::<V>(place).first_steps()
+            own.follows(&traced[place]) && steps == forms[place].first_steps()
         };
         if positions.iter().enumerate().all(fits) { Ok(traced) } else { Err(misfit) }
+    }
+
+    /// Whether it is an index in which different values share a `home`.
+    pub(crate) fn has_values_within_homes(&self) -> bool {
+        self.index().is_some_and(|index| index.home_columns < index.value_columns.len())
     }
 
     /// What it is an index of, if it is one.
@@ -305,6 +336,15 @@ impl TableSchema {
         let (home, rest) = value.split_at(home_bytes);
         Some(self.entries_under(&[home, rest])).filter(|prefix| prefix.len() <= MAX_KEY_BYTES)
     }
+}
+
+fn order_of(columns: &[(usize, Option<Coding>)], fields: &Fields) -> Option<Vec<u8>> {
+    let mut order = Vec::new();
+    for &(column, coding) in columns {
+        let field = fields.get(column);
+        coding.unwrap_or(Coding::Array(field.len())).to_sorting(field, &mut order)?;
+    }
+    Some(order)
 }
 
 fn parse_value<V: Record>(columns: &[Column], texts: &[String]) -> Result<Vec<u8>, RowError> {

@@ -4,6 +4,7 @@
 //! never reaches storage.
 
 mod export;
+mod forms;
 pub(super) mod index;
 mod narrower;
 mod order;
@@ -12,6 +13,7 @@ mod upgrade;
 
 use std::any::{Any, TypeId};
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::Value;
@@ -29,6 +31,7 @@ type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
 type Visit<'v> = &'v mut dyn FnMut(Cell);
 
 /// One of an application's tables.
+#[derive(Clone)]
 pub struct TableSchema {
     id: TableId,
     name: &'static str,
@@ -40,10 +43,12 @@ pub struct TableSchema {
     columns: Vec<Column>,
     /// One for each column.
     pub(crate) stored_forms: Vec<StoredForm>,
+    /// What release 0.2.0 took for its first column's form: of a key that is an array, only one element.
+    first_element_form: StoredForm,
     key_column_count: usize,
     lifetime: Option<Duration>,
     pub(crate) order: Option<KeyOrder>,
-    typed: Box<dyn TypedTable>,
+    typed: Arc<dyn TypedTable>,
     /// Whether Ledgerline keeps it for itself, so that no handler may use it.
     pub(crate) is_system: bool,
     pub(crate) timers: Option<TimerTable>,
@@ -65,8 +70,7 @@ impl TableSchema {
             return Err("rows must live for at least a millisecond".into());
         }
         let columns = columns::trace::<K, R>(table.key_columns)?;
-        let of_key = (0..table.key_columns.len()).map(StoredForm::of::<K>);
-        let of_row = (0..columns.len() - of_key.len()).map(StoredForm::of::<R>);
+        let stored_forms = forms::of::<K, R>(&columns, table.key_columns.len());
         let mut schema = Self {
             id,
             name: table.name,
@@ -75,11 +79,12 @@ impl TableSchema {
             key_type: TypeId::of::<K>(),
             known_types: KnownTypes::default(),
             columns,
-            stored_forms: of_key.chain(of_row).collect(),
+            stored_forms,
+            first_element_form: StoredForm::at::<K>(&[0]),
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
             order: None,
-            typed: Box::new(table),
+            typed: Arc::new(table),
             is_system: false,
             timers: None,
             generator: None,

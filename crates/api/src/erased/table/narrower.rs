@@ -7,12 +7,12 @@ use std::any::TypeId;
 use std::sync::OnceLock;
 
 use super::TableSchema;
-use crate::columns::{self, StoredForm};
+use crate::columns;
 use crate::{Record, Table};
 
 /// What has been found out about other types than the table's own. It is a list that only grows, so
 /// that executors read it without a lock.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct KnownTypes(OnceLock<Box<(TypeId, Option<usize>, KnownTypes)>>);
 
 impl TableSchema {
@@ -34,8 +34,7 @@ impl TableSchema {
         let key_names = Vec::from_iter(self.key_columns().iter().map(|column| column.name));
         let columns = columns::trace::<K, R>(&key_names).ok()?;
         let count = columns.len() - key_names.len();
-        let of_key = (0..key_names.len()).map(StoredForm::of::<K>);
-        let forms = of_key.chain((0..count).map(StoredForm::of::<R>));
+        let forms = super::forms::of::<K, R>(&columns, key_names.len());
         let fits = !self.is_system
             && self.key_type == TypeId::of::<K>()
             && columns.len() <= self.columns.len()

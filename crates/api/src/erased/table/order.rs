@@ -25,7 +25,7 @@ const UUID_BYTES: usize = 16;
 const SHORT_KEY_BYTES: usize = 64;
 
 /// How a table's keys are recoded.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct KeyOrder {
     /// How many of the first columns place a row.
     pub parent_columns: usize,
@@ -123,7 +123,7 @@ impl Coding {
             (ColumnKind::Timestamp, ["i64"]) | (ColumnKind::Decimal(_), ["i128"]) => Self::Signed,
             // Nothing says how its text, which a prefix is given as, relates to its bytes.
             _ if form.is_twofold || form.aliases > 0 => return None,
-            (ColumnKind::Bytes, steps @ ["u8", ..]) => Self::Array(steps.len()),
+            (ColumnKind::Bytes, ["u8", ..]) => Self::Array(column.length?),
             (_, ["bool" | "u8"]) => Self::U8,
             (_, ["i8"]) => Self::I8,
             (_, ["u16" | "u32" | "u64" | "u128"] | ["enum", _]) => Self::Unsigned,

@@ -1,5 +1,7 @@
 //! How often an operator has given up the order log's receipts, by which a replay is checked.
 
+use std::time::{Duration, SystemTime};
+
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::Histories;
 
@@ -7,6 +9,17 @@ use super::{CheckpointStore, Result, document};
 
 const ACCEPTED: &str = "answers/accepted.json";
 pub(super) const RERUNS: &str = "answers/reruns.json";
+/// A name that is further ahead of the clock than this follows one that a wrong clock gave.
+const LONGEST_NAMING_S: u32 = 3;
+
+/// Adds a history that begins after `epoch`. It returns once the second that names it is over, so
+/// that no later command can give the same name.
+pub(super) async fn with_next_history(mut histories: Histories, epoch: Epoch) -> Histories {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let ahead_s = histories.begin_after(epoch, now.as_secs()).min(LONGEST_NAMING_S);
+    tokio::time::sleep(Duration::from_secs(now.as_secs() + u64::from(ahead_s) + 1) - now).await;
+    histories
+}
 
 impl CheckpointStore {
     /// How often [`CheckpointStore::accept_changed_results`] has been called.
@@ -25,8 +38,7 @@ impl CheckpointStore {
     /// Notes that the epochs after this one may get other results than consumers have read. No node
     /// may run.
     pub async fn begin_history_after(&self, epoch: Epoch) -> Result<()> {
-        let Histories { current, mut reruns } = self.histories().await?;
-        reruns.push((current + 1, epoch));
+        let Histories { reruns, .. } = with_next_history(self.histories().await?, epoch).await;
         self.objects.put(RERUNS, document::encode(&reruns)).await
     }
 

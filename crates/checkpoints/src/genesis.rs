@@ -8,18 +8,19 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableId, TableSchema};
 use ledgerline_config::identity::Identity;
+use ledgerline_protocol::topics::Histories;
 use ledgerline_protocol::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
+use super::answers::{RERUNS, with_next_history};
 use super::configurations::{proposal_path, verdict_path};
 use super::layer::LayerName;
-use super::losses::LOSSES;
 use super::manifest::manifest_path;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
-    CheckpointStore, CheckpointStoreError, Contents, Documents, GENESIS, IDENTITY, LogLosses,
-    Manifest, PARTS, Piece, Proposal, Result, StagedTable, Verdict, document,
+    CheckpointStore, CheckpointStoreError, Contents, Documents, GENESIS, IDENTITY, Manifest, PARTS,
+    Piece, Proposal, Result, StagedTable, Verdict, document,
 };
 
 /// Epoch 0's bases: written to the checkpoint store, and waiting for
@@ -180,11 +181,12 @@ impl CheckpointStore {
 
     /// As [`Self::create_ledger`], from a checkpoint whose files have been copied here. That begins
     /// configuration 1, which `identity` describes, as its parts were written under other layouts.
+    /// It also begins a history, after those of the `past`.
     pub async fn create_restored_ledger(
         &self,
         identity: &Identity,
         contents: Contents,
-        losses: u64,
+        past: Histories,
     ) -> Result<()> {
         let Manifest { tables, expiring, layout, configuration, .. } = contents.manifest.clone();
         assert!(
@@ -199,13 +201,11 @@ impl CheckpointStore {
             replacements,
             indexes,
         };
+        let histories = with_next_history(past, contents.manifest.epoch()).await;
         let own = [
             (proposal_path(1), document::encode_identity(&proposal)),
             (verdict_path(1), document::encode(&Verdict::Approved)),
-            (
-                LOSSES.into(),
-                document::encode(&LogLosses { accepted: losses, ..Default::default() }),
-            ),
+            (RERUNS.into(), document::encode(&histories.reruns)),
         ];
         let own = own.map(|(path, bytes)| (path, String::from_utf8_lossy(&bytes).into_owned()));
         let documents = contents.documents().chain(own).collect();

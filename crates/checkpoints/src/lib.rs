@@ -29,7 +29,7 @@
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! tails/         each partition's last results, once their parts are gone
 //! poison/        verdicts on events that hang or crash the application
-//! answers/       how often an operator has let a replay change results
+//! answers/       how often an operator has let a replay change results, and the histories
 //! placements/    which build is known to find the rows of tables that the application places
 //! forms/         only if the identity is too old to say so: how the columns are stored
 //! samples/       one per node: some events of each stream, on which a new version is tried

@@ -195,3 +195,21 @@ async fn a_timer_that_was_set_before_the_moment_fires_once_in_the_restored_ledge
         assert_eq!(run((site, &name), version::<1>(1, None), moment, fired).await, Ok(2002));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_restore_of_one_backup_begins_a_history_of_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = folder.path();
+    let one_event = async |config: &Config| {
+        back_up(site, config, async || vec![add(config, r#"{"amount":3}"#).await.1]).await
+    };
+    let epoch = run((site, "old"), version::<1>(1, None), None, one_event).await.unwrap()[0];
+    let history = async |config: &Config| {
+        let store = ledgerline_checkpoints::CheckpointStore::open(&config.checkpoints).unwrap();
+        store.histories().await.unwrap().current
+    };
+    let moment = Some(Moment::Epoch(epoch));
+    let first = run((site, "a"), version::<1>(1, None), moment, history).await.unwrap();
+    let second = run((site, "b"), version::<1>(1, None), moment, history).await.unwrap();
+    assert!(0 < first && first < second, "{first}, {second}");
+}

@@ -2,6 +2,7 @@
 //! numbered, and which batches of a producer count.
 
 mod groups;
+mod histories;
 mod produced;
 mod producer;
 mod sequences;
@@ -13,6 +14,7 @@ pub use self::groups::{
     Committed, ConsumerGroups, GroupAnswer, GroupCall, GroupRecord, GroupRequest, GroupSummary,
     GroupVerdict, GroupWrite, MemberRecord, Membership,
 };
+pub use self::histories::Histories;
 pub use self::produced::{ProduceReply, Produced, TopicsSection};
 pub use self::producer::{ProducerId, Stamp, Verdict};
 pub use self::sequences::{Moment, SequenceLimits, Sequences};
@@ -61,23 +63,6 @@ impl PartitionId {
         let output = *KINDS.get(usize::from(self.topic as u8).saturating_sub(1))?;
         let stream = StreamId((self.topic >> 8).try_into().ok()?);
         Some(Partition { stream, output, index: self.index })
-    }
-}
-
-/// A ledger begins a new *history* whenever an operator accepts a loss, or changed results. Offsets
-/// may then be used again, and consumers learn of it as of a new leader epoch.
-#[derive(Clone, Debug, Default)]
-pub struct Histories {
-    /// That of new batches.
-    pub current: u32,
-    /// Some histories, each with the epoch after which it has run the earlier batches again.
-    pub reruns: Vec<(u32, Epoch)>,
-}
-
-impl Histories {
-    /// That of the results of a batch of this epoch, which was cut in the history `cut_in`.
-    pub fn of_results(&self, epoch: Epoch, cut_in: u32) -> u32 {
-        self.reruns.iter().filter(|(_, after)| *after < epoch).map(|it| it.0).fold(cut_in, u32::max)
     }
 }
 

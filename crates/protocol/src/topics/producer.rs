@@ -9,6 +9,8 @@ use crate::{Epoch, Read, ReadAnswer};
 /// Kafka's 63 bits hold a serial number of this many, and above it an epoch: 87 years of them, at a
 /// hundred a second.
 const SERIAL_BITS: u32 = 25;
+/// How many lanes further each history begins its serial numbers. No ledger has as many lanes.
+const LANES_PER_HISTORY: u64 = 257;
 /// Sequence numbers wrap from this to 0.
 pub(super) const LAST_SEQUENCE: u32 = i32::MAX as u32;
 
@@ -40,8 +42,15 @@ impl ProducerId {
     pub fn of_read(read: &ReadAnswer, history: u32) -> ProducerId {
         let (lane, most) =
             (read.position / POSITIONS_PER_LANE as u64, Read::MOST_IN_A_BATCH as u64);
-        let serial = (lane + 257 * u64::from(history)) * most + read.position % most;
+        let serial = (lane + LANES_PER_HISTORY * u64::from(history)) * most + read.position % most;
         ProducerId { birth: read.epoch, serial: serial % (1 << SERIAL_BITS) }
+    }
+
+    /// Whether no read of one of these histories has the id of a read of the other.
+    pub(super) fn are_apart(earlier: u32, later: u32) -> bool {
+        let wraps_at = (1 << SERIAL_BITS) / Read::MOST_IN_A_BATCH as u64;
+        let shift = LANES_PER_HISTORY * u64::from(later - earlier) % wraps_at;
+        (LANES_PER_HISTORY..=wraps_at - LANES_PER_HISTORY).contains(&shift)
     }
 
     /// A connection whose batches its node numbers. No client can name it.

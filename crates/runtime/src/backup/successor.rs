@@ -64,9 +64,7 @@ impl Restore {
             store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;
 
         let manifest = &mut contents.manifest;
-        let histories = manifest.checkpoint.lanes.iter().filter_map(|lane| lane.topics_history);
-        // The original may have given later offsets to other records. Consumers can tell by this.
-        let losses = u64::from(histories.fold(store.histories().await?.current, u32::max)) + 1;
+        let past = store.histories().await?.up_to(&manifest.checkpoint);
         start_afresh(&mut manifest.checkpoint, (&old.layout, &layout));
         (manifest.configuration, manifest.layout) = (CONFIGURATION, layout.clone());
         if let Some(starts) = starts {
@@ -94,7 +92,7 @@ impl Restore {
         if self.takes_over() {
             self.backup.appoint_heir(target).await?;
         }
-        Ok(target.create_restored_ledger(&identity, contents, losses).await?)
+        Ok(target.create_restored_ledger(&identity, contents, past).await?)
     }
 }
 

@@ -103,8 +103,8 @@ impl Node {
         }
         let issuer = issuer(checkpoint_store, self.has_regrouped.swap(false, Relaxed)).await?;
         let (logs, topics_bytes) = (&self.gateway.topics, self.budget(role).topics_bytes());
-        let (place, history) = ((checkpoint.epoch, node.shard), issuer.histories.current);
-        let sequences = topics::restore(logs, checkpoint_store, place, history, topics_bytes);
+        let (place, histories) = ((checkpoint.epoch, node.shard), issuer.histories.clone());
+        let sequences = topics::restore(logs, checkpoint_store, place, histories, topics_bytes);
         let Some((sequences, catalogs)) = sequences.await? else { return Ok(None) };
         let upkeep = topics::Upkeep {
             logs: logs.clone(),

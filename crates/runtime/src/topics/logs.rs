@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use ledgerline_checkpoints::Manifest;
 use ledgerline_checkpoints::topics::{Catalog, Shelf, TopicLog};
 use ledgerline_engine::Shown;
-use ledgerline_protocol::topics::PartitionId;
+use ledgerline_protocol::topics::{Histories, PartitionId};
 use ledgerline_protocol::{Epoch, LaneState, Layout, ShardId};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -27,7 +27,7 @@ struct State {
     layout: Layout,
     shard: ShardId,
     shelf: Shelf,
-    history: u32,
+    histories: Histories,
     /// The newest checkpoint whose catalogs they have.
     adopted: Epoch,
     /// Whether those are of this node's own part, which it had set aside.
@@ -43,7 +43,7 @@ impl Logs {
         (manifest, shard): (&Manifest, ShardId),
         catalogs: Vec<Catalog>,
         shelf: Shelf,
-        history: u32,
+        histories: Histories,
     ) {
         let mut guard = self.state.write();
         // The files of a part that was set aside may have ended with its replica.
@@ -55,7 +55,7 @@ impl Logs {
             layout,
             shard,
             shelf,
-            history,
+            histories,
             adopted,
             is_set_aside: false,
             logs: BTreeMap::new(),
@@ -96,7 +96,12 @@ impl Logs {
     }
 
     pub(super) fn history(&self) -> u32 {
-        self.state.read().as_ref().map_or(0, |state| state.history)
+        self.state.read().as_ref().map_or(0, |state| state.histories.current)
+    }
+
+    /// Whether the ledger has come through that history.
+    pub(super) fn descends_from(&self, history: u32) -> bool {
+        self.state.read().as_ref().is_some_and(|state| state.histories.includes(history))
     }
 
     /// Whether the ledger is known to serve topics.

@@ -45,7 +45,7 @@ impl Records {
         Records { gateway, rounds: Arc::default() }
     }
 
-    /// How often operators have accepted a loss from the order log.
+    /// The name of the ledger's current history.
     pub fn history(&self) -> u32 {
         self.gateway.topics.history()
     }
@@ -153,11 +153,15 @@ impl Records {
     }
 
     /// The first offset of a partition that was written in a later history, or else its end.
+    /// A history that another restore of the same past began may differ from the partition's start.
     pub fn end_of_history(&self, partition: PartitionId, history: u32) -> Reply<u64> {
         let this = self.clone();
         Box::pin(async move {
             let mut high = this.end(partition).await?;
             let mut low = this.extent(partition).ok_or(Unavailable)?.start;
+            if !this.gateway.topics.descends_from(history) {
+                return Ok(low);
+            }
             while low < high && history < this.history() {
                 let found = this.stored(partition, low.midpoint(high), 0).await?.pop();
                 match found.ok_or(Unavailable)? {

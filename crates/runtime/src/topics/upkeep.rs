@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::topics::{Catalog, TopicRetention};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
-use ledgerline_protocol::topics::Sequences;
+use ledgerline_protocol::topics::{Histories, Sequences};
 use ledgerline_protocol::{Epoch, Partition, ShardId};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -26,7 +26,7 @@ pub(crate) async fn restore(
     logs: &Logs,
     store: &CheckpointStore,
     (checkpoint, shard): (Epoch, ShardId),
-    history: u32,
+    histories: Histories,
     cache_bytes: usize,
 ) -> Result<Option<(BTreeMap<Partition, Sequences>, Vec<Catalog>)>> {
     let read = || async {
@@ -39,7 +39,7 @@ pub(crate) async fn restore(
         return Ok(None);
     }
     let (sequences, catalogs, manifest) = read.context("cannot restore the native topics")?;
-    logs.open((&manifest, shard), catalogs.clone(), store.topics_shelf(cache_bytes), history);
+    logs.open((&manifest, shard), catalogs.clone(), store.topics_shelf(cache_bytes), histories);
     Ok(Some((sequences, catalogs)))
 }
 

@@ -37,8 +37,9 @@ fn produce(cluster: &Cluster, event: &str) -> i64 {
     })
 }
 
-/// Where the first history ends, and each record's history.
-fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<i32>) {
+/// Where the first history ends, and each record's history: 0 for the first, and 1 for the second.
+fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<usize>) {
+    let names = [0, block_on(cluster.store().histories()).unwrap().current.cast_signed()];
     as_client(cluster, async |client| {
         let (partition, topic_id) = (TopicPartition::new(topic, 0), client.topic(topic).await?.id);
         let connection = client.connect_to_leader(&partition).await?;
@@ -46,7 +47,8 @@ fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<i32>) {
         let limits = FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
         loop {
             let (partition, from) = (partition.clone(), Position::at(histories.len() as i64));
-            let wanted = [FetchPartition { partition, topic_id, current_leader_epoch: 1, from }];
+            let wanted =
+                [FetchPartition { partition, topic_id, current_leader_epoch: names[1], from }];
             let FetchOutcome::Records(fetched) =
                 connection.fetch(&wanted, limits).await?.remove(0)?
             else {
@@ -56,7 +58,7 @@ fn histories(cluster: &Cluster, topic: &str) -> (Option<i64>, Vec<i32>) {
                 return Ok((end, histories));
             };
             let _ = batch?.read(&mut Scratch::default(), 0, |record| {
-                histories.push(record.leader_epoch);
+                histories.push(names.iter().position(|name| *name == record.leader_epoch).unwrap());
                 Continue(())
             })?;
         }
@@ -117,6 +119,14 @@ fn consumers_learn_of_the_results_that_an_operator_has_let_change() {
     assert_eq!(produce(&cluster, "c"), 2);
     assert_eq!(histories(&cluster, "transfers"), (Some(2), vec![0, 0, 1]));
     assert_eq!(histories(&cluster, "transfers.results"), (Some(1), vec![0, 1, 1]));
+
+    // A ledger that was restored from this one's backup a minute ago may share no record with it.
+    let foreign = block_on(cluster.store().histories()).unwrap().current.cast_signed() - 60;
+    let shared = as_client(&cluster, async |client| {
+        let partition = TopicPartition::new("transfers", 0);
+        client.connect_to_leader(&partition).await?.end_of_epoch(&partition, foreign).await
+    });
+    assert_eq!(shared, Some(0));
 }
 
 #[test]

@@ -15,12 +15,14 @@ use crate::{Application, snapshot};
 /// How long new indexes may take to build, unless an operator allows more.
 pub const USUAL_INDEX_PAUSE: Duration = Duration::from_secs(10);
 
-/// The indexes that `next` adds to tables that `current` has.
+/// The indexes that `next` adds to tables that `current` has, and those that it must rebuild.
 pub(super) fn added_indexes(current: &Application, next: &Application) -> Vec<TableId> {
     let (kept, added) = next.tables().split_at(current.tables().len());
     let is_kept = |table: TableId| usize::from(table.0) < kept.len();
     let indexes = added.iter().filter(|it| it.index().is_some_and(|index| is_kept(index.table())));
-    indexes.map(|index| index.id()).collect()
+    let mut rebuilt = next.indexes_to_rebuild();
+    rebuilt.retain(|&index| current.has_partial_entries() && is_kept(index));
+    rebuilt.into_iter().chain(indexes.map(|index| index.id())).collect()
 }
 
 impl Reconfiguration<'_> {

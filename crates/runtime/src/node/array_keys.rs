@@ -13,7 +13,11 @@ use ledgerline_config::identity::Identity;
 use crate::stored_rows::{Scope, search};
 
 /// Refuses a build whose keys have another width than the stored ones, if the ledger has not recorded it.
-pub(super) async fn check_widths(version: &Arc<Application>, running: &Identity, store: &CheckpointStore) -> Result<()> {
+pub(super) async fn check_widths(
+    version: &Arc<Application>,
+    running: &Identity,
+    store: &CheckpointStore,
+) -> Result<()> {
     if running.configuration.stored_forms.is_some_and(|forms| forms != version.partial_forms()) {
         return Ok(());
     }
@@ -31,15 +35,16 @@ pub(super) async fn check_widths(version: &Arc<Application>, running: &Identity,
     Ok(())
 }
 
-/// Approves a configuration with whole indexes, if the running one has partial entries.
+/// Approves a configuration with whole indexes, if the running one has partial entries, and says whether it
+/// has.
 pub(super) async fn rebuild_indexes(
     application: &Arc<Application>,
     running: &Identity,
     store: &CheckpointStore,
-) -> Result<()> {
+) -> Result<bool> {
     let number = running.configuration.version;
     let whole = application.versions().find(|version| version.version() == number);
-    let Some(whole) = whole.filter(|whole| !running.is_of(whole)) else { return Ok(()) };
+    let Some(whole) = whole.filter(|whole| !running.is_of(whole)) else { return Ok(false) };
     let mut configuration = running.configuration.with_version(whole);
     configuration.rows_compared = None;
     let wanted = Proposal {
@@ -49,10 +54,12 @@ pub(super) async fn rebuild_indexes(
         starts: Vec::new(),
         replacements: Vec::new(),
         indexes: whole.indexes_to_rebuild(),
+        checked: None,
     };
     patiently(|| async {
         let found = store.propose(running.configuration.number, wanted.clone()).await?;
-        if found.identity.is_of(whole) && found.indexes == wanted.indexes {
+        let is_wanted = found.identity.is_of(whole) && found.indexes == wanted.indexes;
+        if is_wanted {
             tracing::warn!("indexes that release 0.2.0 kept lack rows, so they are built again");
             store.decide(found.configuration(), Verdict::Approved).await?;
         } else {
@@ -61,7 +68,7 @@ pub(super) async fn rebuild_indexes(
                  way. Finish or cancel that, and restart a node"
             );
         }
-        Ok::<(), CheckpointStoreError>(())
+        Ok::<_, CheckpointStoreError>(is_wanted)
     })
     .await
 }

@@ -9,6 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
+mod array_keys;
 mod expiring;
 mod placements;
 mod start;
@@ -66,6 +67,8 @@ pub struct Node {
     replay: Replay,
     /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
     has_regrouped: AtomicBool,
+    /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
+    has_asked_for_rebuild: AtomicBool,
 }
 
 /// What outlasts a state sync.
@@ -97,6 +100,7 @@ impl Node {
             only_replays: false,
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
+            has_asked_for_rebuild: AtomicBool::new(false),
         })
     }
 
@@ -339,6 +343,7 @@ impl Node {
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
             patiently(|| store.check_forms(identity, application)).await?;
+            array_keys::check_widths(application, identity, store).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
             patiently(|| store.raise_format(identity.configuration.number)).await?;
@@ -347,6 +352,10 @@ impl Node {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
+            if !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
+                let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
+                self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
+            }
             let role = Role { identity, id, application, state_store };
             let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
             anyhow::Ok(started.map(|started| (started, role.state_store)))

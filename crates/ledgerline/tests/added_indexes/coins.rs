@@ -13,8 +13,8 @@ struct Coin {
 
 const COINS: Table<[u8; 2], Coin> = Table::new("coins", &["hash"]);
 const BY_OWNER: Index<[u8; 2], Coin, u32> = Index::new("by_owner", COINS, &["owner"]);
-const WIDE_COINS: Table<[u8; 3], Coin> = Table::new("coins", &["hash"]);
-const WIDE_BY_OWNER: Index<[u8; 3], Coin, u32> = Index::new("by_owner", WIDE_COINS, &["owner"]);
+const WIDE_COINS: Table<[u8; 4], Coin> = Table::new("coins", &["hash"]);
+const WIDE_BY_OWNER: Index<[u8; 4], Coin, u32> = Index::new("by_owner", WIDE_COINS, &["owner"]);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -5,6 +5,7 @@ mod change_feed;
 mod check;
 mod file;
 pub mod identity;
+mod inheritance;
 mod kafka;
 mod order_log;
 mod schemas;

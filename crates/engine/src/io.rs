@@ -52,7 +52,8 @@ pub enum Input {
         resolution: Resolution,
     },
     /// A calendar time that has surely come, and only just; `None` if the shell knows none. Batches
-    /// carry the last that was given. An application with timers orders no events without one.
+    /// carry the last that was given. No events are ordered after a `None`, nor before the first
+    /// time if the application has timers.
     Calendar(Option<CalendarTime>),
     /// The state store has tables that could be resident. [`Output::ReadyForTables`] answers it.
     TablesOffered,

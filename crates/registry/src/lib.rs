@@ -1,10 +1,11 @@
 //! A client of schema registries with Confluent's API, which compiles the schemas that it fetches.
 //!
-//! Nodes use it to [look up](Registry::look_up) the ids in events, and commands to [settle](settle_schemas)
-//! the schemas that a ledger writes. Nothing that replays a ledger uses it.
+//! Nodes use it to [look up](Registry::look_up) the ids in events, and commands to [derive](derive_layout)
+//! a layout, with the schemas that it writes. Nothing that replays a ledger uses it.
 
 mod avro;
 mod client;
+mod derivation;
 mod protobuf;
 mod targets;
 
@@ -12,7 +13,8 @@ use ledgerline_formats::{Format, Schema};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::Registry;
-pub use self::targets::settle_schemas;
+pub use self::derivation::{Derivation, derive_layout, withdrawals};
+pub use self::targets::schema_sections;
 
 /// The language of a schema.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

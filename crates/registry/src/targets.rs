@@ -1,6 +1,7 @@
 //! Settling the schemas of results and outputs. They become part of a configuration's layout, so
 //! every replica and every replay writes the same bytes without asking the registry.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -15,20 +16,36 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Language, Registry, compile};
 
+/// The topics whose schemas a file decides. All others keep theirs.
+pub(crate) enum Settling {
+    All,
+    /// Those that it names.
+    Named,
+    /// It may name these only with the schemas that they have.
+    AllBut(BTreeSet<StreamTopic>),
+}
+
 /// Gives `layout` the schemas that the file names under `[schemas]`. The registry is asked only about
 /// those that differ from the ones that it has.
-pub async fn settle_schemas(
+pub(crate) async fn settle_schemas(
     config: &Config,
     application: &Application,
     layout: &mut Layout,
+    settling: &Settling,
 ) -> Result<()> {
     let mut topics = layout.topic_names(application);
     topics.retain(|topic, _| match topic {
         StreamTopic::Output(id) => *id <= OutputId::named(u8::MAX),
         other => matches!(other, StreamTopic::Results(_)),
     });
-    let mut settled = Vec::new();
-    for (name, wanted) in &config.schemas {
+    let mut sections = match settling {
+        // They are checked again, as a new version may be the first to run each id once.
+        Settling::AllBut(_) => schema_sections(layout, application),
+        Settling::All | Settling::Named => BTreeMap::new(),
+    };
+    sections.extend(config.schemas.clone());
+    let mut settled = Vec::<TopicSchema>::new();
+    for (name, wanted) in &sections {
         let Some((&topic, _)) = topics.iter().find(|(_, own)| *own == name) else {
             let known = Vec::from_iter(topics.into_values()).join(", ");
             bail!("the file has [schemas.\"{name}\"], but only these topics can have one: {known}");
@@ -37,10 +54,38 @@ pub async fn settle_schemas(
         let has_repeats = matches!(topic, StreamTopic::Results(stream)
             if application.streams()[usize::from(stream.0)].outcomes().is_some());
         let schema = settle(config, (topic, name, has_repeats), wanted, running).await;
-        settled.push(schema.with_context(|| format!("cannot use [schemas.\"{name}\"]"))?);
+        let schema = schema.with_context(|| format!("cannot use [schemas.\"{name}\"]"))?;
+        let is_fixed = matches!(settling, Settling::AllBut(fixed) if fixed.contains(&topic));
+        ensure!(
+            !is_fixed || running.is_some_and(|running| running.target == schema.target),
+            "[schemas.\"{name}\"] is not what the ledger has, and a version changes the schema of no \
+             existing topic. Use the ledger's current file, or first change that schema with \
+             `layout apply`"
+        );
+        settled.push(schema);
+    }
+    if matches!(settling, Settling::Named) {
+        layout.schemas.retain(|old| settled.iter().all(|new| new.topic != old.topic));
+        settled.append(&mut layout.schemas);
+        settled.sort_by_key(|schema| topics.get(&schema.topic));
     }
     layout.schemas = settled;
     Ok(())
+}
+
+/// The sections under `[schemas]` that describe a layout's schemas, by their ids.
+pub fn schema_sections(layout: &Layout, version: &Application) -> BTreeMap<String, SchemaConfig> {
+    let names = layout.topic_names(version);
+    let section = |TopicSchema { topic, target, .. }: &TopicSchema| {
+        let message = match target.schema.format() {
+            Format::Protobuf(file) => file.name_at(&target.message),
+            _ => None,
+        };
+        let (id, leave_out) = (Some(target.id), target.leaves_out.clone());
+        let section = SchemaConfig { file: None, subject: None, id, message, leave_out };
+        Some((names.get(topic)?.clone(), section))
+    };
+    layout.schemas.iter().filter_map(section).collect()
 }
 
 async fn settle(
@@ -54,10 +99,10 @@ async fn settle(
     let file = wanted.file.as_deref().map(read).transpose()?;
     let origin = xxh3_64(&serde_json::to_vec(&(&subject, &file, wanted.id, &wanted.message))?);
     let check = |schema| check((topic, has_repeats), schema, wanted);
-    if let Some(running) = running.filter(|it| it.origin == origin) {
-        // A new version may be the first to run each id once.
+    let is_same = |old: &&TopicSchema| old.origin == origin || wanted.id == Some(old.target.id);
+    if let Some(running) = running.filter(is_same) {
         let target = Target { id: running.target.id, ..check(running.target.schema.clone())? };
-        return Ok(TopicSchema { topic, origin, target });
+        return Ok(TopicSchema { topic, origin: running.origin, target });
     }
     let registry =
         Registry::new(config.schema_registry.as_ref().context("add [schema_registry]")?)?;

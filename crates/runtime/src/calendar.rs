@@ -4,7 +4,7 @@
 //! late is the one mistake to avoid. Of two clocks the earlier counts, and a clock that leaps ahead
 //! of this node's monotonic clock is not followed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -21,36 +21,75 @@ const TOLERATED_MS: u64 = 5_000;
 /// How often a node looks at the time if a timer may wait for it, and how often at most.
 pub(crate) const ALARM_POLL: Duration = Duration::from_millis(10);
 const LEAST_POLL: Duration = Duration::from_millis(1);
+/// Without a quorum, a node counts on only while it looks at the time at least this often.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
+const IDLE_POLL: Duration = Duration::from_secs(1);
 
 /// Judges a node's readings of clocks. It outlasts the node's replicas, so only a restart of the
 /// process accepts a leap.
 #[derive(Default)]
 pub(crate) struct Calendar {
-    /// The latest reading that was believed, and when that was.
-    believed: Option<(u64, Instant)>,
-    /// A clock's first reading is believed, as it cannot have leapt.
-    known: BTreeSet<String>,
+    /// Each clock's last reading that was believed.
+    believed: BTreeMap<String, Reading>,
+    /// The furthest time that a quorum has given. Clocks that were set back may return to it.
+    reached: Option<Reading>,
+    /// The last time that a quorum gave, unless this process has stood still since.
+    given: Option<Reading>,
+    judged_at: Option<Instant>,
     held_back_ms: u64,
     is_awaited: bool,
+}
+
+/// Milliseconds since 1970, and when that was.
+#[derive(Clone, Copy)]
+struct Reading(u64, Instant);
+
+impl Reading {
+    fn ms_at(self, now: Instant) -> u64 {
+        self.0.saturating_add((now - self.1).as_millis() as u64)
+    }
 }
 
 impl Calendar {
     /// The time that more than half of these named clocks have reached.
     fn judge(&mut self, clocks: Vec<(String, u64)>, now: Instant) -> Option<CalendarTime> {
-        let mut times = Vec::new();
-        for (name, shown_ms) in clocks {
-            let expected = self.believed.map(|(ms, at)| ms + (now - at).as_millis() as u64);
-            let expected_ms = expected.unwrap_or(0);
-            let is_believed = self.known.insert(name) || shown_ms <= expected_ms + TOLERATED_MS;
-            if is_believed && shown_ms > expected_ms {
-                self.believed = Some((shown_ms, now));
-            }
-            times.push((shown_ms, if is_believed { shown_ms } else { expected_ms }));
+        // A pause looks just like a leap of this machine's monotonic clock.
+        if self.judged_at.replace(now).is_some_and(|last| now - last > LONGEST_GAP) {
+            self.given = None;
         }
-        times.sort_unstable();
-        let (shown_ms, time_ms) = times[times.len().checked_sub(1)? / 2];
-        self.held_back_ms = shown_ms - time_ms;
+        let middle = clocks.len().checked_sub(1)? / 2;
+        let reached_ms = self.reached.map_or(0, |reached| reached.ms_at(now));
+        // Of two clocks that disagree, the earlier may be the wrong one, and is then set to the later.
+        let mut known = Vec::from_iter(self.believed.values().map(|last| last.ms_at(now)));
+        known.sort_unstable();
+        let joins_half = |shown_ms: u64| {
+            known.get(known.len() / 2).is_some_and(|&ms| shown_ms.abs_diff(ms) <= TOLERATED_MS)
+        };
+        let (mut shown, mut times) = (Vec::new(), Vec::new());
+        for (name, shown_ms) in clocks {
+            // A clock's first reading cannot have leapt.
+            let own_ms = self.believed.get(&name).map_or(shown_ms, |last| last.ms_at(now));
+            let expected_ms = own_ms.max(reached_ms);
+            shown.push(shown_ms);
+            if shown_ms.saturating_sub(expected_ms) <= TOLERATED_MS || joins_half(shown_ms) {
+                self.believed.insert(name, Reading(shown_ms, now));
+                times.push(shown_ms);
+            } else {
+                times.push(expected_ms);
+            }
+        }
+        let [shown_ms, time_ms] = [shown, times].map(|mut all| *all.select_nth_unstable(middle).1);
+        self.held_back_ms = Some(shown_ms - time_ms).filter(|&ms| ms > TOLERATED_MS).unwrap_or(0);
+        self.given = Some(Reading(time_ms, now));
+        if time_ms > reached_ms {
+            self.reached = self.given;
+        }
         Some(CalendarTime(time_ms))
+    }
+
+    /// A quorum's last time, and what has passed since.
+    fn count_on(&self, now: Instant) -> Option<CalendarTime> {
+        self.given.map(|given| CalendarTime(given.ms_at(now)))
     }
 
     /// Adds to the status of the node with this name.
@@ -67,8 +106,8 @@ impl Calendar {
         }));
         if self.is_awaited {
             status.problems.push(
-                "it orders no events, as timers need the clocks of two log servers; check the log \
-                 servers, and the network to them"
+                "it orders no events, as their time needs the clocks of two log servers, or three of \
+                 five; check the log servers, and the network to them"
                     .into(),
             );
         }
@@ -79,7 +118,8 @@ impl Calendar {
 pub(crate) struct Timekeeper {
     calendar: Arc<Mutex<Calendar>>,
     duty: Duty,
-    told: Option<CalendarTime>,
+    /// What the replica was last told, if anything.
+    told: Option<Option<CalendarTime>>,
     looked_at: Option<Duration>,
 }
 
@@ -88,7 +128,7 @@ pub(crate) struct Timekeeper {
 pub(crate) enum Duty {
     /// It fills no lane.
     None,
-    /// Its batches are dated, but no event waits for that.
+    /// Its batches are dated, if need be by counting on from a quorum's last time.
     Dates,
     /// The application has timers.
     Timers,
@@ -121,29 +161,35 @@ impl Timekeeper {
             return None;
         }
         self.looked_at = Some(now);
-        let (clocks, mut calendar) = (self.clocks(order), self.calendar.lock());
-        let time = calendar.judge(clocks, Instant::now());
-        calendar.is_awaited = time.is_none() && self.duty >= Duty::Timers;
-        (std::mem::replace(&mut self.told, time) != time).then_some(Input::Calendar(time))
+        let (clocks, mut calendar, now) =
+            (self.clocks(order), self.calendar.lock(), Instant::now());
+        let mut time = calendar.judge(clocks, now);
+        if time.is_none() && self.duty == Duty::Dates {
+            time = calendar.count_on(now);
+        }
+        calendar.is_awaited = time.is_none();
+        (self.told.replace(time) != Some(time)).then_some(Input::Calendar(time))
     }
 
+    /// The readings of a quorum of clocks, or none. A node's own clock has no say in a cluster, as
+    /// it may be that of a log server too.
     fn clocks(&self, order: &dyn Order) -> Vec<(String, u64)> {
-        if let Some(readings) = order.clock_readings() {
-            let fresh = Vec::from_iter(readings.fresh());
-            return if fresh.len() > 1 || readings.is_alone { fresh } else { Vec::new() };
+        let fresh = order.clock_readings().map(|readings| Vec::from_iter(readings.fresh()));
+        match fresh.or_else(|| order.clocks()) {
+            Some(servers) if order.are_a_quorum(servers.len()) => servers,
+            Some(_) => Vec::new(),
+            None => {
+                vec![(String::new(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)]
+            }
         }
-        // An embedded ledger has only its own clock. Without timers, that is also a second opinion.
-        let servers = order.clocks();
-        let needs_own = servers.as_ref().is_none_or(|servers| servers.len() == 1);
-        let own = || (String::new(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
-        servers.into_iter().flatten().chain(needs_own.then(own)).collect()
     }
 
     /// How soon to poll again, even if the replica has nothing to do.
     pub fn longest_sleep(&self) -> Duration {
         match (self.duty, self.told) {
-            (Duty::Alarms, _) | (Duty::Timers, None) => ALARM_POLL,
-            _ => Duration::MAX,
+            (Duty::None, _) => Duration::MAX,
+            (Duty::Alarms, _) | (_, None | Some(None)) => ALARM_POLL,
+            _ => IDLE_POLL,
         }
     }
 }
@@ -178,6 +224,54 @@ mod tests {
         assert_eq!(times(&[&[NOON], &[NOON + DAY + 1000]]), (vec![NOON, NOON + 1000], DAY));
         let returns = times(&[&[NOON], &[NOON + DAY], &[NOON + 2001]]);
         assert_eq!(returns, (vec![NOON, NOON + 1000, NOON + 2001], 0));
+    }
+
+    #[test]
+    fn a_clock_that_is_or_was_ahead_does_not_excuse_a_leap_of_the_others() {
+        let (first, leapt) = ([NOON, NOON, NOON + DAY], NOON + DAY / 24);
+        let corrected = times(&[&first, &[NOON + 1000; 3], &[leapt + 2000; 3]]);
+        assert_eq!(corrected, (vec![NOON, NOON + 1000, NOON + 2000], DAY / 24));
+        let uncorrected = times(&[&first, &[leapt + 1000, leapt + 1000, NOON + DAY]]);
+        assert_eq!(uncorrected, (vec![NOON, NOON + 1000], DAY / 24));
+    }
+
+    #[test]
+    fn clocks_that_were_set_back_may_return() {
+        let returned = times(&[&[NOON; 3], &[NOON - DAY; 3], &[NOON + 2000; 3]]);
+        assert_eq!(returned, (vec![NOON, NOON - DAY, NOON + 2000], 0));
+    }
+
+    /// Three log servers, of which these answer.
+    struct Heard(Vec<u64>);
+
+    impl Order for Heard {
+        fn read(&self, _: ledgerline_protocol::LaneId, _: i64, _: bool) {}
+
+        fn append(&self, _: ledgerline_protocol::LaneId, _: bytes::Bytes) {}
+
+        fn clocks(&self) -> Option<Vec<(String, u64)>> {
+            Some(self.0.iter().enumerate().map(|(name, ms)| (name.to_string(), *ms)).collect())
+        }
+    }
+
+    #[test]
+    fn one_log_server_dates_no_batch_and_the_replica_is_told_to_wait() {
+        for heard in [vec![], vec![NOON + DAY]] {
+            let mut timekeeper = Timekeeper::new(Arc::default(), Duty::Dates);
+            let told = timekeeper.poll(&Heard(heard), Duration::ZERO);
+            assert!(matches!(told, Some(Input::Calendar(None))));
+        }
+    }
+
+    #[test]
+    fn a_node_counts_on_from_a_quorums_time_until_it_has_stood_still() {
+        let (mut calendar, start) = (Calendar::default(), Instant::now());
+        calendar.judge(Heard(vec![NOON; 3]).clocks().unwrap(), start);
+        let counted = [9, 18, 40, 41].map(|second| {
+            let now = start + Duration::from_secs(second);
+            calendar.judge(Vec::new(), now).or(calendar.count_on(now)).map(|time| time.0)
+        });
+        assert_eq!(counted, [Some(NOON + 9000), Some(NOON + 18_000), None, None]);
     }
 
     #[test]

@@ -89,6 +89,7 @@ impl Replica {
             setup: Arc::new(setup),
             now,
             calendar: None,
+            awaits_calendar: false,
             done,
             begun: done,
             begun_at: now,

@@ -62,7 +62,9 @@ impl Replica {
                 let lane = find(&mut self.lanes, lane).expect("only this sequencer's lanes ask");
                 lane.sequencer.intakes.handle_schema(id, resolution, context.now);
             }
-            Input::Calendar(time) => context.calendar = time,
+            Input::Calendar(time) => {
+                (context.calendar, context.awaits_calendar) = (time, time.is_none());
+            }
             Input::TablesOffered => self.shard.rows.handle_offer(),
             Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
             Input::Read(read) => {

@@ -217,9 +217,9 @@ impl Sequencer {
     /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
     /// up the room that it made.
     fn turn<'a>(&self, head: &'a Head, pace: &Pace, context: &Context) -> Turn<'a> {
-        // A timer that is set at a stale time would fire early.
+        // An event must not run at a stale time. A timer that it set would fire early, too.
         let knows_time = context.calendar.is_some()
-            || !context.setup.application.has_timers()
+            || !(context.awaits_calendar || context.setup.application.has_timers())
             || planted!("events-run-at-a-stale-time");
         let takes_events = knows_time
             && !pace.log_is_full

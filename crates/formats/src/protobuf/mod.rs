@@ -134,6 +134,17 @@ impl Schema {
         name.split('.').map(step).collect()
     }
 
+    /// The inverse of [`Schema::path_of`].
+    pub fn name_at(&self, path: &[u32]) -> Option<String> {
+        let (mut outer, mut names) = (None, Vec::new());
+        for &index in path {
+            let message = self.step(outer, index as usize)?;
+            names.push(&*message.name);
+            outer = Some(message);
+        }
+        Some(names.join("."))
+    }
+
     /// The message with this index within `outer`, or else within the file.
     #[inline]
     fn step(&self, outer: Option<&Message>, index: usize) -> Option<&Message> {

@@ -14,6 +14,7 @@ use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_kafka_connector::{self as kafka, Prepared, Start, TopicNames};
 use ledgerline_protocol::{Checkpoint, Partition, Position};
+use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::backup::check_restored;
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
@@ -129,9 +130,7 @@ impl Init {
         config: &Config,
         checkpoint_store: &CheckpointStore,
     ) -> anyhow::Result<()> {
-        config.change_feed.check_tables(application)?;
-        let mut layout = config.layout(application);
-        ledgerline_registry::settle_schemas(config, application, &mut layout).await?;
+        let layout = derive_layout(config, (application, application), Derivation::New).await?;
         checkpoint_store.claim().await?;
         let origin = match &self.from_store {
             Some(named) => {

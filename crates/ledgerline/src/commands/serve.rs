@@ -1,11 +1,14 @@
 //! `serve`: a whole ledger in one process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::from_backup::FromBackup;
 use crate::embedded::{EmbeddedLedger, Options};
-use crate::reconfiguration::apply_change_feed;
+use crate::reconfiguration::{Change, apply_change};
 use crate::{Application, shutdown_signal};
+
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// The arguments of `serve`.
 #[derive(Debug, clap::Args)]
@@ -29,14 +32,21 @@ pub(super) async fn run(command: Serve, application: Arc<Application>) -> anyhow
     #[cfg(feature = "mimalloc")]
     crate::memory::stay_within(ledger.memory());
     let config = ledger.config().clone();
+    let change = Change::of_feed(&options.change_feed);
+    let apply = async || {
+        let is_due = change.is_due(&application, &config).await?;
+        anyhow::Ok(is_due && apply_change(&application, &config, change, |_| {}).await?)
+    };
+    // The node is not ready until its feeds are on.
     let feed = async {
-        if let Err(error) = apply_change_feed(&application, &config, |_| {}).await {
-            tracing::error!("the change feed stays as it was: {error:#}");
+        while let Err(error) = apply().await {
+            tracing::error!("the change feed stays as it was, for now: {error:#}");
+            tokio::time::sleep(RETRY_AFTER).await;
         }
         std::future::pending().await
     };
     tokio::select! {
         ended = ledger.run(shutdown_signal()) => ended,
-        never = feed, if !options.change_feed.is_empty() => never,
+        never = feed => never,
     }
 }

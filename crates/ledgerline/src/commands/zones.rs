@@ -10,7 +10,8 @@ use ledgerline_runtime::log::order;
 use ledgerline_runtime::status::listening;
 
 use super::reconfiguration::show_progress;
-use crate::{Application, reconfiguration};
+use crate::Application;
+use crate::reconfiguration::{Change, apply_change};
 
 /// What to do with the zones.
 #[derive(Debug, clap::Subcommand)]
@@ -59,7 +60,7 @@ impl Zones {
         }
         progress("moving the lanes; every new log server must run");
         order::apply(&config, &store).await?;
-        reconfiguration::apply_layout(application, &config, false, progress).await?;
+        apply_change(application, &config, Change::Nodes, progress).await?;
         let zones = Vec::from_iter(config.zones()).join(", ");
         println!("The ledger runs in zones {zones}, and bears the loss of any one.");
         Ok(())

@@ -5,14 +5,70 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
+use ledgerline_config::Config;
 use ledgerline_config::identity::{Identity, Member};
-use ledgerline_config::{Config, check_topics};
 use ledgerline_kafka_connector as kafka;
 use ledgerline_protocol::Layout;
+use ledgerline_registry::{Derivation, derive_layout, withdrawals};
 use ledgerline_runtime::log::order;
 
 use super::{Reconfiguration, proposal};
 use crate::Application;
+
+const OUTDATED: &str = "and `--balance` does not undo a change. Use the ledger's current file. To \
+    take this one, first run `layout apply` without `--balance`";
+
+/// What a command takes from its file. The ledger keeps all else.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    All,
+    /// The nodes and lanes, with the partitions dealt out anew. The file must not be outdated.
+    Balance,
+    /// The nodes and lanes.
+    Nodes,
+    /// The change feed.
+    Feed,
+    /// The feeds that are off.
+    MissingFeeds,
+}
+
+impl Change {
+    /// That of `serve` and `local up`, which turn a feed off only if `--change-feed` names these tables.
+    pub(crate) fn of_feed(named: &[String]) -> Change {
+        if named.is_empty() { Change::MissingFeeds } else { Change::Feed }
+    }
+
+    async fn derive(
+        self,
+        application: &Arc<Application>,
+        config: &Config,
+        running: &Identity,
+    ) -> Result<Identity> {
+        let (kept, listed) = (&running.configuration, running.configuration.with_members(config));
+        let (derivation, configuration) = match self {
+            Change::All | Change::Balance => (Derivation::File(&running.layout), listed),
+            Change::Nodes => (Derivation::Nodes(&running.layout), listed),
+            Change::Feed => (Derivation::Feed(&running.layout), kept.clone()),
+            Change::MissingFeeds => (Derivation::MissingFeeds(&running.layout), kept.clone()),
+        };
+        let version = running.version_in(application)?;
+        let layout = derive_layout(config, (application, version), derivation).await?;
+        Ok(Identity { layout, configuration, ..running.clone() })
+    }
+
+    /// Whether it would give the ledger another layout.
+    pub(crate) async fn is_due(
+        self,
+        application: &Arc<Application>,
+        config: &Config,
+    ) -> Result<bool> {
+        if self == Change::MissingFeeds && config.change_feed.tables.is_empty() {
+            return Ok(false);
+        }
+        let running = Reconfiguration::open(application, config).await?.running;
+        Ok(self.derive(application, config, &running).await?.layout != running.layout)
+    }
+}
 
 /// Gives the ledger the shards, replicas, lanes and nodes that `config` lists, and returns once they
 /// serve. If it `balances`, it also deals the source partitions out by their recent load.
@@ -21,21 +77,24 @@ pub async fn apply_layout(
     application: &Arc<Application>,
     config: &Config,
     balances: bool,
+    progress: impl FnMut(&str),
+) -> Result<bool> {
+    let change = if balances { Change::Balance } else { Change::All };
+    apply_change(application, config, change, progress).await
+}
+
+/// As [`apply_layout`], for a part of the file.
+pub(crate) async fn apply_change(
+    application: &Arc<Application>,
+    config: &Config,
+    change: Change,
     mut progress: impl FnMut(&str),
 ) -> Result<bool> {
     let reconfiguration = Reconfiguration::open(application, config).await?;
     let Reconfiguration { checkpoint_store: store, running, .. } = &reconfiguration;
-    let version = running.version_in(application)?;
-    let mut next = Identity {
-        layout: config.layout(version).after(&running.layout),
-        configuration: running.configuration.with_members(config),
-        ..running.clone()
-    };
-    config.change_feed.check_tables(version)?;
+    let (version, balances) = (running.version_in(application)?, change == Change::Balance);
+    let mut next = change.derive(application, config, running).await?;
     next.configure(config).check_zones()?;
-    config.check_stream_names(application)?;
-    check_topics((version, &next.layout), Some((version, &running.layout)))?;
-    ledgerline_registry::settle_schemas(config, version, &mut next.layout).await?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
     if let Some(pending) = store.proposal_after(running.configuration.number).await? {
         if balances {
@@ -48,22 +107,30 @@ pub async fn apply_layout(
         let wanted = proposal(next, version);
         return reconfiguration.carry_out_as(pending, &wanted, progress).await.map(|()| true);
     }
-    if !describes(config, version, running) {
-        let mut fed = running.clone();
-        fed.layout.outputs.clone_from(&next.layout.outputs);
-        fed.layout.routes.clone_from(&next.layout.routes);
+    let topics = |Layout { outputs, routes, schemas, .. }: Layout| (outputs, routes, schemas);
+    ensure!(
+        !balances || topics(next.layout.clone()) == topics(running.layout.clone()),
+        "this file has other [streams], [schemas] or [change_feed] than the ledger, {OUTDATED}"
+    );
+    let withdrawn = withdrawals(version, &running.layout, &next.layout).join(", and ");
+    let takes_nodes = !matches!(change, Change::Feed | Change::MissingFeeds);
+    if takes_nodes && !describes(config, version, running) {
         ensure!(
-            config.is_cluster() || describes(config, version, &fed),
+            config.is_cluster(),
             "an embedded ledger's layout cannot be changed, apart from its change feed, streams and schemas"
+        );
+        ensure!(
+            withdrawn.is_empty(),
+            "this file changes the nodes or lanes, but may be outdated, as it also {withdrawn}. Give \
+             it the ledger's [streams], [schemas] and [change_feed]. If you mean both changes, apply \
+             one after the other"
         );
         let history = store.all_identities().await?;
         let mut earlier =
             history.iter().filter(|it| it.configuration.number < running.configuration.number);
         ensure!(
             !balances || !earlier.any(|it| describes(config, version, it)),
-            "this file describes an earlier layout of the ledger, and `--balance` does not undo a \
-             change. Use the ledger's current file. To go back to this layout, first run `layout \
-             apply` without `--balance`"
+            "this file describes an earlier layout of the ledger, {OUTDATED}"
         );
         next.configuration.note_former_addresses(&running.configuration, &history);
     }
@@ -72,6 +139,9 @@ pub async fn apply_layout(
     }
     if next.layout == running.layout && next.configuration.has_members_of(&running.configuration) {
         return reconfiguration.find_nothing_to_do().await;
+    }
+    if !withdrawn.is_empty() {
+        progress(&format!("with this change, the ledger {withdrawn}"));
     }
     check_addresses(&running.configure(config), &next.configure(config))?;
     if next.layout.lanes > running.layout.lanes_ever() {
@@ -90,23 +160,13 @@ pub async fn apply_layout(
     reconfiguration.carry_out(proposal(next, version), progress).await.map(|()| true)
 }
 
-/// As [`apply_layout`], if the ledger's change feed is not the one that `config` describes.
-pub(crate) async fn apply_change_feed(
-    application: &Arc<Application>,
-    config: &Config,
-    progress: impl FnMut(&str),
-) -> Result<bool> {
-    let running = Reconfiguration::open(application, config).await?.running;
-    let wanted = config.layout(running.version_in(application)?).after(&running.layout);
-    Ok(wanted.outputs != running.layout.outputs
-        && apply_layout(application, config, false, progress).await?)
-}
-
-/// Whether the file has this configuration's nodes and layout, apart from what no file says.
+/// Whether the file has this configuration's nodes and lanes, whatever topics either has.
 fn describes(config: &Config, version: &Application, identity: &Identity) -> bool {
     let Identity { layout, configuration, .. } = identity;
-    let first_lanes = layout.first_lanes.clone();
-    Layout { first_lanes, ..config.layout(version).after(layout) } == *layout
+    let shape = |of: &Layout| {
+        (of.shards, of.replicas, of.lanes, of.events_per_executor, of.relay_above_shards)
+    };
+    shape(&config.layout(version)) == shape(layout)
         && configuration.with_members(config).has_members_of(configuration)
 }
 

@@ -18,17 +18,18 @@ use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_config::security::Role;
-use ledgerline_config::{Config, NodeConfig, check_topics};
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
-use ledgerline_protocol::{Epoch, Layout, StreamTopic};
+use ledgerline_protocol::{Epoch, StreamTopic};
+use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
 pub use self::indexes::USUAL_INDEX_PAUSE;
-pub(crate) use self::layout::apply_change_feed;
 pub use self::layout::apply_layout;
+pub(crate) use self::layout::{Change, apply_change};
 use crate::{Application, snapshot};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -95,12 +96,8 @@ pub async fn activate_version(
     let longest_pause = max_index_pause.unwrap_or(USUAL_INDEX_PAUSE);
     reconfiguration.try_indexes((next, &indexes), longest_pause, &mut progress).await?;
 
-    let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
-    let layout = Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next);
-    let mut layout = config.route_streams(layout, next, versions.0.streams().len());
-    config.check_stream_names(application)?;
-    check_topics((next, &layout), Some((versions.0, &running.layout)))?;
-    ledgerline_registry::settle_schemas(config, next, &mut layout).await?;
+    let derivation = Derivation::Version(&running.layout, versions.0);
+    let layout = derive_layout(config, (application, next), derivation).await?;
     let identity = Identity {
         fingerprint: next.fingerprint(),
         layout: layout.clone(),

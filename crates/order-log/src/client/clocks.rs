@@ -1,6 +1,6 @@
 //! Reading the servers' wall clocks often, for a caller that must not go by a clock of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -18,8 +18,6 @@ const FRESH: Duration = Duration::from_secs(2);
 pub struct ClockReadings {
     /// For each server, milliseconds since 1970, and when it was asked.
     shown: BTreeMap<String, (u64, Instant)>,
-    /// Whether the lane has only one server, whose clock nobody can contradict.
-    pub is_alone: bool,
 }
 
 impl ClockReadings {
@@ -31,11 +29,22 @@ impl ClockReadings {
 }
 
 impl Client {
+    /// Whether so many servers are a majority of the lane's, which is meant to have `replication`.
+    pub fn are_a_quorum(&self, servers: usize, lane: crate::Lane, replication: usize) -> bool {
+        let directory = self.shared.directory.borrow();
+        let names = || directory.servers_in_groups().into_iter().map(|server| server.name);
+        match servers {
+            0 => false,
+            1 => directory.has_one_server(lane),
+            2 => replication < 5 || BTreeSet::from_iter(names()).len() < 5,
+            _ => true,
+        }
+    }
+
     /// Asks every server for its time this often, and calls `report` after each answer. A server that
     /// is slow delays no other.
     pub async fn read_clocks(
         &self,
-        lane: crate::Lane,
         every: Duration,
         mut report: impl FnMut(&ClockReadings),
     ) -> std::convert::Infallible {
@@ -54,7 +63,6 @@ impl Client {
                 }
                 _ = ticks.tick() => {
                     let directory = self.shared.directory.borrow();
-                    readings.is_alone = directory.has_one_server(lane);
                     for name in directory.answering() {
                         if !asked.contains(name) {
                             asked.push(name.clone());

@@ -9,10 +9,11 @@ use anyhow::{Result, bail, ensure};
 use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, KnownIndexes, Manifest};
 use ledgerline_config::identity::{Ancestry, Identity, KafkaIdentity};
-use ledgerline_config::{CheckpointsConfig, Config, check_topics};
+use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_protocol::{
     Checkpoint, LaneState, Layout, Mark, Partition, Position, Replacement, StreamTopic,
 };
+use ledgerline_registry::{Derivation, derive_layout, schema_sections, withdrawals};
 
 use super::restore::copy;
 use super::{Positions, Restore};
@@ -21,20 +22,33 @@ use super::{Positions, Restore};
 const CONFIGURATION: u32 = 1;
 
 impl Restore {
-    /// The layout that `config` gives the new ledger. It keeps all lanes and outputs that there were.
+    /// The layout that `config` gives the new ledger. It keeps all that the file does not mention.
     /// It refuses whatever would keep that ledger from starting.
     pub async fn layout(&self, config: &Config) -> Result<Layout> {
         self.backup.check_not_half_fenced().await?;
         let old = self.identity().await?;
         let version = old.version_in(&self.application)?;
-        config.check_stream_names(&self.application)?;
-        config.change_feed.check_tables(version)?;
-        let mut layout = config.layout(version).after(&old.layout);
-        check_topics((version, &layout), None)?;
-        if !config.schemas.is_empty() {
-            ledgerline_registry::settle_schemas(config, version, &mut layout).await?;
-        }
+        let derivation = Derivation::Restore(&old.layout);
+        let layout = derive_layout(config, (&self.application, version), derivation).await?;
+        ensure!(
+            config.schema_registry.is_some()
+                || layout.routes.iter().all(|route| !route.uses_registry),
+            "the ledger decodes events by a schema registry, whose address the backup does not hold. \
+             Add [schema_registry] to the new ledger's configuration file"
+        );
         Ok(layout)
+    }
+
+    /// A configuration `file` as it is written, with all that the new ledger inherits added.
+    pub async fn complete(&self, file: &Config, layout: &Layout) -> Result<Config> {
+        let version = self.identity().await?.version_in(&self.application)?;
+        let mut file = file.inheriting(layout, version);
+        if file.schema_registry.is_some() {
+            for (name, section) in schema_sections(layout, version) {
+                file.schemas.entry(name).or_insert(section);
+            }
+        }
+        Ok(file)
     }
 
     /// Reserves the empty `target` for the new ledger, unless another ledger has taken over.
@@ -73,13 +87,8 @@ impl Restore {
             let oldest = if republishes { store.oldest_results().await? } else { BTreeMap::new() };
             move_to_kafka(manifest, starts, &oldest)?;
         }
-        for output in old.layout.live_outputs() {
-            if layout.output(output.id).is_some_and(|it| it.is_off) {
-                let name = &output.name;
-                tracing::warn!(
-                    "`{name}` gets no more records, unless you turn that change feed on"
-                );
-            }
+        for withdrawal in withdrawals(version, &old.layout, &layout) {
+            tracing::warn!("as its file asks, the restored ledger {withdrawal}");
         }
 
         let mut files = contents.files(&store.files())?;

@@ -240,10 +240,6 @@ impl Driver {
             if let ControlFlow::Break(ending) = self.wait_for_room() {
                 return Ok(ending);
             }
-            let now = self.started.elapsed();
-            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order, now) {
-                self.replica.handle(time, now);
-            }
             for input in
                 first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
             {
@@ -255,6 +251,11 @@ impl Driver {
                     reviewed = None;
                 }
                 self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
+            }
+            // After the inputs, so that no event gets a time from before a pause that it was sent after.
+            let now = self.started.elapsed();
+            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order, now) {
+                self.replica.handle(time, now);
             }
             if reviewed.replace(self.stored) != Some(self.stored)
                 || self.shell.state_store.has_news_of_tables()

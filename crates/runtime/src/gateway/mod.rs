@@ -93,6 +93,8 @@ pub(crate) struct Running {
     pub members: Vec<NodeConfig>,
     pub identity: Arc<Identity>,
     pub bulletins: Bulletins,
+    /// A change feed that this process is about to turn on.
+    pub awaited_feed: Option<String>,
     /// The version that it runs.
     pub application: Arc<Application>,
     pub inputs: Inputs,
@@ -455,6 +457,11 @@ impl Gateway {
                 status.alerts.extend(self.schemas.alert(&self.name));
                 status.alerts.extend(self.metrics.misfit_alert());
                 self.calendar.lock().report(&self.name, &mut status);
+                status.problems.extend(running.awaited_feed.iter().map(|feed| {
+                    format!(
+                        "the change feed `{feed}` is not on yet; if that lasts, run `layout apply`"
+                    )
+                }));
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

@@ -235,6 +235,10 @@ impl Order for ClusterOrder {
         Some(self.order.clocks())
     }
 
+    fn are_a_quorum(&self, servers: usize) -> bool {
+        self.order.are_a_quorum(servers)
+    }
+
     fn leader_of(&self, lane: LaneId) -> Option<String> {
         self.order.leader_of(lane)
     }

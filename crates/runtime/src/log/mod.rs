@@ -50,6 +50,11 @@ pub trait Order: Send + Sync {
         None
     }
 
+    /// Whether so many log servers are enough to give the time.
+    fn are_a_quorum(&self, servers: usize) -> bool {
+        servers > 1
+    }
+
     /// What the log servers' clocks have shown just now, if there are any and timers depend on them.
     fn clock_readings(&self) -> Option<ClockReadings> {
         None

@@ -66,6 +66,8 @@ pub struct Node {
     replay: Replay,
     /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
     has_regrouped: AtomicBool,
+    /// Whether all of the file's change feeds have been on since the process started.
+    has_had_feeds: AtomicBool,
 }
 
 /// What outlasts a state sync.
@@ -97,6 +99,7 @@ impl Node {
             only_replays: false,
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
+            has_had_feeds: AtomicBool::new(false),
         })
     }
 

@@ -186,6 +186,7 @@ impl Node {
             members,
             identity: Arc::new(identity.clone()),
             bulletins,
+            awaited_feed: self.awaited_feed(role),
             application,
             inputs,
             questions,
@@ -203,6 +204,18 @@ impl Node {
             own_inputs,
             sentry,
         )))
+    }
+
+    /// `serve` turns on the feeds that its file lists. An export from before then would miss changes.
+    fn awaited_feed(&self, Role { identity, application, .. }: &Role) -> Option<String> {
+        let is_off = |name: &&String| {
+            let table = application.table_named(name);
+            table.is_some_and(|table| identity.layout.feed_of(table.id()).is_none())
+        };
+        let table = self.config.change_feed.tables.iter().find(is_off);
+        let has_had_feeds = self.has_had_feeds.fetch_or(table.is_none(), Relaxed);
+        let waits = !(has_had_feeds || self.config.is_cluster() || self.only_replays);
+        table.filter(|_| waits).map(|table| format!("{table}.changes"))
     }
 
     fn budget(&self, role: &Role) -> Budget {

@@ -80,11 +80,20 @@ impl Folder {
             "{} describes a cluster; run it with `node` or `local up`",
             file.display()
         );
-        Ok(Some(toml::from_str(&fs::read_to_string(file)?)?))
+        self.written_config().map(Some)
     }
 
-    pub fn write_config(&self, config: &Config) -> Result<()> {
+    /// As [`Self::read_config`], once there is a file.
+    pub fn written_config(&self) -> Result<Config> {
+        Ok(toml::from_str(&fs::read_to_string(self.config_file())?)?)
+    }
+
+    /// An unchanged file keeps its comments, and needs no room on a full disk.
+    pub fn update_config(&self, config: &Config) -> Result<()> {
         let (text, next) = (toml::to_string(config)?, self.path.join(NEXT_CONFIG_FILE));
+        if self.written_config().is_ok_and(|found| toml::to_string(&found).as_ref() == Ok(&text)) {
+            return Ok(());
+        }
         let write = || {
             let mut file = File::create(&next)?;
             file.write_all(text.as_bytes())?;

@@ -23,6 +23,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
 use ledgerline_protocol::Checkpoint;
+use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::backup::{Restore, check_restored};
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
@@ -122,8 +123,7 @@ impl EmbeddedLedger {
         options: &Options,
         backup: Option<(CheckpointsConfig, Moment)>,
     ) -> Result<(Server, Config, SocketAddr)> {
-        let found = folder.read_config()?;
-        let mut wanted = found.clone().unwrap_or_else(first_config);
+        let mut wanted = folder.read_config()?.unwrap_or_else(first_config);
         let named = options.listen.as_ref().unwrap_or(&wanted.nodes[0].http);
         let listener = listen(named).await?;
         let address = listener.local_addr()?;
@@ -143,10 +143,7 @@ impl EmbeddedLedger {
             wanted.change_feed.check_tables(&application)?;
         }
         wanted.check_memory(application.tables().len())?;
-        // An unchanged file keeps its comments, and needs no room on a full disk.
-        if found.as_ref().map(toml::to_string).transpose()? != Some(toml::to_string(&wanted)?) {
-            folder.write_config(&wanted)?;
-        }
+        folder.update_config(&wanted)?;
 
         let mut config = Config::load(&folder.config_file())?;
         let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
@@ -158,7 +155,7 @@ impl EmbeddedLedger {
         {
             tracing::warn!("the ledger's node is `{}`; naming it so in the file", member.name);
             wanted.nodes[0].name.clone_from(&member.name);
-            folder.write_config(&wanted)?;
+            folder.update_config(&wanted)?;
             config = Config::load(&folder.config_file())?;
         }
         if options.application_unchanged && identity.is_some() {
@@ -168,7 +165,8 @@ impl EmbeddedLedger {
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
         kafka_listener.map(|listener| node.serve_topics(listener)).transpose()?;
         if identity.is_none() {
-            create(application, &config, checkpoint_store, (options.from.clone(), backup)).await?;
+            let origin = (options.from.clone(), backup);
+            create(application, (folder, &config), checkpoint_store, origin).await?;
         } else if let Some((location, moment)) = &backup {
             let epoch = check_restored(&checkpoint_store, (location, *moment), true).await?.epoch;
             tracing::info!("the ledger exists already, and was restored as of epoch {epoch}");
@@ -184,7 +182,8 @@ impl EmbeddedLedger {
             );
             tracing::warn!("the ledger exists already, so {} is not loaded", from.display());
         }
-        Ok((node, config, address))
+        // A restore may have added to the file.
+        Ok((node, Config::load(&folder.config_file())?, address))
     }
 }
 
@@ -218,7 +217,7 @@ fn first_config() -> Config {
 /// Makes a new ledger. Its identity comes last, so a kill at any point leaves none.
 async fn create(
     application: Arc<Application>,
-    config: &Config,
+    (home, config): (&Folder, &Config),
     checkpoint_store: CheckpointStore,
     (from, backup): (Option<PathBuf>, Option<(CheckpointsConfig, Moment)>),
 ) -> Result<()> {
@@ -242,15 +241,16 @@ async fn create(
         ),
     }
     let mut identity = Identity::draw(&application, config, None);
-    config.check_stream_names(&application)?;
-    ledgerline_config::check_topics((&application, &identity.layout), None)?;
-    ledgerline_registry::settle_schemas(config, &application, &mut identity.layout).await?;
+    if backup.is_none() {
+        let versions = (&*application, &*application);
+        identity.layout = derive_layout(config, versions, Derivation::New).await?;
+    }
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
     match backup {
         Some(backup) => {
-            Box::pin(restore(application, (config, &checkpoint_store), identity.ledger, backup))
-                .await?
+            let place = (home, config, &checkpoint_store);
+            Box::pin(restore(application, place, identity.ledger, backup)).await?
         }
         None => import(application, config, &checkpoint_store, &identity, from).await?,
     }
@@ -261,14 +261,16 @@ async fn create(
 
 async fn restore(
     application: Arc<Application>,
-    (config, target): (&Config, &CheckpointStore),
+    (folder, config, target): (&Folder, &Config, &CheckpointStore),
     ledger: u64,
     (location, moment): (CheckpointsConfig, Moment),
 ) -> Result<()> {
     let mut restore = Restore::find(&application, Backup::open(&location).await?, moment).await?;
-    restore.layout(config).await?;
+    let layout = restore.layout(config).await?;
     restore.claim(target).await?;
     restore.replay(&config.tuning, Some(target)).await?;
+    // A later `layout apply` would take away whatever the file leaves out.
+    folder.update_config(&restore.complete(&folder.written_config()?, &layout).await?)?;
     restore.create_ledger((config, target), ledger, None).await?;
     tracing::info!("restored {}", restore.describe());
     Ok(())

@@ -40,3 +40,16 @@ fn a_restore_has_only_the_markers_that_the_original_wrote() {
         assert_eq!(markers(&new, kept), original[..kept]);
     }
 }
+
+#[test]
+fn serve_turns_on_the_feeds_in_its_file_before_it_is_ready_and_turns_none_off_unasked() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    site.serve("ledger", "--from tables").stop();
+    let without = site.read("ledger/ledgerline.toml");
+    for text in [format!("{without}\n[change_feed]\ntables = ['wallets']\n"), without] {
+        std::fs::write(site.path("ledger/ledgerline.toml"), text).unwrap();
+        let _running = site.serve("ledger", "");
+        let outputs = traffic.get(&format!("{}/v1/outputs", site.url("ledger")));
+        assert!(outputs.contains("wallets.changes"), "{outputs}");
+    }
+}

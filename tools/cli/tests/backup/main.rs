@@ -4,6 +4,7 @@ mod damage;
 mod disasters;
 mod feeds;
 mod followers;
+mod inheritance;
 mod regions;
 mod site;
 mod topics;

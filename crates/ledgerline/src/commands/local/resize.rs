@@ -80,10 +80,10 @@ pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
     start_without_waiting(&new.nodes)?;
     new.write_listing()?;
     let config = Config::load(&new.config_file())?;
-    Handle::current().block_on(reconfiguration::apply_layout(
+    Handle::current().block_on(reconfiguration::apply_change(
         application,
         &config,
-        false,
+        reconfiguration::Change::Nodes,
         show_progress(),
     ))?;
     settle_on(new, &old)

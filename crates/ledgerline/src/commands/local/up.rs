@@ -15,6 +15,7 @@ use ledgerline_config::{ChangeFeedConfig, Config, Tuning};
 use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
 use ledgerline_runtime::backup::check_restored;
 use ledgerline_security::TestFiles;
+use tokio::runtime::Handle;
 
 use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
@@ -22,7 +23,7 @@ use super::shape::ShapeFlags;
 use super::{order_log, resize};
 use crate::commands::from_backup::FromBackup;
 use crate::commands::reconfiguration::show_progress;
-use crate::reconfiguration::apply_change_feed;
+use crate::reconfiguration::{Change, apply_change};
 use crate::{Application, shutdown_signal};
 
 /// How long an interrupted start may take to notice that its processes are gone, and to clean up.
@@ -129,9 +130,11 @@ impl Up {
         started.and(cluster.write_listing())?;
         if !self.change_feed.is_empty() {
             cluster.write_change_feed(&self.change_feed)?;
-            let config = Config::load(&cluster.config_file())?;
-            let applied = apply_change_feed(application, &config, show_progress());
-            tokio::runtime::Handle::current().block_on(applied)?;
+        }
+        let (config, runtime) = (Config::load(&cluster.config_file())?, Handle::current());
+        let change = Change::of_feed(&self.change_feed);
+        if runtime.block_on(change.is_due(application, &config))? {
+            runtime.block_on(apply_change(application, &config, change, show_progress()))?;
         }
         Ok(cluster)
     }

@@ -25,7 +25,7 @@ pub(super) fn follow(
     let ((latest, readings), client) = (watch::channel(ClockReadings::default()), client.clone());
     tasks.spawn(async move {
         let report = |it: &ClockReadings| drop(latest.send_replace(it.clone()));
-        match client.read_clocks(lane.0, every, report).await {}
+        match client.read_clocks(every, report).await {}
     });
     Some(readings)
 }

@@ -72,6 +72,7 @@ pub struct OrderLog {
     /// What the store lacks, if it is a copy that was left behind.
     missing_marks: watch::Receiver<Vec<String>>,
     store_url: String,
+    replication: usize,
     pub(super) clock_readings: Option<watch::Receiver<ClockReadings>>,
 }
 
@@ -168,6 +169,7 @@ impl OrderLog {
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {
+            replication: setup.config.log_replication(),
             clock_readings: clocks::follow(&client, setup, tasks),
             client,
             witnesses,
@@ -225,6 +227,11 @@ impl OrderLog {
 
     pub(super) fn clocks(&self) -> Vec<(String, u64)> {
         self.client.clocks()
+    }
+
+    pub(super) fn are_a_quorum(&self, servers: usize) -> bool {
+        let lane = self.lanes.keys().next().map_or(0, |lane| lane.0);
+        self.client.are_a_quorum(servers, lane, self.replication)
     }
 
     pub(super) fn provenance(&self) -> watch::Receiver<Provenance> {

@@ -1,0 +1,46 @@
+//! What a ledger keeps through a command whose file does not mention it.
+
+use std::fs;
+
+use crate::site::{SMALL, Site, assert_holds};
+use crate::traffic::Traffic;
+
+/// Gives an embedded ledger a file with these sections.
+pub fn write_file(site: &Site, ledger: &str, sections: &str) {
+    let node = "[[nodes]]\nname = 'embedded'\nshard = 0\ndir = '.'\nhttp = '127.0.0.1:0'";
+    fs::create_dir_all(site.path(ledger)).unwrap();
+    let text = format!("[checkpoints]\nurl = 'checkpoints'\n{sections}\n{node}\n");
+    fs::write(site.path(ledger).join("ledgerline.toml"), text).unwrap();
+}
+
+#[test]
+fn a_restore_into_an_empty_folder_keeps_the_topics_headers_dead_letters_and_feeds() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let stream = "topic = 'incoming'\ndead_letters = true\ncopy_headers = ['trace']";
+    write_file(&site, "old", &format!("[streams.transfers]\n{stream}"));
+    let _old = site.serve("old", "--from tables --change-feed wallets");
+    let _follower = site.follow("old", "backup");
+    site.await_epoch("backup", traffic.send(&site.url("old"), 5));
+
+    let _new = site.serve("new", "--from-backup backup");
+    let outputs = traffic.get(&format!("{}/v1/status", site.url("new")));
+    ["wallets.changes", "incoming.dead-letters"]
+        .iter()
+        .for_each(|name| assert_holds(&outputs, name));
+    assert_eq!(site.config("new").streams["transfers"].copy_headers, ["trace"]);
+    let applied = site.succeeds("layout apply --config new/ledgerline.toml");
+    assert_holds(&applied, "has this layout already");
+}
+
+#[test]
+fn neither_a_balance_nor_a_change_of_lanes_with_an_outdated_file_turns_a_feed_off() {
+    let site = Site::new();
+    let shape = "--brokers 0 --no-s3 --shards 1 --replicas 1 --log-servers 1";
+    site.up("ledger", &format!("{shape} {SMALL} --change-feed wallets"));
+    let current = site.read("ledger/ledgerline.toml");
+    let outdated = current.replace(r#"["wallets"]"#, "[]");
+    fs::write(site.path("ledger/old.toml"), &outdated).unwrap();
+    site.refuses("layout apply --balance --config ledger/old.toml", "does not undo a change");
+    fs::write(site.path("ledger/old.toml"), outdated.replace("lanes = ", "lanes = 1")).unwrap();
+    site.refuses("layout apply --config ledger/old.toml", "stops writing `wallets.changes`");
+}

@@ -29,8 +29,8 @@ use ledgerline_runtime::status::{Phase, Stage, Status, accepted, addressed_to};
 use tokio::time::sleep;
 
 pub use self::indexes::USUAL_INDEX_PAUSE;
-pub(crate) use self::layout::apply_change_feed;
 pub use self::layout::apply_layout;
+pub(crate) use self::layout::{Change, apply_change};
 use self::rounds::{SHORT_ROUND, are_enough};
 pub use self::version::{Activation, activate_version};
 use crate::{Application, snapshot};

@@ -69,6 +69,8 @@ pub struct Node {
     has_regrouped: AtomicBool,
     /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
     has_asked_for_rebuild: AtomicBool,
+    /// Whether all of the file's change feeds have been on since the process started.
+    has_had_feeds: AtomicBool,
 }
 
 /// What outlasts a state sync.
@@ -101,6 +103,7 @@ impl Node {
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
             has_asked_for_rebuild: AtomicBool::new(false),
+            has_had_feeds: AtomicBool::new(false),
         })
     }
 

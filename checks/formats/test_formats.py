@@ -163,7 +163,7 @@ def turn_on(ledger, registry):
 
 def check_bad_records(clients, write):
     rejected = {"status": "rejected", "reason": "malformed"}
-    for number in [0, 2**32 - 1, *range(5000, 5020)]:
+    for number in [0, 2**32 - 1, *range(2**24, 2**24 + 20)]:
         clients.send_bytes(1, b"\0" + number.to_bytes(4) + b"x", rejected | {"detail": f"the registry has no schema {number}"})
         clients.send(1, write)
     whole = write({"id": "t", "time": 0, "from": 1, "to": 2, "amount": 0, "currency": "USD"})
@@ -290,8 +290,8 @@ def check(ledger, registry, follower):
         clients.send_many(5, [*known, second, third])
         check_bad_records(clients, second)
     registry.delay_s = 4
-    clients.send_bytes(1, b"\0\0\1\0\0", {"reason": "malformed"})
-    clients.send_bytes(2, b"\0\0\1\0\1", {"reason": "malformed"}, clients.plain_producer)
+    clients.send_bytes(1, b"\0\2\0\0\0", {"reason": "malformed"})
+    clients.send_bytes(2, b"\0\2\0\0\1", {"reason": "malformed"}, clients.plain_producer)
     clients.await_results()
     print("A slow registry's word that it lacks an id has counted.")
     registry.delay_s = 0

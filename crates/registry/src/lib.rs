@@ -1,18 +1,20 @@
 //! A client of schema registries with Confluent's API, which compiles the schemas that it fetches.
 //!
-//! Nodes use it to [look up](Registry::look_up) the ids in events, and commands to [settle](settle_schemas)
-//! the schemas that a ledger writes. Nothing that replays a ledger uses it.
+//! Nodes use it to [look up](Registry::look_up) the ids in events, and commands to [derive](derive_layout)
+//! a layout, with the schemas that it writes. Nothing that replays a ledger uses it.
 
 mod avro;
 mod client;
+mod derivation;
 mod protobuf;
 mod targets;
 
 use ledgerline_formats::{Format, Schema};
 use serde::{Deserialize, Serialize};
 
-pub use self::client::Registry;
-pub use self::targets::settle_schemas;
+pub use self::client::{Found, Registry};
+pub use self::derivation::{Derivation, derive_layout, withdrawals};
+pub use self::targets::schema_sections;
 
 /// The language of a schema.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +41,11 @@ pub fn compile(language: Language, texts: &[impl AsRef<str>]) -> Result<Schema, 
         Language::Json => Format::Json,
         Language::Other => return Err("it is not Avro, Protobuf or JSON".into()),
     };
-    let too_large = || format!("its names and types take over {} KiB", Schema::MOST_BYTES >> 10);
     Schema::new(format).ok_or_else(too_large)
+}
+
+fn too_large() -> String {
+    format!("its names and types take over {} KiB", Schema::MOST_BYTES >> 10)
 }
 
 /// A namespace is copied into every name within it, and a name or a symbol into every decoded event.

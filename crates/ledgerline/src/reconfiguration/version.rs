@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_checkpoints::{Checked, Proposal, Verdict};
+use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, check_topics};
 use ledgerline_kafka_connector::{self as kafka, Start};
-use ledgerline_protocol::{Build, Layout};
+use ledgerline_protocol::Build;
+use ledgerline_registry::{Derivation, derive_layout};
 use ledgerline_runtime::{defaults, poison};
 
 use super::{Reconfiguration, USUAL_INDEX_PAUSE, in_the_way, indexes, is_same_change, proposal};
@@ -114,8 +115,7 @@ impl Reconfiguration<'_> {
         let longest_pause = activation.max_index_pause.unwrap_or(USUAL_INDEX_PAUSE);
         self.try_indexes((next, &indexes), longest_pause, progress).await?;
 
-        self.config.check_stream_names(application)?;
-        let mut identity = self.identity_with((current, next)).await?;
+        let mut identity = self.identity_with(application, (current, next)).await?;
         identity.configuration.rows_compared = rows_compared;
         let earlier_choice = pending.as_ref().and_then(|pending| pending.checked?.skips_records);
         let skips_records = activation.skips_records().or(earlier_choice);
@@ -150,14 +150,12 @@ impl Reconfiguration<'_> {
     /// The running identity, with the `next` version in place of the `current` one.
     async fn identity_with(
         &self,
+        application: &Application,
         (current, next): (&Arc<Application>, &Arc<Application>),
     ) -> Result<Identity> {
         let Reconfiguration { config, running, .. } = self;
-        let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
-        let layout = Layout { first_lanes, ..running.layout.clone() }.with_outputs_of(next);
-        let mut layout = config.route_streams(layout, next, current.streams().len());
-        check_topics((next, &layout), Some((current, &running.layout)))?;
-        ledgerline_registry::settle_schemas(config, next, &mut layout).await?;
+        let derivation = Derivation::Version(&running.layout, current);
+        let layout = derive_layout(config, (application, next), derivation).await?;
         let configuration = running.configuration.with_version(next);
         Ok(Identity { fingerprint: next.fingerprint(), layout, configuration, ..running.clone() })
     }

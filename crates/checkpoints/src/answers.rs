@@ -2,13 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::Histories;
+use ledgerline_protocol::{Epoch, Partition, PublishedEnd};
 
 use super::{CheckpointStore, Result, document};
 
 const ACCEPTED: &str = "answers/accepted.json";
 pub(super) const RERUNS: &str = "answers/reruns.json";
+pub(super) const PUBLISHED_ENDS: &str = "answers/published.json";
 /// A name that is further ahead of the clock than this follows one that a wrong clock gave.
 const LONGEST_NAMING_S: u32 = 3;
 
@@ -42,11 +43,18 @@ impl CheckpointStore {
         self.objects.put(RERUNS, document::encode(&reruns)).await
     }
 
+    /// What [`CheckpointStore::accept_changed_results`] was last given.
+    pub async fn published_ends(&self) -> Result<Vec<(Partition, PublishedEnd)>> {
+        Ok(self.objects.find(PUBLISHED_ENDS).await?.unwrap_or_default())
+    }
+
     /// Lets replicas that start from now on give other results than earlier ones did. No node
-    /// may run, as the parts of an unfinished checkpoint go too.
-    pub async fn accept_changed_results(&self) -> Result<()> {
+    /// may run, as the parts of an unfinished checkpoint go too. `ends` are those of the outputs in an
+    /// outside Kafka.
+    pub async fn accept_changed_results(&self, ends: &[(Partition, PublishedEnd)]) -> Result<()> {
         let newest = self.newest_manifest().await?.epoch();
         self.discard_parts_after(newest).await?;
+        self.objects.put(PUBLISHED_ENDS, document::encode(&ends)).await?;
         self.begin_history_after(newest).await?;
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await

@@ -13,7 +13,7 @@ use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::answers::RERUNS;
+use super::answers::{PUBLISHED_ENDS, RERUNS};
 use super::layer::{LayerName, overlap};
 use super::losses::LOSSES;
 use super::manifest::manifest_path;
@@ -201,7 +201,7 @@ impl CheckpointStore {
 
     /// The identity, the configurations and the verdicts that the epochs so far have run under.
     pub async fn documents(&self) -> Result<Documents> {
-        let mut paths = Vec::from([IDENTITY, LOSSES, RERUNS].map(String::from));
+        let mut paths = Vec::from([IDENTITY, LOSSES, RERUNS, PUBLISHED_ENDS].map(String::from));
         for folder in [CONFIGURATIONS, "forms"] {
             paths.extend(self.objects.list(folder).await?.into_iter().map(|object| object.path));
         }

@@ -47,6 +47,8 @@ pub struct Issuer {
     pub waivers: u64,
     /// What those mean for native topics.
     pub histories: ledgerline_protocol::topics::Histories,
+    /// Where the outputs' partitions ended in an outside Kafka when they last accepted changed results.
+    pub published_ends: Vec<(ledgerline_protocol::Partition, ledgerline_protocol::PublishedEnd)>,
     /// The epochs of the events that they have rejected as poison. A verdict changes all that follows.
     pub verdicts: Vec<Epoch>,
     /// Whether they are judging an event now, and so must know of every receipt in the log.

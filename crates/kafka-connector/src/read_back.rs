@@ -1,46 +1,80 @@
 //! Reading an output's records back from Kafka, for a client of the HTTP API.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
     Client, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Fetched, OffsetOf, Position,
     Scratch, TopicId, TopicPartition,
 };
-use ledgerline_protocol::{Epoch, OutputRecord, Partition, Results, StreamTopic};
-use ledgerline_support::{OutputPage, PageWanted};
+use ledgerline_protocol::{
+    Checkpoint, Epoch, OutputRecord, Partition, Results, ShardId, StreamTopic,
+};
+use ledgerline_support::{HistoryName, OutputPage, PageWanted};
 
 use crate::KafkaLog;
 
+/// For each partition of an output, its topic's name in the first history, and whether this shard
+/// publishes it.
+pub(crate) struct Outputs(BTreeMap<Partition, (HistoryName, bool)>);
+
+impl Outputs {
+    pub fn new(identity: &Identity, shard: ShardId, checkpoint: &Checkpoint) -> Outputs {
+        let layout = &identity.layout;
+        let describe = |partition| {
+            let topic = StreamTopic::for_results_of(partition);
+            let name = HistoryName::of_outside_topic((identity.ledger, checkpoint), topic, 0);
+            (partition, (name, layout.sequencer_of(layout.lane_of(partition)) == shard))
+        };
+        let partitions = layout.outputs.iter().flat_map(|output| output.all_partitions());
+        Outputs(partitions.map(describe).collect())
+    }
+}
+
 impl KafkaLog {
-    /// As the runtime's `Sink::read`. It leaves out what others have written to the topic.
+    /// As the runtime's `Sink::read`. It leaves out what others have written to the topic. Kafka keeps
+    /// its records through a change of history, so only the topic in the reader's name must match.
     pub fn read_back(
         &self,
         wanted: PageWanted,
     ) -> impl Future<Output = Result<OutputPage>> + use<> {
-        let name = self.topics.names.of(StreamTopic::for_results_of(wanted.partition));
-        let topic =
-            (TopicPartition::new(name, wanted.partition.index as i32), self.topics.id(name));
+        let known = self.outputs.0.get(&wanted.partition).map(|&(history, is_ours)| {
+            let name = self.topics.names.of(StreamTopic::for_results_of(wanted.partition));
+            let partition = TopicPartition::new(name, wanted.partition.index as i32);
+            ((partition, self.topics.id(name)), history, is_ours)
+        });
         let (client, producer_id) = (self.client.clone(), self.producer_id);
+        let final_offset = self.publishing.final_offset(wanted.partition);
         async move {
-            let start = async || anyhow::Ok(client.offset(&topic.0, OffsetOf::Start).await? as u64);
+            let (topic, name, is_ours) = known.context("the ledger is changing its outputs")?;
+            if wanted.history.is_some_and(|known| known.topic != name.topic) {
+                return Ok(OutputPage::OtherTopic);
+            }
+            let offset = async |which| anyhow::Ok(client.offset(&topic.0, which).await? as u64);
             let from = match wanted.offset {
                 Some(offset) => offset,
-                None => start().await?,
+                None => offset(OffsetOf::Start).await?,
             };
             if let Some(fetched) = fetch(&client, &topic, from, wanted).await? {
                 let pieces = pieces(&fetched, wanted.partition, producer_id)?;
-                return Ok(OutputPage::Records {
-                    offsets: from..fetched.next.offset as u64,
-                    pieces,
-                });
+                let offsets = from..fetched.next.offset as u64;
+                return Ok(OutputPage::Records { offsets, pieces, name });
             }
-            let start = start().await?;
+            let start = offset(OffsetOf::Start).await?;
             if from < start {
                 return Ok(OutputPage::Gone { start });
             }
-            tokio::time::sleep(wanted.wait).await;
-            Ok(OutputPage::Records { offsets: from..from, pieces: Vec::new() })
+            // A reader that waited for a new topic to reach its old offset would skip records.
+            if wanted.history.is_none() && name.is_of_later_topic() {
+                return Ok(OutputPage::OtherTopic);
+            }
+            ensure!(
+                !is_ours || final_offset.await.is_some_and(|last| last < from),
+                "it has yet to get the records before that offset, or to get them back"
+            );
+            Ok(OutputPage::Beyond { end: offset(OffsetOf::End).await? })
         }
     }
 }

@@ -24,6 +24,7 @@ pub mod message;
 pub mod metadata;
 pub mod outputs;
 pub mod posted;
+pub mod published_ends;
 pub mod receipt;
 pub mod replacement;
 pub mod results;
@@ -54,6 +55,7 @@ pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,
 };
+pub use published_ends::PublishedEnd;
 pub use receipt::{Digest, Receipt, Receipts};
 pub use replacement::{Replacement, StreamTopic};
 pub use results::{OutputRecord, Results};

@@ -116,7 +116,8 @@ pub enum Input {
     /// The engine's `LogCommand::Publish`.
     Publish {
         /// The results, by partition, each starting where its partition's last ended. Those of
-        /// posted events may skip what complete checkpoints hold.
+        /// posted events may skip what complete checkpoints hold, and an output's may skip to its
+        /// [`PublishedEnd`](ledgerline_protocol::PublishedEnd).
         results: Vec<Results>,
         /// Whether to publish them without waiting for a sibling.
         leading: bool,

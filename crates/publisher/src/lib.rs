@@ -119,6 +119,11 @@ impl Publisher {
         self.outlets.get(&partition)?.marks()
     }
 
+    /// Where a partition will end once it has all results so far, unless that is not known yet.
+    pub fn final_offset(&self, partition: Partition) -> Option<u64> {
+        self.outlets.get(&partition)?.final_offset()
+    }
+
     /// Takes in something that happened. Call [`Publisher::poll`] afterwards.
     pub fn handle(&mut self, input: Input, now: Duration) {
         match input {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, Partition, Results};
+use ledgerline_protocol::{Epoch, OutputKind, Partition, Results};
 
 use crate::io::{Batch, Broker, Doubt, End, Hold, Leader, Look, Settings};
 use crate::survey::{Finding, Survey};
@@ -136,7 +136,7 @@ impl Outlet {
     }
 
     pub fn keep(&mut self, results: Results, leading: bool, now: Duration) {
-        if results.partition.is_posted() && results.first > self.made {
+        if results.partition.output != OutputKind::Results && results.first > self.made {
             self.kept.clear();
             self.made = results.first;
         }
@@ -549,6 +549,11 @@ impl Outlet {
     pub fn marks(&self) -> Option<Marks> {
         let newest = self.survey.proven()?;
         Some(Marks { newest, settled: self.settled.unwrap_or(newest) })
+    }
+
+    pub fn final_offset(&self) -> Option<u64> {
+        let Mark { count, place, .. } = self.survey.proven()?;
+        Some(place.offset + self.made.saturating_sub(count))
     }
 
     pub fn newly_published(&mut self, partition: Partition) -> Option<Published> {

@@ -1,9 +1,72 @@
 //! Reading an output from an offset, wherever its topic is.
 
+use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Partition, Results};
+use ledgerline_protocol::{Checkpoint, Partition, Results, StreamTopic};
+use serde::{Deserialize, Serialize};
+
+/// The headers that the publisher adds for its own use: its signature, its place in the order log,
+/// and the epoch.
+pub const PUBLISHER_HEADERS: [&str; 3] =
+    ["ledgerline-results", "ledgerline-log", "ledgerline-epoch"];
+
+/// What a reader's offsets refer to. To clients it is an opaque text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct HistoryName {
+    /// Tells the topic from all others of its name: a ledger's id, and a number within that ledger.
+    pub topic: (u64, u32),
+    /// The ledger's [history](ledgerline_protocol::topics::Histories).
+    pub history: u32,
+}
+
+impl HistoryName {
+    /// Native topics outlast restores, so they go by the first ledger that had them.
+    pub fn of_native_topic(founder: u64, history: u32) -> HistoryName {
+        HistoryName { topic: (founder, 0), history }
+    }
+
+    /// An outside topic is new after each restore and each replacement.
+    pub fn of_outside_topic(
+        (ledger, checkpoint): (u64, &Checkpoint),
+        topic: StreamTopic,
+        history: u32,
+    ) -> HistoryName {
+        HistoryName { topic: (ledger, 1 + checkpoint.lanes[0].topic_since(topic)), history }
+    }
+
+    /// Whether the topic has taken the place of one with other offsets.
+    pub fn is_of_later_topic(self) -> bool {
+        self.topic.1 > 1
+    }
+}
+
+impl fmt::Display for HistoryName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:x}-{}-{}", self.topic.0, self.topic.1, self.history)
+    }
+}
+
+impl From<HistoryName> for String {
+    fn from(name: HistoryName) -> String {
+        name.to_string()
+    }
+}
+
+impl TryFrom<String> for HistoryName {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<HistoryName, Self::Error> {
+        let parse = || {
+            let [ledger, topic, history] = Vec::from_iter(text.splitn(3, '-')).try_into().ok()?;
+            let topic = (u64::from_str_radix(ledger, 16).ok()?, topic.parse().ok()?);
+            Some(HistoryName { topic, history: history.parse().ok()? })
+        };
+        parse().ok_or("it is not the `history` of any page")
+    }
+}
 
 /// Some records of one partition.
 #[derive(Clone, Copy, Debug)]
@@ -12,6 +75,8 @@ pub struct PageWanted {
     pub partition: Partition,
     /// The first record's offset, or `None` for the oldest that is kept.
     pub offset: Option<u64>,
+    /// What that offset refers to, if the reader has said so.
+    pub history: Option<HistoryName>,
     /// About how much to read.
     pub bytes: usize,
     /// How long to wait if there is no such record yet.
@@ -27,7 +92,21 @@ pub enum OutputPage {
         offsets: Range<u64>,
         /// The records, numbered by their offsets. The first piece may begin earlier.
         pieces: Vec<Results>,
+        /// What those offsets refer to.
+        name: HistoryName,
     },
+    /// The partition has never reached the offset.
+    Beyond {
+        /// The offset after its newest record.
+        end: u64,
+    },
+    /// The reader has had records of a history that the ledger has left.
+    Diverged {
+        /// The records before this offset are the same in both.
+        shared: u64,
+    },
+    /// The offset is one of an earlier topic, or of another ledger's.
+    OtherTopic,
     /// Retention has deleted the record.
     Gone {
         /// The oldest offset that is kept.

@@ -20,6 +20,9 @@ struct Marker<'a> {
     epoch: Epoch,
     /// The application's.
     version: u32,
+    /// The name of the ledger's history, unless that is its first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<u32>,
     event_count: u64,
     data_collections: Vec<Collection<'a>>,
 }
@@ -44,6 +47,7 @@ pub(super) fn report(pieces: &[Results]) -> Vec<u8> {
     {
         body.put_partition(piece.partition);
         body.put_number(piece.count.into());
+        body.put_number(piece.end());
     }
     body
 }
@@ -67,20 +71,27 @@ impl Markers {
             let mut reader = Reader(&report);
             while !reader.is_empty() {
                 let (partition, count) = (reader.partition()?, u64::from(reader.number::<u32>()?));
-                *self.0.entry(partition).or_default() += count;
+                self.0.insert(partition, reader.number()?);
                 *added.entry(partition.output_id()).or_default() += count;
+            }
+        }
+        for (partition, end) in &setup.issuer.published_ends {
+            if end.epoch == epoch {
+                let count = self.0.entry(*partition).or_default();
+                *count = end.count.max(*count);
             }
         }
         if added.is_empty() && !is_checkpoint {
             return Ok(None);
         }
+        let histories = || setup.issuer.histories.named_before(epoch);
         let collections = setup.layout.live_outputs().filter_map(|feed| {
             let counts = feed.all_partitions().map(|it| self.0.get(&it).copied().unwrap_or(0));
             Some(Collection {
                 data_collection: setup.application.tables()[usize::from(feed.id.table()?.0)].name(),
                 event_count: added.get(&Some(feed.id)).copied().unwrap_or(0),
                 counts: counts.collect(),
-                interruptions: feed.interruptions,
+                interruptions: feed.interruptions + histories().count() as u32,
             })
         });
         let marker = Marker {
@@ -88,6 +99,7 @@ impl Markers {
             id: epoch.to_string(),
             epoch,
             version: setup.application.version(),
+            history: histories().max(),
             event_count: added.values().sum(),
             data_collections: collections.collect(),
         };

@@ -174,7 +174,7 @@ impl Outputs {
             && let Some(Duties { stage: Stage::Merged(pieces), .. }) = self.epochs.get_mut(&epoch)
         {
             self.numbered = epoch;
-            publish(pieces, &mut self.counts, shard);
+            publish(epoch, pieces, &mut self.counts, shard);
             if self.feed_holders.contains(&shard.context.shard()) {
                 let name = report_name(epoch, shard.context.shard(), shard);
                 shard.send(Payload::new(name, markers::report(pieces)))?;
@@ -196,8 +196,8 @@ impl Outputs {
         {
             self.marked = epoch;
             let at = (epoch, shard.batches.ends_in_checkpoint(epoch));
-            let mut marker = markers.mark(&shard.context.setup, at, &reports)?;
-            publish(marker.as_mut_slice(), &mut self.counts, shard);
+            let mut marker = Vec::from_iter(markers.mark(&shard.context.setup, at, &reports)?);
+            publish(epoch, &mut marker, &mut self.counts, shard);
             pieces.extend(marker);
         }
         Ok(())
@@ -230,11 +230,28 @@ impl Outputs {
 }
 
 /// Gives one epoch's pieces their numbers, and sends them on their way, lane by lane.
-fn publish(pieces: &mut [Results], counts: &mut BTreeMap<Partition, u64>, shard: &mut Shard) {
-    let mut by_lane = BTreeMap::<_, Vec<_>>::new();
-    for piece in pieces {
+fn publish(
+    epoch: Epoch,
+    pieces: &mut Vec<Results>,
+    counts: &mut BTreeMap<Partition, u64>,
+    shard: &mut Shard,
+) {
+    let (setup, mut replayed) = (&shard.context.setup, Vec::new());
+    for (partition, end) in &setup.issuer.published_ends {
+        if epoch <= end.epoch
+            && setup.layout.sequencer_of(setup.layout.lane_of(*partition)) == setup.node.shard
+        {
+            let own = Vec::from_iter(pieces.extract_if(.., |piece| piece.partition == *partition));
+            replayed.extend(end.number(epoch, &own, counts.entry(*partition).or_default()));
+        }
+    }
+    for piece in &mut *pieces {
         let count = counts.entry(piece.partition).or_default();
         (piece.first, *count) = (*count, *count + u64::from(piece.count));
+    }
+    pieces.extend(replayed);
+    let mut by_lane = BTreeMap::<_, Vec<_>>::new();
+    for piece in pieces {
         let lane = shard.context.layout().lane_of(piece.partition);
         by_lane.entry((piece.epoch, lane)).or_default().push(piece.clone());
     }

@@ -23,7 +23,7 @@ use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Partition, Results, Shar
 use ledgerline_publisher::{Broker, Input, Leader, Mark, Output, Publisher, Request, Settings};
 use ledgerline_support::{Alert, HeldResults, Inputs};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -44,12 +44,17 @@ const SAVE_MARKS_INTERVAL: Duration = Duration::from_secs(10);
 /// Publishing begins without the saved marks if they take longer than this to load.
 const MARKS_PATIENCE: Duration = Duration::from_secs(2);
 const STORE_RETRY: Duration = Duration::from_secs(1);
+const QUESTIONS_QUEUED: usize = 64;
+
+/// Asks for [`Publisher::final_offset`].
+type Question = (Partition, oneshot::Sender<Option<u64>>);
 
 /// One replica's publisher. It stops when dropped, and none of its methods block.
 pub struct Publishing {
     /// The queue needs no bound: the publisher's task only ever waits for it, and a backlog of
     /// results puts backpressure on the engine.
     queue: mpsc::UnboundedSender<Input>,
+    questions: mpsc::Sender<Question>,
     troubles: Arc<Mutex<Troubles>>,
     pub(crate) timings: Arc<Timings>,
     _task: AbortOnDropHandle<()>,
@@ -91,13 +96,14 @@ impl Publishing {
             timings: Arc::clone(&timings),
         };
         let (queue, queued) = mpsc::unbounded_channel();
-        let run = AbortOnDropHandle::new(tokio::spawn(shell.run(queued)));
+        let (questions, asked) = mpsc::channel(QUESTIONS_QUEUED);
+        let run = AbortOnDropHandle::new(tokio::spawn(shell.run(queued, asked)));
         let task = tokio::spawn(async move {
             if let Err(error) = run.await.unwrap_or_else(|panic| Err(panic.into())) {
                 inputs.fail(error.context("cannot publish results"));
             }
         });
-        Ok(Publishing { queue, troubles, timings, _task: AbortOnDropHandle::new(task) })
+        Ok(Publishing { queue, questions, troubles, timings, _task: AbortOnDropHandle::new(task) })
     }
 
     /// Carries out [`LogCommand::Publish`](ledgerline_engine::LogCommand::Publish).
@@ -114,6 +120,15 @@ impl Publishing {
     /// Carries out [`Decision::ReleaseResults`](ledgerline_protocol::Decision::ReleaseResults).
     pub fn release(&self, partition: Partition, mark: Mark) {
         self.send(Input::Released(partition, mark));
+    }
+
+    /// Where one of this shard's partitions will end once it has all results so far, if that is known.
+    pub fn final_offset(&self, partition: Partition) -> impl Future<Output = Option<u64>> + use<> {
+        let (questions, (asker, answer)) = (self.questions.clone(), oneshot::channel());
+        async move {
+            questions.send((partition, asker)).await.ok()?;
+            answer.await.ok()?
+        }
     }
 
     /// The partitions that wait for a release.
@@ -161,7 +176,11 @@ struct Shell {
 }
 
 impl Shell {
-    async fn run(mut self, mut queued: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+    async fn run(
+        mut self,
+        mut queued: mpsc::UnboundedReceiver<Input>,
+        mut asked: mpsc::Receiver<Question>,
+    ) -> Result<()> {
         let mut metadata = self.client.watch_metadata();
         let _saving =
             AbortOnDropHandle::new(tokio::spawn(save_marks(self.checkpoint_store.clone())));
@@ -173,6 +192,7 @@ impl Shell {
                 self.carry_out(output);
             }
             let wait = self.publisher.deadline().saturating_sub(self.started_at.elapsed());
+            let mut question = None;
             tokio::select! {
                 Some(input) = queued.recv() => self.handle(input),
                 Some(finished) = self.under_way.join_next() => {
@@ -180,12 +200,16 @@ impl Shell {
                     self.idle_links.extend(link.map(|link| (link.broker(), link)));
                     self.handle(answer);
                 }
+                Some(next) = asked.recv() => question = Some(next),
                 Ok(()) = metadata.changed() => self.tell_leaders(),
                 () = sleep(wait.min(LONGEST_SLEEP)) => {}
             }
             // Whatever has arrived meanwhile can share the next requests.
             while let Ok(input) = queued.try_recv() {
                 self.handle(input);
+            }
+            if let Some((partition, asker)) = question {
+                let _ = asker.send(self.publisher.final_offset(partition));
             }
         }
     }

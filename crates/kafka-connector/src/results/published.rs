@@ -17,7 +17,9 @@ use ledgerline_kafka::{
     Batch, Batches, BrokerId, Client, Connection, ErrorCode, FetchOutcome, FetchPartition,
     OffsetOf, Position, Scratch,
 };
-use ledgerline_protocol::{Epoch, LaneId, LogPosition, Mark, Partition, ShardId};
+use ledgerline_protocol::{
+    Epoch, LaneId, LogPosition, Mark, Partition, PublishedEnd, ShardId, StreamTopic,
+};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::Instant;
@@ -56,12 +58,16 @@ pub struct LastResult {
     pub read: LogPosition,
     /// How many results the partition has had, with this one.
     pub count: u64,
+    /// How many results of that epoch its batch holds.
+    of_epoch: u64,
+    /// As in a [`PublishedEnd`].
+    digest: u64,
 }
 
 /// A reader of the ends of a ledger's results topics. Its calls wait out any outage.
 pub struct Published {
     client: Client,
-    names: TopicNames,
+    names: Vec<String>,
     topics: ResultsTopics,
     connections: Mutex<BTreeMap<BrokerId, Arc<Connection>>>,
 }
@@ -74,7 +80,31 @@ impl Published {
         identity: &Identity,
     ) -> Result<Published> {
         let names = TopicNames::new(config, application, &identity.layout);
-        let topics = ResultsTopics::new(Destinations::of(&names), identity, ShardId(0))?;
+        Self::of(config, Destinations::of(&names), identity)
+    }
+
+    /// Where each partition of the ledger's outputs ends. No node may run.
+    pub async fn ends_of_outputs(
+        config: &KafkaConfig,
+        identity: &Identity,
+    ) -> Result<Vec<(Partition, PublishedEnd)>> {
+        let topics = identity.layout.live_outputs().map(|output| {
+            (StreamTopic::Output(output.id), format!("{}{}", config.topic_prefix, output.name))
+        });
+        let destinations = Destinations { topics: topics.collect(), withheld: Arc::default() };
+        let published = &Self::of(config, destinations, identity)?;
+        let ask = async |partition| {
+            let last = persist(|| published.search(partition, Duration::MAX)).await?;
+            let LastResult { epoch, count, of_epoch, digest, .. } = last;
+            Some((partition, PublishedEnd { epoch, count, of_epoch, digest }))
+        };
+        let ends = join_all(published.partitions().await.into_iter().map(ask)).await;
+        Ok(ends.into_iter().flatten().collect())
+    }
+
+    fn of(config: &KafkaConfig, destinations: Destinations, identity: &Identity) -> Result<Self> {
+        let names = destinations.topics.values().cloned().collect();
+        let topics = ResultsTopics::new(destinations, identity, ShardId(0))?;
         Ok(Published { client: config.client()?, names, topics, connections: Mutex::default() })
     }
 
@@ -90,9 +120,9 @@ impl Published {
 
     /// Every results partition, but for those of topics that were deleted or created anew.
     pub async fn partitions(&self) -> Vec<Partition> {
-        let names = Vec::from_iter(Destinations::of(&self.names).topics.into_values());
+        let names = &self.names;
         let described = || async {
-            let metadata = self.client.describe(&names).await?;
+            let metadata = self.client.describe(names).await?;
             // A topic that a broker cannot describe for a moment is a witness all the same.
             let mut errors = names.iter().filter_map(|name| metadata.topic(name).err());
             let missing = Some(ErrorCode::UnknownTopicOrPartition);
@@ -203,18 +233,23 @@ impl Published {
         if batch.producer_id() != signer.producer_id || batch.verify().is_err() {
             return None;
         }
-        let (mut read, mut epoch) = (None, None);
+        let (mut read, mut epoch, mut of_epoch, mut digest) = (None, None, 0, 0);
         let _ = batch.read(&mut Scratch::default(), 0, |record| {
             read = read.or_else(|| signer.position_in(record.header(POSITION_HEADER)?));
+            let epoch_before = epoch;
             if let Some(header) = record.header(EPOCH_HEADER) {
                 epoch = str::from_utf8(header).ok().and_then(|it| it.parse().ok()).map(Epoch);
             } else if epoch.is_none() && record.offset + 1 == batch.end_offset() {
                 epoch = record.value.and_then(|json| epoch_in_json(partition, json));
             }
+            of_epoch = if epoch == epoch_before { of_epoch + 1 } else { 1 };
+            if record.offset + 1 == batch.end_offset() {
+                digest = PublishedEnd::digest_of(record.key, record.value);
+            }
             ControlFlow::Continue(())
         });
         let count = signer.count_after(partition, batch).unwrap_or(0);
-        Some(LastResult { epoch: epoch?, read: read?, count })
+        Some(LastResult { epoch: epoch?, read: read?, count, of_epoch, digest })
     }
 }
 

@@ -10,15 +10,16 @@ use std::ops::ControlFlow;
 use ledgerline_kafka::{Batch, Batches, Scratch};
 use ledgerline_protocol::{LaneId, LogPosition, Partition};
 use ledgerline_publisher::{Author, Sequence, Stored, TopicOffset};
+use ledgerline_support::PUBLISHER_HEADERS;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The name of the header.
-pub const SIGNATURE_HEADER: &str = "ledgerline-results";
+pub const SIGNATURE_HEADER: &str = PUBLISHER_HEADERS[0];
 /// The header beside it, `LANE,TIMELINE,LEADER,OFFSET,CHECK`: how far the publisher had read the lane.
-pub const POSITION_HEADER: &str = "ledgerline-log";
+pub const POSITION_HEADER: &str = PUBLISHER_HEADERS[1];
 /// The epoch that a result ran in, in decimal. It holds for the rest of its batch, up to the next such
 /// header, so most results pay nothing for it.
-pub const EPOCH_HEADER: &str = "ledgerline-epoch";
+pub const EPOCH_HEADER: &str = PUBLISHER_HEADERS[2];
 
 /// Under whose name a ledger publishes.
 #[derive(Clone, Copy)]

@@ -6,16 +6,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
+use ledgerline_kafka_connector::Published;
 use ledgerline_protocol::Decision;
 use ledgerline_publisher::{Doubt, Hold};
 use ledgerline_runtime::status::{Status, Surveyor, listening};
 use ledgerline_support::HeldResults;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::decisions;
 
 /// Long enough for Kafka to refuse the next result a few times, which brings a hold back.
 const RETURN_TIME: Duration = Duration::from_secs(2);
+const KAFKA_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What to do about results.
 #[derive(Debug, clap::Subcommand)]
@@ -60,10 +62,21 @@ impl Results {
             checkpoint_store.url()
         );
         // A node that runs on would keep writing receipts that no longer count.
-        let nodes = checkpoint_store.current_identity().await?.configure(&config).nodes;
+        let identity = checkpoint_store.current_identity().await?;
+        let nodes = identity.configure(&config).nodes;
         let running = listening(nodes.iter().map(|it| &it.http)).await;
         ensure!(running.is_empty(), "stop every node first; some run at {}", running.join(", "));
-        checkpoint_store.accept_changed_results().await?;
+        let mut ends = Vec::new();
+        if identity.kafka.is_some() && identity.layout.live_outputs().next().is_some() {
+            let kafka =
+                config.kafka.as_ref().context("the file lacks the ledger's [kafka] section")?;
+            let read = timeout(KAFKA_PATIENCE, Published::ends_of_outputs(kafka, &identity)).await;
+            ends = read.context(
+                "nothing was accepted, because the ends of the outputs' topics cannot be read, and later \
+                 records must follow those. Start every broker, and run this command again",
+            )??;
+        }
+        checkpoint_store.accept_changed_results(&ends).await?;
         println!(
             "The next start keeps whatever the events after epoch {} do then. Clients may have had \
              other results for them.",

@@ -318,6 +318,7 @@ async fn issuer(checkpoint_store: &CheckpointStore, has_regrouped: bool) -> Resu
         has_regrouped,
         waivers: changes + losses,
         histories: patiently(|| checkpoint_store.histories()).await?,
+        published_ends: patiently(|| checkpoint_store.published_ends()).await?,
         verdicts,
         is_fenced,
     })

@@ -21,6 +21,7 @@ pub(crate) struct Logs {
     state: RwLock<Option<State>>,
     shown_through: AtomicU64,
     are_in_use: AtomicBool,
+    pub(super) rounds: super::records::Rounds,
 }
 
 struct State {

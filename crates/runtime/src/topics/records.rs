@@ -15,7 +15,7 @@ use ledgerline_protocol::metadata::read_headers;
 use ledgerline_protocol::topics::{Extent, PartitionId, Produced, ProducerId, TopicBatch, Verdict};
 use ledgerline_protocol::{Epoch, Partition, Results, Ticket};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::gateway::Gateway;
@@ -28,21 +28,22 @@ const LAG_PATIENCE: Duration = Duration::from_secs(8);
 #[derive(Clone)]
 pub struct Records {
     gateway: Arc<Gateway>,
-    rounds: Arc<Rounds>,
 }
 
 /// The rounds of [`Records::catch_up`], numbered from 1.
 #[derive(Default)]
-struct Rounds {
+pub(super) struct Rounds {
     begun: AtomicU64,
     /// The last that has succeeded. It is locked while one runs.
     succeeded: Mutex<u64>,
+    /// When that one began.
+    level_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Records {
     /// The records of the node that has this gateway.
     pub fn new(gateway: Arc<Gateway>) -> Records {
-        Records { gateway, rounds: Arc::default() }
+        Records { gateway }
     }
 
     /// The name of the ledger's current history.
@@ -143,13 +144,26 @@ impl Records {
     /// The end of a partition that this node holds, beyond every offset that any node had shown or
     /// acknowledged before this call.
     pub fn end(&self, partition: PartitionId) -> Reply<u64> {
-        let (this, asked_after) = (self.clone(), self.rounds.begun.load(SeqCst));
+        let (this, level) = (self.clone(), self.level());
         Box::pin(async move {
-            // Others wait for this round, so it must go on while nobody polls this reply.
-            let round = AbortOnDropHandle::new(tokio::spawn(this.clone().catch_up(asked_after)));
-            round.await.or(Err(Unavailable))??;
+            level.await?;
             Ok(this.extent(partition).ok_or(Unavailable)?.end)
         })
+    }
+
+    /// Returns once this node has done every epoch that was final anywhere before this call.
+    pub(crate) fn level(&self) -> Reply<()> {
+        let (this, asked_after) = (self.clone(), self.gateway.topics.rounds.begun.load(SeqCst));
+        Box::pin(async move {
+            // Others wait for this round, so it must go on while nobody polls this reply.
+            let round = AbortOnDropHandle::new(tokio::spawn(this.catch_up(asked_after)));
+            round.await.or(Err(Unavailable))?
+        })
+    }
+
+    /// Whether this node is known to have done every epoch that is older than this.
+    pub(crate) fn was_level_within(&self, age: Duration) -> bool {
+        self.gateway.topics.rounds.level_at.lock().is_some_and(|at| at.elapsed() < age)
     }
 
     /// The first offset of a partition that was written in a later history, or else its end.
@@ -183,9 +197,10 @@ impl Records {
     /// Returns once this node has done every epoch that was final anywhere when a round after
     /// `asked_after` began. Callers that come during one round share the next.
     async fn catch_up(self, asked_after: u64) -> Result<(), Unavailable> {
-        let mut succeeded = self.rounds.succeeded.lock().await;
+        let rounds = &self.gateway.topics.rounds;
+        let mut succeeded = rounds.succeeded.lock().await;
         if *succeeded <= asked_after && !planted!("a-lagging-node-tells-its-own-end") {
-            let round = self.rounds.begun.fetch_add(1, SeqCst) + 1;
+            let (round, began) = (rounds.begun.fetch_add(1, SeqCst) + 1, Instant::now());
             let epoch = self.gateway.read(&[]).await.or(Err(Unavailable))?.epoch;
             let done = async {
                 while self.gateway.topics.shown_through() < epoch {
@@ -193,7 +208,7 @@ impl Records {
                 }
             };
             timeout(LAG_PATIENCE, done).await.or(Err(Unavailable))?;
-            *succeeded = round;
+            (*succeeded, *rounds.level_at.lock()) = (round, Some(began));
         }
         Ok(())
     }

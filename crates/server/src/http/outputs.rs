@@ -9,9 +9,9 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use ledgerline_api::erased::{RESERVED_HEADERS, read_headers};
+use ledgerline_api::erased::read_headers;
 use ledgerline_protocol::{OutputId, OutputRecord, Results};
-use ledgerline_support::{OutputPage, PageWanted};
+use ledgerline_support::{HistoryName, OutputPage, PUBLISHER_HEADERS, PageWanted};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -42,6 +42,10 @@ struct ListedOutput {
 pub(super) struct RecordsWanted {
     /// The first record's offset. By default, the oldest that is kept.
     offset: Option<u64>,
+    /// The `history` of the page that gave that offset. The read is refused if the offset has come to
+    /// mean something else.
+    #[param(value_type = Option<String>)]
+    history: Option<HistoryName>,
     /// The most records to return, up to 10,000. By default 1,000.
     limit: Option<usize>,
     /// How long to wait for a first record, up to 10,000. By default 0.
@@ -65,6 +69,8 @@ struct RecordsFound {
     records: Vec<Value>,
     /// The `offset` for the next request.
     next_offset: u64,
+    /// The `history` for the next request.
+    history: String,
 }
 
 /// How one part of a record goes into the answer.
@@ -96,6 +102,7 @@ pub(super) async fn list_outputs(State(api): Shared) -> Result<Json<OutputList>,
     params(("output" = String, Path), ("partition" = u32, Path), RecordsWanted),
     responses(
         (status = 200, body = RecordsFound),
+        (status = 409, body = Error, description = "The offset is beyond the end, or of another history"),
         (status = 410, body = Error, description = "Retention has deleted the record at that offset"),
         (status = "default", body = Error),
     ),
@@ -121,17 +128,37 @@ pub(super) async fn read_records(
     let (partition, wait) = (id.partition(index), Duration::from_millis(wait_ms));
     let allowance = api.reads.allow(&mut room, 0);
 
-    let readers = api.gateway.other_readers_of(partition).await?;
-    if !readers.is_empty() {
-        let (status, body) = api.relay.ask(&readers, (&uri, &headers), wait).await?;
+    let (offset, history) = (query.offset, query.offset.and(query.history));
+    let wanted = PageWanted { partition, offset, history, bytes: PAGE_BYTES, wait };
+    let Some(page) = api.gateway.read_output(wanted).await? else {
+        let holders = api.gateway.holders_of(partition).await?;
+        let (status, body) = api.relay.ask(&holders, (&uri, &headers), wait).await?;
         api.reads.check(&allowance, body.len())?;
         let mut response = answer(JSON, room, body.into());
         *response.status_mut() = status;
         return Ok(response);
-    }
-    let wanted = PageWanted { partition, offset: query.offset, bytes: PAGE_BYTES, wait };
-    let (offsets, pieces) = match api.gateway.read_output(wanted).await? {
-        OutputPage::Records { offsets, pieces } => (offsets, pieces),
+    };
+    let (offsets, pieces, name) = match page {
+        OutputPage::Records { offsets, pieces, name } => (offsets, pieces, name),
+        OutputPage::Beyond { end } => {
+            return Err(Kind::Diverged.because(format!(
+                "this partition ends at offset {end}. If a page gave you a later one, the ledger has \
+                 been restored or has given up records since. Do not wait for that offset: read again \
+                 from the one that `backup positions` names, or without an `offset`"
+            )));
+        }
+        OutputPage::Diverged { shared } => {
+            return Err(Kind::Diverged.because(format!(
+                "the ledger has left that history, and the records from offset {shared} on may differ. \
+                 Undo what you did with those, and read from there without a `history`"
+            )));
+        }
+        OutputPage::OtherTopic => {
+            return Err(Kind::Diverged.because(
+                "that offset is not one of this topic, which has replaced another or is another \
+                 ledger's. Read without an `offset`, and skip the records that you have had",
+            ));
+        }
         OutputPage::Gone { start } => {
             return Err(Kind::Gone.because(format!(
                 "retention has deleted that record; the oldest in this partition has offset {start}"
@@ -145,7 +172,7 @@ pub(super) async fn read_records(
         }
         Format::Base64 => [Form::Base64; 3],
     };
-    let json = write_page(&pieces, offsets, limit, forms)?;
+    let json = write_page(&pieces, (offsets, name), limit, forms)?;
     api.reads.check(&allowance, json.len())?;
     Ok(answer(JSON, room, json))
 }
@@ -167,7 +194,7 @@ fn find_output(
 
 fn write_page(
     pieces: &[Results],
-    mut offsets: std::ops::Range<u64>,
+    (mut offsets, name): (std::ops::Range<u64>, HistoryName),
     limit: usize,
     forms: [Form; 3],
 ) -> Result<Vec<u8>, Error> {
@@ -186,7 +213,10 @@ fn write_page(
             ))
         })?;
     }
-    json.extend_from_slice(format!("],\"next_offset\":{}}}\n", offsets.end).as_bytes());
+    json.extend_from_slice(
+        format!(r#"],"next_offset":{},"history":"{name}"}}"#, offsets.end).as_bytes(),
+    );
+    json.push(b'\n');
     Ok(json)
 }
 
@@ -202,7 +232,7 @@ fn write_record(
     of_value.write(record.value, json)?;
     json.extend_from_slice(br#","headers":["#);
     let headers = read_headers(record.raw_headers)
-        .filter(|it| !it.0.starts_with(RESERVED_HEADERS.as_bytes()));
+        .filter(|(name, _)| PUBLISHER_HEADERS.iter().all(|own| own.as_bytes() != *name));
     for (index, (name, value)) in headers.enumerate() {
         json.extend_from_slice(if index > 0 { b",[" } else { b"[" });
         Form::Text.write(Some(String::from_utf8_lossy(name).as_bytes()), json)?;

@@ -280,14 +280,22 @@ async fn request_checkpoint(config: &Config, ledger: u64) -> Result<Epoch> {
         .iter()
         .map(|node| async move { (node, ask(client, &config.security.url(&node.http)).await) });
     let mut answers: FuturesUnordered<_> = requests.collect();
-    let mut failures = String::new();
+    let mut failed = NoCheckpoint { failures: String::new(), is_refused: true };
     while let Some((NodeConfig { name, http, .. }, answer)) = answers.next().await {
-        match answer {
-            Ok(epoch) => return Ok(epoch),
-            Err(error) => failures += &format!("\n  {name} at {http}: {}", error.root_cause()),
-        }
+        let Err(error) = answer else { return answer };
+        let status = error.downcast_ref().and_then(reqwest::Error::status);
+        failed.is_refused &= status.is_some_and(|status| status.is_client_error());
+        failed.failures += &format!("\n  {name} at {http}: {}", error.root_cause());
     }
-    bail!("no node can make a checkpoint; start the nodes, and see `status`{failures}")
+    bail!(failed)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("no node can make a checkpoint; start the nodes, and see `status`{failures}")]
+pub(crate) struct NoCheckpoint {
+    failures: String,
+    /// Whether every node has refused the request, so that waiting is no use.
+    pub is_refused: bool,
 }
 
 /// Keeps asking for as long as the node says that it is catching up or busy.

@@ -12,13 +12,17 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_protocol::Epoch;
 use ledgerline_runtime::status::addressed_to;
+use ledgerline_support::HistoryName;
 use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use super::failures::{MustLoad, Passing};
+
 const WAIT_MS: u64 = 1000;
+const PAGE_RECORDS: u64 = 10_000;
 /// A node that takes this long is left for the next.
 const NODE_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -32,6 +36,34 @@ pub(super) struct Cursor {
     pub offset: Option<u64>,
     /// How many of the partition's changes have been taken.
     pub count: u64,
+    /// What the offset refers to. Earlier releases stored none.
+    #[serde(default)]
+    pub history: Option<HistoryName>,
+    /// Whether the offset was worked out from a snapshot, and no change has been found after it yet.
+    /// Records of that snapshot's epochs may then lie ahead.
+    #[serde(default)]
+    pub is_estimate: bool,
+    /// Whether that was so recently that retention cannot have deleted a later change.
+    #[serde(skip)]
+    pub is_fresh: bool,
+}
+
+impl Cursor {
+    /// Goes back to the oldest record if the offset may just have been a bad estimate.
+    fn give_up_offset(&mut self, why: String) -> Result<(), MustLoad> {
+        let may_search = self.is_estimate && self.is_fresh;
+        (self.offset, self.is_fresh) = (None, false);
+        may_search.then_some(()).ok_or(MustLoad(why))
+    }
+
+    fn pass<Value>(&mut self, page: &Page<Value>) -> Result<(), MustLoad> {
+        let is_first = page.history.history == 0 && !page.history.is_of_later_topic();
+        if !self.history.map_or(is_first, |known| known == page.history) {
+            return Err(MustLoad("the ledger has begun another history".into()));
+        }
+        (self.offset, self.history) = (Some(page.next_offset), Some(page.history));
+        Ok(())
+    }
 }
 
 #[derive(Deserialize)]
@@ -61,6 +93,7 @@ struct Page<'a, Value> {
     #[serde(borrow)]
     records: Vec<Record<'a, Value>>,
     next_offset: u64,
+    history: HistoryName,
 }
 
 #[derive(Deserialize)]
@@ -114,15 +147,15 @@ impl Feed {
         most_changes: u64,
     ) -> Result<Marker> {
         loop {
-            let body = self.read((&self.markers, 0), cursor.offset, 10_000).await?;
+            let body = self.read((&self.markers, 0), cursor, PAGE_RECORDS).await?;
             let page: Page<Marker> = parse(&body, &self.markers)?;
             let (mut changes, mut last) = (0, None);
-            cursor.offset = Some(page.next_offset);
+            cursor.pass(&page)?;
             for Record { offset, value, .. } in
                 page.records.into_iter().filter(|it| it.value.epoch > after)
             {
                 changes += value.event_count;
-                (cursor.offset, last) = (Some(offset + 1), Some(value));
+                (cursor.offset, cursor.is_estimate, last) = (Some(offset + 1), false, Some(value));
                 if changes >= most_changes {
                     break;
                 }
@@ -143,25 +176,34 @@ impl Feed {
         count: u64,
     ) -> Result<Vec<LastChange>> {
         let (topic, mut last) = (format!("{table}.changes"), HashMap::new());
+        let count_before = cursor.count;
         while cursor.count < count {
-            let body = self.read((&topic, partition), cursor.offset, count - cursor.count).await?;
+            let limit = if cursor.is_estimate { PAGE_RECORDS } else { count - cursor.count };
+            let body = self.read((&topic, partition), cursor, limit).await?;
             let page: Page<&RawValue> = parse(&body, &topic)?;
-            cursor.offset = Some(page.next_offset);
-            for Record { key, value, .. } in page.records {
+            cursor.pass(&page)?;
+            for Record { offset, key, value } in page.records {
                 let value: Change = parse(payload(value, &topic)?, &topic)?;
                 if value.source.epoch <= after {
                     continue;
                 }
-                ensure!(
-                    value.source.epoch <= through,
-                    "partition {partition} of {topic} lacks changes up to epoch {through}; {START_OVER}"
-                );
+                if value.source.epoch > through {
+                    cursor.give_up_offset(format!(
+                        "partition {partition} of {topic} lacks changes up to epoch {through}"
+                    ))?;
+                    cursor.count = count_before;
+                    break;
+                }
                 let row = value.after.or(value.before).context("a change has no row")?.to_owned();
                 last.insert(
                     payload(key, &topic)?.to_owned(),
                     LastChange { row, is_deleted: value.after.is_none() },
                 );
                 cursor.count += 1;
+                if cursor.count == count {
+                    (cursor.offset, cursor.is_estimate) = (Some(offset + 1), false);
+                    break;
+                }
             }
         }
         Ok(last.into_values().collect())
@@ -171,12 +213,13 @@ impl Feed {
     async fn read(
         &self,
         (topic, partition): (&str, u32),
-        offset: Option<u64>,
+        cursor: &mut Cursor,
         limit: u64,
     ) -> Result<String> {
-        let offset = offset.map(|it| format!("&offset={it}")).unwrap_or_default();
-        let query = format!("wait_ms={WAIT_MS}&limit={}{offset}", limit.min(10_000));
         loop {
+            let mut query = format!("wait_ms={WAIT_MS}&limit={}", limit.min(PAGE_RECORDS));
+            query.extend(cursor.offset.map(|offset| format!("&offset={offset}")));
+            query.extend(cursor.history.map(|history| format!("&history={history}")));
             let (turn, config) = (self.turn.load(Relaxed), self.config.lock().await.clone());
             let node = &config.nodes[turn % config.nodes.len()];
             let base = config.security.url(&node.http);
@@ -188,8 +231,9 @@ impl Feed {
             };
             let problem = match answer.await {
                 Ok((StatusCode::OK, body)) => return Ok(body),
-                Ok((StatusCode::GONE, body)) => {
-                    bail!("the sink is too far behind; {START_OVER}: {body}")
+                Ok((StatusCode::GONE | StatusCode::CONFLICT, body)) => {
+                    cursor.give_up_offset(format!("cannot go on in {topic}: {}", body.trim()))?;
+                    continue;
                 }
                 Ok((StatusCode::BAD_REQUEST, body)) => bail!("cannot read {topic}: {body}"),
                 Ok((StatusCode::UNAUTHORIZED, body)) if is_new => {
@@ -204,6 +248,10 @@ impl Feed {
                 if (turn + 1).is_multiple_of(FAILURES_PER_LOOK)
                     && let Ok(Ok(now)) = timeout(NODE_PATIENCE, self.store.current_identity()).await
                 {
+                    ensure!(
+                        now.ledger == self.ledger,
+                        Passing("the store holds another ledger now")
+                    );
                     *self.config.lock().await = now.configure(&config).into();
                 }
             }
@@ -221,8 +269,6 @@ impl Feed {
         Ok((kept.insert(client.timeout(NODE_PATIENCE).build()?).clone(), true))
     }
 }
-
-const START_OVER: &str = "drop the schema, and the sink will load a new snapshot";
 
 /// A key or a value without the schema that the feed may have put around it.
 fn payload<'a>(json: &'a RawValue, topic: &str) -> Result<&'a str> {

@@ -4,10 +4,12 @@
 //! stores its [`Progress`] with the rows. So every commit shows a state that the ledger had, and a
 //! sink that is killed neither skips nor repeats a change.
 
+mod failures;
 mod feed;
+mod load;
+mod session;
 mod statements;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,19 +17,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use ledgerline_api::erased::{SLOTS, TableId, TableSchema};
-use ledgerline_checkpoints::{CheckpointStore, Manifest};
+use ledgerline_api::erased::TableSchema;
 use ledgerline_config::Config;
-use ledgerline_protocol::{Epoch, OutputId, OutputTopic, StreamTopic};
-use ledgerline_security::TlsFiles;
+use ledgerline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, NoTls, Transaction};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, GenericClient, Transaction};
 
-use self::feed::{Cursor, Feed, Marker};
-use self::statements::{Statements, array_of, quoted};
+use self::failures::{MustLoad, Passing, may_pass};
+use self::feed::{Cursor, Feed, LastChange, Marker};
+use self::session::{NEVER_IDLE, keeping_alive};
+use self::statements::{COUNT_TABLES, Statements, array_of, key_name, mark_of, quoted};
 use crate::{Application, snapshot};
 
 /// Epochs are committed together until they have this many changes.
@@ -35,8 +35,6 @@ const COMMIT_CHANGES: u64 = 100_000;
 /// About how much JSON goes into one statement.
 const STATEMENT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// The classes of SQLSTATE that may pass: connections, conflicts, resources, and a server's restart.
-const PASSING_CLASSES: [&str; 4] = ["08", "40", "53", "57"];
 
 pub(crate) struct PostgresSink {
     pub application: Arc<Application>,
@@ -51,14 +49,17 @@ pub(crate) struct PostgresSink {
 struct Progress {
     format: u32,
     ledger: u64,
+    /// The first ledger from which that one descends through backups.
+    #[serde(default)]
+    founder: Option<u64>,
     epoch: Epoch,
     markers: Cursor,
     tables: Vec<Copied>,
-    /// Every table that the sink has created, and so may empty.
-    created: BTreeSet<String>,
 }
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// In this format the sink knew its tables only by their names.
+const UNMARKED_FORMAT: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Copied {
@@ -74,10 +75,7 @@ impl PostgresSink {
         let mut has_connected = false;
         loop {
             let Err(error) = self.follow(&mut has_connected).await;
-            let may_pass = |error: &tokio_postgres::Error| {
-                error.code().is_none_or(|it| PASSING_CLASSES.contains(&&it.code()[..2]))
-            };
-            if !has_connected || !error.downcast_ref().is_some_and(may_pass) {
+            if !may_pass(&error, has_connected) {
                 return error;
             }
             tracing::warn!("trying again: {error:#}");
@@ -88,76 +86,134 @@ impl PostgresSink {
     async fn follow(&self, has_connected: &mut bool) -> Result<Infallible> {
         let (store, identity) = snapshot::open(&self.application, &self.config).await?;
         let feed = Feed::new(&identity, &self.config, store.clone());
-        let mut client = self.connect().await.context("cannot connect to PostgreSQL")?;
+        let connected = session::connect(&self.database, self.ca.as_deref()).await;
+        let mut client = connected.context("cannot connect to PostgreSQL")?;
         *has_connected = true;
-        let mut progress = match self.take_over(&client).await? {
-            Some(progress) => progress,
-            None => self.load(&mut client, &store, BTreeSet::new()).await?,
+        let (ledger, mut stored) = ((&store, identity.ledger), self.take_over(&mut client).await?);
+        if let Some(other) = stored.take_if(|progress| progress.ledger != identity.ledger) {
+            let copied = other.markers.history.map_or(0, |name| name.history);
+            let parent = identity.configuration.ancestry.map(|ancestry| ancestry.parent);
+            let is_related = parent == Some(other.ledger)
+                || other.founder.unwrap_or(other.ledger) == identity.founder();
+            ensure!(
+                is_related && copied < store.histories().await?.current,
+                "schema {} holds a copy of another ledger; drop it, or name another --schema",
+                self.schema
+            );
+        }
+        let mut progress = match stored {
+            Some(progress) if self.has_tables_of(&client, &progress).await? => progress,
+            _ => self.load(&mut client, ledger).await?,
         };
-        ensure!(
-            progress.ledger == identity.ledger,
-            "schema {} holds a copy of another ledger; drop it, or name another --schema",
-            self.schema
-        );
-        tracing::info!("following the change feed after epoch {}", progress.epoch);
         loop {
-            let marker =
-                feed.next_marker(&mut progress.markers, progress.epoch, COMMIT_CHANGES).await?;
-            match self.tables_at(&marker, &progress)? {
-                Some(tables) => {
-                    self.advance(&mut client, &feed, (&marker, &tables), &mut progress).await?
-                }
-                None => progress = self.load(&mut client, &store, progress.created).await?,
-            }
+            tracing::info!("following the change feed after epoch {}", progress.epoch);
+            let Err(error) = self.follow_feed(&mut client, &feed, progress).await;
+            tracing::warn!("loading the tables anew: {}", error.downcast::<MustLoad>()?);
+            progress = self.load(&mut client, ledger).await?;
         }
     }
 
-    async fn connect(&self) -> Result<Client> {
-        // A connection's task ends with its client, whose calls report its failure.
-        if self.ca.is_none() && self.database.get_ssl_mode() != SslMode::Require {
-            let (client, connection) = self.database.connect(NoTls).await?;
-            tokio::spawn(connection);
-            return Ok(client);
+    async fn follow_feed(
+        &self,
+        client: &mut Client,
+        feed: &Feed,
+        mut progress: Progress,
+    ) -> Result<Infallible> {
+        loop {
+            let marker = feed.next_marker(&mut progress.markers, progress.epoch, COMMIT_CHANGES);
+            let marker = keeping_alive(client, marker).await?;
+            let tables = (self.tables_at(&marker, &progress)?).ok_or_else(|| {
+                MustLoad("the feed was interrupted, or has other tables or columns".into())
+            })?;
+            self.advance(client, feed, (&marker, &tables), &mut progress).await?;
         }
-        let tls = MakeRustlsConnect::new(TlsFiles::trusting(self.ca.clone()).client_config()?);
-        let (client, connection) =
-            self.database.clone().ssl_mode(SslMode::Require).connect(tls).await?;
-        tokio::spawn(connection);
-        Ok(client)
     }
 
     fn progress_table(&self) -> String {
         // No table of an application has a dot in its name.
-        format!(r#"{}."ledgerline.progress""#, quoted(&self.schema))
+        self.qualified("ledgerline.progress")
     }
 
     /// Waits until no other sink fills the schema, and returns how far that has got.
-    async fn take_over(&self, client: &Client) -> Result<Option<Progress>> {
+    async fn take_over(&self, client: &mut Client) -> Result<Option<Progress>> {
         let (schema, table) = (quoted(&self.schema), self.progress_table());
-        if !client
-            .query_one("SELECT pg_try_advisory_lock(hashtext($1))", &[&table])
-            .await?
-            .get::<_, bool>(0)
-        {
-            tracing::info!("another sink fills schema {schema}; standing by");
-            client.execute("SELECT pg_advisory_lock(hashtext($1))", &[&table]).await?;
-        }
+        let stand_by = || tracing::info!("another sink fills schema {schema}; standing by");
+        session::lock(client, &table, stand_by).await?;
         // `IF NOT EXISTS` would need the right to create schemas, even if there is one.
         if client.query_one("SELECT to_regnamespace($1) IS NULL", &[&schema]).await?.get(0) {
             client.batch_execute(&format!("CREATE SCHEMA {schema}")).await?;
         }
         let columns = "epoch bigint NOT NULL, state text NOT NULL";
         client.batch_execute(&format!("CREATE TABLE IF NOT EXISTS {table} ({columns})")).await?;
+        // A database that publishes all its tables lets no row be deleted that has no identity.
+        let lacks_identity =
+            "SELECT relreplident <> 'f' FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
+        if client.query_one(lacks_identity, &[&table]).await?.get(0) {
+            client.batch_execute(&format!("ALTER TABLE {table} REPLICA IDENTITY FULL")).await?;
+        }
         let Some(row) = client.query_opt(&format!("SELECT state FROM {table}"), &[]).await? else {
             return Ok(None);
         };
-        let progress =
-            serde_json::from_str(row.get(0)).ok().filter(|it: &Progress| it.format == FORMAT);
-        progress.map(Some).with_context(|| {
-            format!(
-                "this release cannot read {table}; run the one that wrote it, or drop the schema"
-            )
-        })
+        let is_known = |progress: &Progress| (UNMARKED_FORMAT..=FORMAT).contains(&progress.format);
+        let mut progress = serde_json::from_str(row.get(0)).ok().filter(is_known).with_context(|| {
+            format!("this release cannot read {table}; run the one that wrote it, or drop the schema")
+        })?;
+        if progress.format == UNMARKED_FORMAT {
+            self.mark_tables(client, &mut progress).await?;
+        }
+        Ok(Some(progress))
+    }
+
+    /// Marks the tables that an earlier release was filling as the sink's own.
+    async fn mark_tables(&self, client: &mut Client, progress: &mut Progress) -> Result<()> {
+        let transaction = client.transaction().await?;
+        let find_key = "SELECT conname::text FROM pg_catalog.pg_constraint
+            WHERE conrelid = to_regclass($1) AND contype = 'p'";
+        for Copied { name, partitions, .. } in &mut progress.tables {
+            partitions.iter_mut().for_each(|cursor| cursor.is_estimate = true);
+            let table = self.qualified(name);
+            if let Some(key) = transaction.query_opt(find_key, &[&table]).await? {
+                let (old, new) = (quoted(key.get(0)), key_name(name));
+                let rename = format!("ALTER TABLE {table} RENAME CONSTRAINT {old} TO {new}");
+                transaction.batch_execute(&rename).await?;
+            }
+        }
+        progress.format = FORMAT;
+        self.commit(transaction, progress).await
+    }
+
+    fn qualified(&self, table: &str) -> String {
+        format!("{}.{}", quoted(&self.schema), quoted(table))
+    }
+
+    /// How many of these tables exist, and how many of those the sink has created.
+    async fn count_tables(
+        &self,
+        client: &impl GenericClient,
+        tables: &[&str],
+    ) -> Result<(usize, usize)> {
+        let marks = Vec::from_iter(tables.iter().copied().map(mark_of));
+        let row = client.query_one(COUNT_TABLES, &[&self.schema, &tables, &marks]).await?;
+        Ok((row.get::<_, i64>(0) as usize, row.get::<_, i64>(1) as usize))
+    }
+
+    async fn has_tables_of(&self, client: &Client, progress: &Progress) -> Result<bool> {
+        let names = Vec::from_iter(progress.tables.iter().map(|table| table.name.as_str()));
+        Ok(self.count_tables(client, &names).await?.1 == names.len())
+    }
+
+    /// Keeps these tables from being dropped or renamed, and says whether the sink has created all.
+    async fn lock_own(&self, transaction: &Transaction<'_>, tables: &[&str]) -> Result<bool> {
+        let names = tables.iter().map(|table| self.qualified(table));
+        let names = Vec::from_iter(names.chain([self.progress_table()])).join(", ");
+        let missing = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_SCHEMA];
+        match transaction.batch_execute(&format!("LOCK {names} IN ACCESS SHARE MODE")).await {
+            Err(error) if error.code().is_some_and(|state| missing.contains(state)) => {
+                return Err(error).context(Passing("a table has been dropped"));
+            }
+            locked => locked?,
+        }
+        Ok(self.count_tables(transaction, tables).await?.1 == tables.len())
     }
 
     /// The tables as of a marker, unless the changes up to there are not enough to bring them up to date.
@@ -193,61 +249,17 @@ impl PostgresSink {
                     feed.last_changes((&fed.data_collection, index), cursor, epochs, count)
                 }))
             });
-        let changes = try_join_all(reads).await?;
-        let transaction = client.transaction().await?;
+        let changes = keeping_alive(client, try_join_all(reads)).await?;
+        let mut transaction = client.transaction().await?;
+        transaction.batch_execute(NEVER_IDLE).await?;
+        let names = Vec::from_iter(tables.iter().map(|table| table.name()));
+        ensure!(self.lock_own(&transaction, &names).await?, Passing("a table has been replaced"));
         for (table, changes) in tables.iter().zip(changes) {
-            let statements = Statements::new(&self.schema, table)?;
-            for (statement, is_deleted) in
-                [(statements.delete(), true), (statements.upsert(), false)]
-            {
-                let rows = changes.iter().flatten().filter(|it| it.is_deleted == is_deleted);
-                let mut rows = rows.map(|it| it.row.get()).peekable();
-                while rows.peek().is_some() {
-                    transaction
-                        .execute(&statement, &[&array_of(&mut rows, STATEMENT_BYTES)])
-                        .await?;
-                }
-            }
+            let changes = Vec::from_iter(changes.into_iter().flatten());
+            apply(&mut transaction, &Statements::new(&self.schema, table)?, changes).await?;
         }
         progress.epoch = marker.epoch;
         self.commit(transaction, progress).await
-    }
-
-    /// Replaces the rows with those of a new checkpoint, in one transaction.
-    async fn load(
-        &self,
-        client: &mut Client,
-        store: &CheckpointStore,
-        mut created: BTreeSet<String>,
-    ) -> Result<Progress> {
-        snapshot::take_checkpoint(&store.current_identity().await?, &self.config).await?;
-        let manifest = store.newest_manifest().await?;
-        let identity = store.identity_in(manifest.configuration).await?;
-        let version = identity.version_in(&self.application)?;
-        let markers = manifest.layout.output(OutputId::MARKERS).filter(|it| !it.is_off).context(
-            "the ledger has no change feed; name its `tables` under [change_feed], and run `layout apply`",
-        )?;
-        tracing::info!("loading the snapshot of epoch {}", manifest.epoch());
-        let (transaction, mut tables, mut inserts) =
-            (client.transaction().await?, Vec::new(), BTreeMap::new());
-        for table in version.tables() {
-            let Some(fed) = manifest.layout.feed_of(table.id()) else { continue };
-            let statements = Statements::new(&self.schema, table)?;
-            let prepare = statements.prepare(created.insert(table.name().into()));
-            let prepared = transaction.batch_execute(&prepare).await;
-            prepared.with_context(|| {
-                format!("cannot make table {} in schema {}", table.name(), self.schema)
-            })?;
-            inserts.insert(table.id(), statements.insert());
-            let (name, columns, partitions) =
-                (table.name().into(), table.columns().len(), cursors(&manifest, fed));
-            tables.push(Copied { name, columns, interruptions: fed.interruptions, partitions });
-        }
-        insert_rows(&transaction, &inserts, (store, &manifest), version).await?;
-        let (ledger, epoch, markers) =
-            (identity.ledger, manifest.epoch(), cursors(&manifest, markers)[0]);
-        let progress = Progress { format: FORMAT, ledger, epoch, markers, tables, created };
-        self.commit(transaction, &progress).await.map(|()| progress)
     }
 
     async fn commit(&self, transaction: Transaction<'_>, progress: &Progress) -> Result<()> {
@@ -259,57 +271,41 @@ impl PostgresSink {
     }
 }
 
-/// Where each partition of an output stands after a checkpoint.
-fn cursors(manifest: &Manifest, output: &OutputTopic) -> Vec<Cursor> {
-    let lanes = &manifest.checkpoint.lanes;
-    let counts = BTreeMap::from_iter(lanes.iter().flat_map(|lane| &lane.emitted).copied());
-    // A record's offset is at least its number, unless its topic has been replaced.
-    let is_first_topic = lanes[0].topic_since(StreamTopic::Output(output.id)) == 0;
-    let cursors = output.all_partitions().map(|partition| {
-        let count = counts.get(&partition).copied().unwrap_or(0);
-        Cursor { offset: is_first_topic.then_some(count), count }
-    });
-    cursors.collect()
+/// Writes the last change of each of some rows of one table.
+async fn apply(
+    transaction: &mut Transaction<'_>,
+    statements: &Statements<'_>,
+    changes: Vec<LastChange>,
+) -> Result<()> {
+    let (deleted, written): (Vec<_>, Vec<_>) = changes.into_iter().partition(|row| row.is_deleted);
+    execute(transaction, &statements.delete(), &deleted).await?;
+    if written.is_empty() {
+        return Ok(());
+    }
+    // An update keeps what the user has added to a row, or hung on it. But PostgreSQL checks a unique
+    // index after each row, so rows that trade values must all go before any comes back.
+    let attempt = transaction.transaction().await?;
+    let collisions = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
+    match execute(&attempt, &statements.upsert(), &written).await {
+        Ok(()) => attempt.commit().await?,
+        Err(error) if error.code().is_some_and(|state| collisions.contains(state)) => {
+            attempt.rollback().await?;
+            execute(transaction, &statements.delete(), &written).await?;
+            execute(transaction, &statements.insert(), &written).await?;
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(())
 }
 
-/// Runs each table's statement on all of its rows in a checkpoint.
-async fn insert_rows(
+async fn execute(
     transaction: &Transaction<'_>,
-    inserts: &BTreeMap<TableId, String>,
-    (store, manifest): (&CheckpointStore, &Manifest),
-    version: &Arc<Application>,
-) -> Result<()> {
-    let from = |table| (!inserts.contains_key(&table)).then_some(manifest.epoch());
-    let plan = store.plan_by_table(0..SLOTS, from, manifest).await?;
-    let (store, version, time) = (store.clone(), version.clone(), manifest.checkpoint.time());
-    let (sender, mut arrays) = mpsc::channel(2);
-    let reading = tokio::task::spawn_blocking(move || {
-        for piece in &plan.pieces {
-            let (table, mut stored) =
-                (&version.tables()[usize::from(piece.table.0)], store.read(piece));
-            let mut outcome = Ok(());
-            let mut next = || {
-                while let Some((key, row)) = stored.next_row()? {
-                    if let Some(row) = row.and_then(|row| table.live_row(row, time)) {
-                        let mut json = Vec::new();
-                        table.row_to_json(key, row, &mut json)?;
-                        return anyhow::Ok(Some(String::from_utf8(json)?));
-                    }
-                }
-                Ok(None)
-            };
-            let rows = std::iter::from_fn(|| next().map_err(|error| outcome = Err(error)).ok()?);
-            let mut rows = rows.fuse().peekable();
-            while rows.peek().is_some() {
-                sender.blocking_send((piece.table, array_of(&mut rows, STATEMENT_BYTES)))?;
-            }
-            outcome?;
-        }
-        anyhow::Ok(plan)
-    });
-    while let Some((table, array)) = arrays.recv().await {
-        transaction.execute(&inserts[&table], &[&array]).await?;
+    statement: &str,
+    changes: &[LastChange],
+) -> Result<(), tokio_postgres::Error> {
+    let mut rows = changes.iter().map(|change| change.row.get()).peekable();
+    while rows.peek().is_some() {
+        transaction.execute(statement, &[&array_of(&mut rows, STATEMENT_BYTES)]).await?;
     }
-    reading.await??.finish().await;
     Ok(())
 }

@@ -2,9 +2,29 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_api::erased::{Column, ColumnKind, TableSchema};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// PostgreSQL silently cuts longer names short.
 const MAX_NAME_BYTES: usize = 63;
+
+/// Counts those of the tables `$2` in the schema `$1` that exist, and those that the sink has created.
+/// It knows its own by the names of their primary keys, which begin with `$3`. Those outlast a dump
+/// and a restore, and a copy that is made with `LIKE` does not get them.
+pub(super) const COUNT_TABLES: &str = "SELECT count(class.oid), count(own.oid)
+    FROM unnest($2::text[], $3::text[]) AS wanted (name, mark)
+    JOIN pg_catalog.pg_class AS class ON class.oid = to_regclass(format('%I.%I', $1::text, name))
+    LEFT JOIN pg_catalog.pg_constraint AS own
+        ON conrelid = class.oid AND contype = 'p' AND conname LIKE mark || '%'";
+
+/// How the name of the primary key of one of the sink's tables begins.
+pub(super) fn mark_of(table: &str) -> String {
+    format!("ledgerline.{:016x}.", xxh3_64(table.as_bytes()))
+}
+
+/// A new such name. A table that was renamed may still have an earlier one.
+pub(super) fn key_name(table: &str) -> String {
+    quoted(&format!("{}{:08x}", mark_of(table), rand::random::<u32>()))
+}
 
 pub(super) struct Statements<'a> {
     name: String,
@@ -19,8 +39,7 @@ impl<'a> Statements<'a> {
         Ok(Statements { name: format!("{}.{}", quoted(schema), quoted(table.name())), table })
     }
 
-    /// Leaves the table empty, with all its columns. One that `is_new` must not exist, as it would be
-    /// somebody else's. An old one keeps its indexes, views and grants.
+    /// Leaves the table empty, with all its columns. One that is not new keeps its indexes, views and grants.
     pub fn prepare(&self, is_new: bool) -> String {
         let (name, columns) = (&self.name, self.table.columns());
         let define = |it: &Column| {
@@ -29,8 +48,9 @@ impl<'a> Statements<'a> {
         };
         if is_new {
             return format!(
-                "CREATE TABLE {name} ({}, PRIMARY KEY ({}))",
+                "CREATE TABLE {name} ({}, CONSTRAINT {} PRIMARY KEY ({}))",
                 list(columns, define),
+                key_name(self.table.name()),
                 self.key()
             );
         }
@@ -41,8 +61,9 @@ impl<'a> Statements<'a> {
 
     pub fn insert(&self) -> String {
         let columns = self.table.columns();
+        // Without the alias, a table named `excluded` could not be told from an upsert's new row.
         format!(
-            "INSERT INTO {} ({}) {}",
+            "INSERT INTO {} AS target ({}) {}",
             self.name,
             list(columns, |it| quoted(it.name)),
             select(columns)

@@ -32,6 +32,9 @@ const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
 const MEMOS: Table<(u64, String), Memo> = Table::new("memos", &["account", "text"]);
 const SESSIONS: Table<u64, Account> =
     Table::new("sessions", &["id"]).expires_after(Duration::from_secs(2));
+/// PostgreSQL has its own uses for these names.
+const EXCLUDED: Table<u64, Account> = Table::new("excluded", &["id"]);
+const EXCLUDED_KEY: Table<u64, Account> = Table::new("excluded_pkey", &["id"]);
 const NOTICES: Output<u64> = Output::new("notices");
 const BLOBS: Output<usize> = Output::encoded_by("blobs", |&bytes, out| out.resize(bytes, 0xff));
 
@@ -45,6 +48,8 @@ struct Transfer {
     /// How many large records it emits.
     #[serde(default)]
     blobs: usize,
+    /// It is rejected unless this file exists, so a test can have a replay give other results.
+    needs_file: Option<String>,
 }
 
 impl Event for Transfer {
@@ -57,10 +62,19 @@ impl Event for Transfer {
     fn declare(&self, keys: &mut Keys) {
         keys.read_write(ACCOUNTS, &self.from).read_write(ACCOUNTS, &self.to);
         keys.write(MEMOS, &(self.from, self.memo.clone())).write(SESSIONS, &self.id);
+        if self.memo == "paid" {
+            keys.write(EXCLUDED, &0);
+        }
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<(), Rejection> {
         let &Transfer { id, from, to, amount, .. } = self;
+        if self.needs_file.as_ref().is_some_and(|file| !std::path::Path::new(file).exists()) {
+            return Err("no_file".into());
+        }
+        if self.memo == "paid" {
+            transaction.put(EXCLUDED, &0, &Account { balance: amount });
+        }
         transaction.emit_with_headers(NOTICES, to, &id, &[("payer", from.to_string().as_bytes())]);
         transaction.emit(BLOBS, "", &1);
         (0..self.blobs).for_each(|_| transaction.emit(BLOBS, "", &(512 << 10)));
@@ -94,7 +108,12 @@ impl Event for Transfer {
 }
 
 pub fn build() -> Application {
-    let tables = Application::builder("bank", 1).table(ACCOUNTS).table(MEMOS).table(SESSIONS);
+    let tables = Application::builder("bank", 1)
+        .table(ACCOUNTS)
+        .table(MEMOS)
+        .table(SESSIONS)
+        .table(EXCLUDED)
+        .table(EXCLUDED_KEY);
     let stream = tables
         .stream::<Transfer>("transfers", 2)
         .once_per_id("transfers", Duration::from_secs(3600));

@@ -4,6 +4,8 @@
 //! picks the tests whose names hold it.
 
 mod application;
+mod histories;
+mod sink;
 mod site;
 
 use std::collections::BTreeMap;
@@ -25,21 +27,48 @@ const BATCH: u64 = 20;
 const MEMOS: [&str; 6] =
     ["", "'; DROP TABLE accounts; --", "a\0", "a\u{ffff}0", "a\\u0000", "\"é\n\\\0"];
 
+/// Its name, its [brokers](Site::brokers), and its story.
+type Test = (&'static str, Option<u16>, fn(&Site));
+
+/// The tests of one wave run at once.
+const WAVES: [&[Test]; 2] = [
+    &[
+        ("embedded_outputs_and_their_copy_outlast_kills", None, outlast_kills),
+        ("native_outputs_and_their_copy_outlast_kills", Some(0), outlast_kills),
+        ("kafka_outputs_and_their_copy_outlast_kills", Some(1), outlast_kills),
+    ],
+    &[
+        (
+            "native_readers_outlast_changes_of_history",
+            Some(0),
+            histories::outlast_changes_of_history,
+        ),
+        (
+            "kafka_readers_outlast_changes_of_history",
+            Some(1),
+            histories::outlast_changes_of_history,
+        ),
+        ("embedded_readers_outlast_a_restore", None, histories::outlast_a_restore),
+        ("the_sink_touches_only_its_own_tables", None, sink::touch_only_its_own_tables),
+        ("the_sink_waits_out_outages", None, sink::wait_out_outages),
+    ],
+];
+
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     if arguments.iter().any(|it| it == "--config" || it == "--dir") {
         return ledgerline::main(application::build());
     }
     let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);
-    let kinds = [("embedded", None), ("native", Some(0)), ("kafka", Some(1))].into_iter();
-    let start = |(kind, brokers)| (kind, thread::spawn(move || outlast_kills(&Site::new(brokers))));
+    let start =
+        |&(name, brokers, test): &Test| (name, thread::spawn(move || test(&Site::new(brokers))));
+    let chosen = |wave: &&[Test]| {
+        Vec::from_iter(wave.iter().filter(|test| test.0.contains(filter)).map(start))
+    };
     let mut code = ExitCode::SUCCESS;
-    for (kind, thread) in Vec::from_iter(kinds.filter(|it| it.0.contains(filter)).map(start)) {
+    for (name, thread) in WAVES.iter().flat_map(chosen) {
         let passed = thread.join().is_ok();
-        println!(
-            "test {kind}_outputs_and_their_copy_outlast_kills ... {}",
-            if passed { "ok" } else { "FAILED" }
-        );
+        println!("test {name} ... {}", if passed { "ok" } else { "FAILED" });
         code = if passed { code } else { ExitCode::FAILURE };
     }
     code
@@ -48,7 +77,7 @@ fn main() -> ExitCode {
 fn outlast_kills(site: &Site) {
     site.start("");
     site.start_postgres();
-    let sink = format!("sink postgres {CONFIG} --url {}", site.database_url());
+    let sink = site.sink();
     assert!(site.run(&sink).unwrap_err().contains("has no change feed"));
 
     let sent = AtomicU64::new(0);
@@ -146,6 +175,34 @@ fn transfer(site: &Site, first: u64) -> Vec<u64> {
         .filter(|it| it.1.contains(r#""applied""#))
         .map(|it| it.0)
         .collect()
+}
+
+fn post(site: &Site, key: u64, event: &str) -> String {
+    eventually("an event is answered", || {
+        let request = site.http.post(site.url("/v1/streams/transfers/events")?);
+        let request = request.header("Idempotency-Key", key).body(event.to_owned());
+        request.send().ok()?.error_for_status().ok()?.text().ok()
+    })
+}
+
+/// Moves 1 from account 0 to account 1, unless `members` say otherwise.
+fn pay(site: &Site, id: u64, members: Value) {
+    let mut event = json!({ "id": id, "from": 0, "to": 1, "amount": 1, "memo": "paid" });
+    event.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
+    let result = post(site, id, &event.to_string());
+    assert!(result.contains(r#""applied""#), "{result}");
+}
+
+/// Compares the copy with a new export, once it has reached that epoch, which it returns.
+fn await_equal_copy(site: &Site) -> u64 {
+    let _ = std::fs::remove_dir_all(site.path("now"));
+    site.run(&format!("snapshot export {CONFIG} --out now")).unwrap();
+    let (epoch, rows) = (epoch_of(site, "now"), sorted_rows(&site.path("now"), "accounts"));
+    eventually("the copy equals the export", || {
+        copied_epoch(site).filter(|copied| *copied >= epoch)?;
+        let copy = site.sql("SELECT id || ',' || balance FROM bank.accounts ORDER BY 1").ok()?;
+        (Vec::from_iter(copy.lines()) == rows).then_some(epoch)
+    })
 }
 
 /// Reads a partition over HTTP, a few records from each node in turn, until it `has_enough`.
@@ -302,6 +359,10 @@ fn check_refusals(site: &Site, sink: &str) {
         ("notices/partitions/0/records?offset=-1", 400),
         ("notices/partitions/0/records?limit=10001", 400),
         ("notices/partitions/0/records?wait_ms=10001", 400),
+        ("notices/partitions/0/records?offset=0&history=x", 400),
+        ("notices/partitions/0/records?offset=0&history=0-0-0", 409),
+        ("notices/partitions/0/records?offset=99999999&wait_ms=50", 409),
+        ("notices/partitions/1/records?offset=99999999", 409),
         ("blobs/partitions/0/records", 400),
     ] {
         assert_eq!(site.get(&format!("/v1/outputs/{path}")).0, status, "{path}");
@@ -311,8 +372,6 @@ fn check_refusals(site: &Site, sink: &str) {
         blobs["records"],
         json!([{ "offset": 0, "key": "", "value": "/w==", "headers": [] }])
     );
-    let ahead = site.get("/v1/outputs/notices/partitions/0/records?offset=99999999&wait_ms=50").1;
-    assert_eq!(ahead, json!({ "records": [], "next_offset": 99_999_999 }));
     assert_eq!(
         site.get("/v1/outputs").1["outputs"][0],
         json!({ "name": "notices", "partitions": 3 })

@@ -72,9 +72,9 @@ impl Site {
         let port = self.ports.port(1);
         let Some(brokers) = self.brokers else {
             self.kill_nodes();
-            let serve = format!(
-                "serve --dir ledger --from tables --memory-mib 512 --listen 127.0.0.1:{port}"
-            );
+            let from = if flags.contains("--from-backup") { "" } else { "--from tables" };
+            let serve =
+                format!("serve --dir ledger {from} --memory-mib 512 --listen 127.0.0.1:{port}");
             *self.embedded.lock().unwrap() = Some(self.spawn(&format!("{serve} {flags}")));
             let ask = || self.http.get(self.url("/readyz")?).send().ok()?.error_for_status().ok();
             return drop(eventually("it is ready", ask));
@@ -87,14 +87,19 @@ impl Site {
         if self.brokers.is_none() {
             return drop(self.embedded.lock().unwrap().take());
         }
-        let listing = self.json("ledger/cluster.json");
-        let nodes =
-            listing["processes"].as_array().unwrap().iter().filter(|it| it["role"] == "node");
-        let pids = Vec::from_iter(nodes.map(|node| node["pid"].to_string()));
-        output_of(Command::new("sh").args(["-c", r#"kill -KILL "$@""#, "sh"]).args(&pids)).unwrap();
+        let pids = self.pids("node");
+        signal("KILL", &pids);
         let has_ended =
             |pid| fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default().is_empty();
         eventually("they have ended", || pids.iter().all(has_ended).then_some(()));
+    }
+
+    pub fn pids(&self, role: &str) -> Vec<String> {
+        let listing = self.json("ledger/cluster.json");
+        let all = listing["processes"].as_array().unwrap().iter();
+        all.filter(|process| process["role"] == role)
+            .map(|process| process["pid"].to_string())
+            .collect()
     }
 
     /// Each call takes the next node.
@@ -169,7 +174,17 @@ impl Site {
         .unwrap();
     }
 
-    pub fn database_url(&self) -> String {
+    pub fn restart_postgres_as_standby(&self) {
+        fs::write(self.database.path().join("data/standby.signal"), "").unwrap();
+        self.control_postgres("restart");
+    }
+
+    /// The command that runs the sink.
+    pub fn sink(&self) -> String {
+        format!("sink postgres {CONFIG} --url {}", self.database_url())
+    }
+
+    fn database_url(&self) -> String {
         format!("postgresql://test@127.0.0.1:{}/postgres", self.ports.port(0))
     }
 
@@ -177,6 +192,11 @@ impl Site {
         let rows = output_of(self.postgres("psql").args(["-XAtc", query, &self.database_url()]))?;
         Ok(rows.trim_end().into())
     }
+}
+
+pub fn signal(name: &str, pids: &[String]) {
+    let script = format!(r#"kill -{name} "$@""#);
+    output_of(Command::new("sh").args(["-c", &script, "sh"]).args(pids)).unwrap();
 }
 
 /// What a command prints, or its errors if it fails.

@@ -1,0 +1,137 @@
+//! Replacing the copy with a snapshot of the ledger's tables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_api::erased::{SLOTS, TableId};
+use ledgerline_checkpoints::{CheckpointStore, Manifest};
+use ledgerline_config::identity::Identity;
+use ledgerline_protocol::{Mark, OutputId, OutputTopic, StreamTopic};
+use ledgerline_support::HistoryName;
+use tokio::sync::mpsc;
+use tokio_postgres::{Client, Transaction};
+
+use super::failures::Passing;
+use super::feed::Cursor;
+use super::session::keeping_alive;
+use super::statements::{Statements, array_of};
+use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
+use crate::{Application, snapshot};
+
+impl PostgresSink {
+    /// Replaces the rows with those of a new checkpoint of `ledger`, in one transaction.
+    pub(super) async fn load(
+        &self,
+        client: &mut Client,
+        (store, ledger): (&CheckpointStore, u64),
+    ) -> Result<Progress> {
+        let checkpoint = async {
+            // Read first: if a history begins meanwhile, the next page of the feed must not match.
+            let histories = store.histories().await?;
+            snapshot::take_checkpoint(&store.current_identity().await?, &self.config).await?;
+            let manifest = store.newest_manifest().await?;
+            Ok((histories, store.identity_in(manifest.configuration).await?, manifest))
+        };
+        let (histories, identity, manifest) = keeping_alive(client, checkpoint).await?;
+        ensure!(identity.ledger == ledger, Passing("the store holds another ledger now"));
+        let version = identity.version_in(&self.application)?;
+        let markers = manifest.layout.output(OutputId::MARKERS).filter(|it| !it.is_off).context(
+            "the ledger has no change feed; name its `tables` under [change_feed], and run `layout apply`",
+        )?;
+        tracing::info!("loading the snapshot of epoch {}", manifest.epoch());
+        let begun = histories.named_before(manifest.epoch().next()).count() as u32;
+        let cursors = |output| cursors((&identity, histories.current), &manifest, output);
+        let (transaction, mut tables, mut inserts) =
+            (client.transaction().await?, Vec::new(), BTreeMap::new());
+        for table in version.tables() {
+            let Some(fed) = manifest.layout.feed_of(table.id()) else { continue };
+            let (name, statements) = (table.name(), Statements::new(&self.schema, table)?);
+            let is_new = self.count_tables(&transaction, &[name]).await?.0 == 0;
+            ensure!(
+                is_new || self.lock_own(&transaction, &[name]).await?,
+                "table {name} already exists in schema {}, and the sink cannot tell that it created \
+                 it. Drop or rename that table, or name another --schema",
+                self.schema
+            );
+            let prepared = transaction.batch_execute(&statements.prepare(is_new)).await;
+            prepared
+                .with_context(|| format!("cannot make table {name} in schema {}", self.schema))?;
+            inserts.insert(table.id(), statements.insert());
+            let (name, columns, partitions) = (name.into(), table.columns().len(), cursors(fed));
+            let interruptions = fed.interruptions + begun;
+            tables.push(Copied { name, columns, interruptions, partitions });
+        }
+        insert_rows(&transaction, &inserts, (store, &manifest), version).await?;
+        let (founder, epoch, markers) =
+            (Some(identity.founder()), manifest.epoch(), cursors(markers)[0]);
+        let progress = Progress { format: FORMAT, ledger, founder, epoch, markers, tables };
+        self.commit(transaction, &progress).await.map(|()| progress)
+    }
+}
+
+/// Where each partition of an output stands after a checkpoint.
+fn cursors(
+    (identity, history): (&Identity, u32),
+    Manifest { checkpoint, .. }: &Manifest,
+    output: &OutputTopic,
+) -> Vec<Cursor> {
+    let (lanes, topic) = (&checkpoint.lanes, StreamTopic::Output(output.id));
+    let history = Some(match identity.kafka {
+        Some(_) => HistoryName::of_outside_topic((identity.ledger, checkpoint), topic, history),
+        None => HistoryName::of_native_topic(identity.founder(), history),
+    });
+    let counts = BTreeMap::from_iter(lanes.iter().flat_map(|lane| &lane.emitted).copied());
+    let replacements = lanes.iter().flat_map(|lane| &lane.replacements);
+    let origins = BTreeMap::from_iter(replacements.flat_map(|new| &new.origins).copied());
+    let cursors = output.all_partitions().map(|partition| {
+        let count = counts.get(&partition).copied().unwrap_or(0);
+        let Mark { count: first, place, .. } = origins.get(&partition).copied().unwrap_or_default();
+        // The records of other writers put the true offset further on.
+        let offset = Some(place.offset + count.saturating_sub(first));
+        Cursor { offset, count, history, is_estimate: true, is_fresh: true }
+    });
+    cursors.collect()
+}
+
+/// Runs each table's statement on all of its rows in a checkpoint.
+async fn insert_rows(
+    transaction: &Transaction<'_>,
+    inserts: &BTreeMap<TableId, String>,
+    (store, manifest): (&CheckpointStore, &Manifest),
+    version: &Arc<Application>,
+) -> Result<()> {
+    let from = |table| (!inserts.contains_key(&table)).then_some(manifest.epoch());
+    let plan = store.plan_by_table(0..SLOTS, from, manifest).await?;
+    let (store, version, time) = (store.clone(), version.clone(), manifest.checkpoint.time());
+    let (sender, mut arrays) = mpsc::channel(2);
+    let reading = tokio::task::spawn_blocking(move || {
+        for piece in &plan.pieces {
+            let (table, mut stored) =
+                (&version.tables()[usize::from(piece.table.0)], store.read(piece));
+            let mut outcome = Ok(());
+            let mut next = || {
+                while let Some((key, row)) = stored.next_row()? {
+                    if let Some(row) = row.and_then(|row| table.live_row(row, time)) {
+                        let mut json = Vec::new();
+                        table.row_to_json(key, row, &mut json)?;
+                        return anyhow::Ok(Some(String::from_utf8(json)?));
+                    }
+                }
+                Ok(None)
+            };
+            let rows = std::iter::from_fn(|| next().map_err(|error| outcome = Err(error)).ok()?);
+            let mut rows = rows.fuse().peekable();
+            while rows.peek().is_some() {
+                sender.blocking_send((piece.table, array_of(&mut rows, STATEMENT_BYTES)))?;
+            }
+            outcome?;
+        }
+        anyhow::Ok(plan)
+    });
+    while let Some((table, array)) = arrays.recv().await {
+        transaction.execute(&inserts[&table], &[&array]).await?;
+    }
+    reading.await??.finish().await;
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! The sink's connection to PostgreSQL, on which either side notices within a minute that the other is dead.
+//!
+//! Only one session at a time fills a schema. It holds an advisory lock, which ends with it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledgerline_security::TlsFiles;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+const KEEPALIVE_EVERY: Duration = Duration::from_secs(5);
+const KEEPALIVES: u32 = 5;
+/// How long a packet, a handshake or a statement that takes no lock may go unanswered.
+const PATIENCE: Duration = Duration::from_secs(30);
+const STANDBY_POLL: Duration = Duration::from_secs(1);
+/// The server's side of the same, as far as its version has these settings. The last ends the session
+/// of a sink that is frozen, or dead behind a proxy.
+const SERVER_SETTINGS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
+    ('tcp_keepalives_idle', '5'), ('tcp_keepalives_interval', '5'), ('tcp_keepalives_count', '5'),
+    ('tcp_user_timeout', '30000'), ('idle_session_timeout', '45000')) AS own (name, wanted) USING (name)";
+/// For a transaction that waits for nothing but PostgreSQL.
+pub(super) const NEVER_IDLE: &str = "SET LOCAL idle_in_transaction_session_timeout = 45000";
+
+pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Client> {
+    let mut database = database.clone();
+    database.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY);
+    database.keepalives_retries(KEEPALIVES).tcp_user_timeout(PATIENCE);
+    let each_host = database.get_connect_timeout().copied().unwrap_or(PATIENCE / 3);
+    let patience = PATIENCE + each_host * database.get_hosts().len().saturating_sub(1) as u32;
+    database.connect_timeout(each_host);
+    let open = async {
+        // A connection's task ends with its client, whose calls report its failure.
+        let client = if ca.is_none() && database.get_ssl_mode() != SslMode::Require {
+            let (client, connection) = database.connect(NoTls).await?;
+            tokio::spawn(connection);
+            client
+        } else {
+            let tls = TlsFiles::trusting(ca.map(Path::to_owned)).client_config()?;
+            let (client, connection) =
+                database.ssl_mode(SslMode::Require).connect(MakeRustlsConnect::new(tls)).await?;
+            tokio::spawn(connection);
+            client
+        };
+        client.batch_execute(SERVER_SETTINGS).await?;
+        Ok(client)
+    };
+    timeout(patience, open).await.context(SILENT)?
+}
+
+const SILENT: &str = "PostgreSQL does not answer";
+
+/// Waits until this session has the lock of that name.
+pub(super) async fn lock(client: &Client, name: &str, on_waiting: impl FnOnce()) -> Result<()> {
+    let try_lock = async || {
+        let row = client.query_one("SELECT pg_try_advisory_lock(hashtext($1))", &[&name]).await?;
+        anyhow::Ok(row.get::<_, bool>(0))
+    };
+    let mut on_waiting = Some(on_waiting);
+    while !timeout(PATIENCE, try_lock()).await.context(SILENT)?? {
+        if let Some(tell) = on_waiting.take() {
+            tell();
+        }
+        sleep(STANDBY_POLL).await;
+    }
+    Ok(())
+}
+
+/// Keeps the session alive during `work` that waits for the ledger, and fails if it has ended.
+pub(super) async fn keeping_alive<T>(
+    client: &Client,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let heartbeats = async {
+        loop {
+            sleep(KEEPALIVE_EVERY).await;
+            timeout(PATIENCE, client.batch_execute("SELECT")).await.context(SILENT)??;
+        }
+    };
+    tokio::select! {
+        done = work => done,
+        failed = heartbeats => failed,
+    }
+}

@@ -39,7 +39,8 @@ pub fn outlast_changes_of_history(site: &Site) {
     eventually("the sink has those", || balance().filter(|balance| balance == "106"));
     site.kill_nodes();
     fs::remove_file(site.path("permit")).unwrap();
-    site.run(&format!("results accept-changes {CONFIG}")).unwrap();
+    let accept = format!("results accept-changes {CONFIG}");
+    eventually("no node listens, and the changes are accepted", || site.run(&accept).ok());
     site.start("");
     (100..110).for_each(|id| pay(site, id, json!({})));
 

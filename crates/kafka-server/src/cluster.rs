@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kafka_protocol::messages::BrokerId;
-use ledgerline_protocol::topics::PartitionId;
+use ledgerline_protocol::topics::{EarlierProducers, PartitionId};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,13 +18,15 @@ pub(crate) const ID_STRIDE: u8 = 10;
 pub struct Cluster {
     /// The ledger's identity.
     pub ledger: u64,
+    /// The producers of the ledgers before it.
+    pub earlier_producers: EarlierProducers,
     /// This node's [number](Node::number).
     pub own: u16,
     /// The nodes that serve topics.
     pub nodes: Vec<Node>,
     /// Every topic.
     pub topics: Vec<Topic>,
-    /// How often the ledger has lost its tail. Clients see it as every partition's leader epoch.
+    /// The name of the ledger's history. Clients see it as every partition's leader epoch.
     pub history: u32,
     /// How long records are kept.
     pub retention: Duration,

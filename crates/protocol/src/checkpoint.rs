@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dealing::RetiredLane;
 use crate::schemas::LaneSchemas;
-use crate::topics::ConsumerGroups;
+use crate::topics::{ConsumerGroups, EarlierProducers};
 use crate::{
     Claim, Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement,
     StreamTopic,
@@ -117,6 +117,9 @@ pub struct LaneState {
     /// Once it serves native topics, the history that that batch was cut in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub topics_history: Option<u32>,
+    /// The same in all lanes, from the ledger's creation on.
+    #[serde(default, skip_serializing_if = "EarlierProducers::is_empty")]
+    pub earlier_producers: EarlierProducers,
     /// The schemas that its batches have carried.
     #[serde(default, skip_serializing_if = "LaneSchemas::is_empty")]
     pub schemas: LaneSchemas,

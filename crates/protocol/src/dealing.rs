@@ -70,6 +70,11 @@ impl Checkpoint {
                 emitted,
                 keys: KeyWindow::inherited(windows, &layout.key_slots_of(lane), time),
                 topics_history: old.iter().filter_map(|it| it.topics_history).max(),
+                earlier_producers: old
+                    .iter()
+                    .map(|lane| lane.earlier_producers)
+                    .max()
+                    .unwrap_or_default(),
                 schemas: schemas.clone(),
                 retired: Vec::new(),
             });

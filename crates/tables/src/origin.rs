@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
+use ledgerline_protocol::topics::EarlierProducers;
 use ledgerline_protocol::{Checkpoint, KeyWindow};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,9 @@ pub struct Origin {
     pub is_final: bool,
     /// The `Idempotency-Time`s of the requests that it has run, as spans of milliseconds.
     pub request_times: Vec<(u64, u64)>,
+    /// The ids that it and its forerunners have given to producers of native topics.
+    #[serde(default)]
+    pub producers: EarlierProducers,
     /// When the tables were taken, in milliseconds since 1970.
     pub taken_ms: u64,
     /// For how much longer it would then have recognized a client's retry.
@@ -34,14 +38,19 @@ impl Origin {
             has_log_servers: checkpoint_store.has_used_log_servers().await?,
             is_final: checkpoint_store.is_final(manifest.epoch()).await?,
             request_times: KeyWindow::times_ever(lanes),
+            producers: lanes[0].earlier_producers.and_own_through(manifest.epoch()),
             taken_ms: now_ms(),
             key_window_left_ms: left.unwrap_or_default().as_millis() as u64,
         })
     }
 
-    /// Has a new ledger refuse the retries that name their time, however late they come.
+    /// Has a new ledger refuse the retries that name their time or their producer, however late they come.
     pub fn refuse_retries_in(&self, genesis: &mut Checkpoint) {
-        genesis.lanes.iter_mut().for_each(|lane| lane.keys.refuse_times(&self.request_times));
+        let producers = self.producers.max(EarlierProducers::at(now_ms()));
+        for lane in &mut genesis.lanes {
+            lane.keys.refuse_times(&self.request_times);
+            lane.earlier_producers = producers;
+        }
     }
 
     /// Returns once clients must have given up their other retries. A new ledger, whose window is

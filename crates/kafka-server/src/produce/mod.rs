@@ -19,7 +19,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use ledgerline_kafka::{Produced, Refusal, Scratch};
 use ledgerline_protocol::schemas::schema_id;
-use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
+use ledgerline_protocol::topics::{PartitionId, Stamp, Verdict};
 
 pub(crate) use self::flows::{Flows, Numbering};
 use crate::connection::Asker;
@@ -30,6 +30,12 @@ use crate::{Close, Cluster, ProducedBatch, Reply, Response};
 pub(crate) const NO_TRANSACTIONS: Failure = (
     ResponseError::TransactionalIdAuthorizationFailed,
     "a ledger takes no Kafka transactions; remove `transactional.id`, and keep idempotence on",
+);
+
+/// On a milder error, a client would renumber its batches, which the earlier ledger may have run.
+const EARLIER_PRODUCER: Failure = (
+    ResponseError::ProducerFenced,
+    "this producer's id is from an earlier ledger; start a new producer",
 );
 
 const NO_SCHEMA: &str = "the ledger waits for the schema registry";
@@ -80,7 +86,11 @@ impl Producing {
             let see = |value: &[u8]| note_schema_id(value, &mut schema_ids);
             let checked =
                 SCRATCH.with_borrow_mut(|it| Produced::check_with(&bytes, limits, it, see));
-            let checked = checked.map_err(explain)?;
+            let mut checked = checked.map_err(explain)?;
+            if let Some(given) = &mut checked.sequence {
+                let id = cluster.earlier_producers.id_within(given.producer_id);
+                given.producer_id = id.ok_or(EARLIER_PRODUCER)?;
+            }
             let Produced { newest_timestamp_ms, expanded_bytes, .. } = checked;
             let stamp = flows.stamp(partition, &checked);
             sound.push(ProducedBatch {
@@ -220,7 +230,8 @@ pub(crate) async fn init_producer_id(
     } else if !asker.grant.may_produce() {
         Err(ResponseError::ClusterAuthorizationFailed)
     } else {
-        let id = asker.broker.ledger.new_producer().await.ok().and_then(ProducerId::to_kafka);
+        let (ledger, own) = (&asker.broker.ledger, asker.broker.ledger.new_producer().await.ok());
+        let id = own.and_then(|own| ledger.cluster().earlier_producers.id_for_client(own));
         id.ok_or(ResponseError::CoordinatorLoadInProgress)
     };
     InitProducerIdResponse::default()

@@ -94,6 +94,7 @@ impl MemoryLedger {
             replicas: (0..PARTITIONS as u16).map(|it| vec![it % NODES, (it + 1) % NODES]).collect(),
         };
         let cluster = Arc::new(Cluster {
+            earlier_producers: Default::default(),
             ledger: 77,
             own: 0,
             nodes: (0..).zip(ports).map(node).collect(),

@@ -16,7 +16,7 @@ pub use self::groups::{
 };
 pub use self::histories::Histories;
 pub use self::produced::{ProduceReply, Produced, TopicsSection};
-pub use self::producer::{ProducerId, Stamp, Verdict};
+pub use self::producer::{EarlierProducers, ProducerId, Stamp, Verdict};
 pub use self::sequences::{Moment, SequenceLimits, Sequences};
 use crate::{Epoch, OutputKind, Partition};
 

@@ -68,6 +68,47 @@ impl ProducerId {
     }
 }
 
+/// The ids that ledgers before this one may have given to producers, as the last of their births.
+///
+/// A new ledger's epochs begin at 0 again. So clients see its own ids moved up beyond these, and no
+/// two producers share one. It knows nothing of what the earlier producers have had taken, and
+/// refuses them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EarlierProducers(u64);
+
+impl EarlierProducers {
+    /// Those of any ledger that had run a hundred epochs a second from 2020 up to this time.
+    pub fn at(unix_ms: u64) -> EarlierProducers {
+        const START_OF_2020_MS: u64 = 1_577_836_800_000;
+        // A wrong clock must cover the ledgers of earlier releases, and leave half of all ids.
+        EarlierProducers((unix_ms.saturating_sub(START_OF_2020_MS) / 10).clamp(1 << 32, 1 << 37))
+    }
+
+    /// These, and their ledger's own up to `epoch`.
+    pub fn and_own_through(self, epoch: Epoch) -> EarlierProducers {
+        EarlierProducers(self.0 + epoch.0)
+    }
+
+    /// Whether there are none, as in a ledger of an earlier release.
+    pub fn is_empty(&self) -> bool {
+        self.0 == 0
+    }
+
+    /// The id by which a client knows one of this ledger's producers, if it fits into one.
+    pub fn id_for_client(self, own: ProducerId) -> Option<i64> {
+        ProducerId { birth: Epoch(own.birth.0 + self.0), ..own }.to_kafka()
+    }
+
+    /// What a client's id is within this ledger. `None` for one of these. No ledger gives out ids in
+    /// epoch 0, so those are an outside Kafka's, and stay as they are.
+    pub fn id_within(self, given: i64) -> Option<i64> {
+        match ProducerId::from_kafka(given.cast_unsigned()).birth.0 {
+            0 => Some(given),
+            birth => (birth > self.0).then(|| given - (self.0 << SERIAL_BITS).cast_signed()),
+        }
+    }
+}
+
 /// A batch's place in its producer's sequence for one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {

@@ -113,6 +113,7 @@ impl View {
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
         Cluster {
             ledger: identity.founder(),
+            earlier_producers: self.ledger.records.earlier_producers(),
             own: number_of(&self.name),
             nodes: nodes.collect(),
             topics: self.topics(standing, &numbers),

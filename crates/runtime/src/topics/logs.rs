@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use ledgerline_checkpoints::Manifest;
 use ledgerline_checkpoints::topics::{Catalog, Shelf, TopicLog};
 use ledgerline_engine::Shown;
-use ledgerline_protocol::topics::{Histories, PartitionId};
+use ledgerline_protocol::topics::{EarlierProducers, Histories, PartitionId};
 use ledgerline_protocol::{Epoch, LaneState, Layout, ShardId};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -29,6 +29,7 @@ struct State {
     shard: ShardId,
     shelf: Shelf,
     histories: Histories,
+    earlier_producers: EarlierProducers,
     /// The newest checkpoint whose catalogs they have.
     adopted: Epoch,
     /// Whether those are of this node's own part, which it had set aside.
@@ -57,6 +58,7 @@ impl Logs {
             shard,
             shelf,
             histories,
+            earlier_producers: manifest.checkpoint.lanes[0].earlier_producers,
             adopted,
             is_set_aside: false,
             logs: BTreeMap::new(),
@@ -98,6 +100,10 @@ impl Logs {
 
     pub(super) fn history(&self) -> u32 {
         self.state.read().as_ref().map_or(0, |state| state.histories.current)
+    }
+
+    pub(super) fn earlier_producers(&self) -> EarlierProducers {
+        self.state.read().as_ref().map(|state| state.earlier_producers).unwrap_or_default()
     }
 
     /// Whether the ledger has come through that history.

@@ -12,7 +12,9 @@ use futures::{FutureExt, TryFutureExt};
 use ledgerline_kafka::{BatchWriter, Compression};
 use ledgerline_kafka_server::{ProducedBatch, Reply, Unavailable};
 use ledgerline_protocol::metadata::read_headers;
-use ledgerline_protocol::topics::{Extent, PartitionId, Produced, ProducerId, TopicBatch, Verdict};
+use ledgerline_protocol::topics::{
+    EarlierProducers, Extent, PartitionId, Produced, ProducerId, TopicBatch, Verdict,
+};
 use ledgerline_protocol::{Epoch, Partition, Results, Ticket};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -49,6 +51,11 @@ impl Records {
     /// The name of the ledger's current history.
     pub fn history(&self) -> u32 {
         self.gateway.topics.history()
+    }
+
+    /// The producers of the ledgers before this one.
+    pub fn earlier_producers(&self) -> EarlierProducers {
+        self.gateway.topics.earlier_producers()
     }
 
     /// A recent epoch that is final. No batch that is produced from now on gets an earlier one.

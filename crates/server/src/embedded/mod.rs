@@ -289,11 +289,10 @@ async fn import(
         let tables = tables::import(&application, &layout, from.as_deref(), &target)?;
         let mut genesis = Checkpoint::genesis(&layout, []);
         let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
-        if let Some(origin) = export.and_then(|export| export.origin) {
-            origin.refuse_retries_in(&mut genesis);
-            if origin.is_final {
-                origin.wait_out_retries(key_window);
-            }
+        let origin = export.and_then(|export| export.origin).unwrap_or_default();
+        origin.refuse_retries_in(&mut genesis);
+        if origin.is_final {
+            origin.wait_out_retries(key_window);
         }
         anyhow::Ok((tables, genesis))
     };

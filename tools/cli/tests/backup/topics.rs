@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use ledgerline_kafka::{
+    BatchWriter, Client, Compression, ErrorCode, ProducerSequence, TopicPartition,
+};
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
@@ -92,6 +95,44 @@ fn records_offsets_and_sequences_of_native_topics_come_along() {
     assert_eq!(all_events, Vec::from_iter((0..25).map(|number| (number as i64, event(number)))));
     let committed = consumer(&brokers).committed_offsets(at(RESULTS, Offset::Invalid), PATIENCE);
     assert_eq!(committed.unwrap().elements()[0].offset(), Offset::Offset(7));
+}
+
+#[test]
+fn a_ledger_that_starts_over_refuses_the_old_producers_and_gives_out_other_ids() {
+    let (site, runtime) = (Site::new(), tokio::runtime::Runtime::new().unwrap());
+    let brokers = |ledger| [site.config(ledger).nodes[0].kafka.clone().unwrap()];
+    let new_id = |ledger| {
+        let ask = async || Client::new(brokers(ledger)).new_producer_id().await.ok();
+        eventually("a producer gets an id", || runtime.block_on(ask()))
+    };
+    let send_first = |ledger, producer_id| {
+        let send = async || {
+            let (partition, mut writer) =
+                (TopicPartition::new("transfers", 0), BatchWriter::default());
+            writer.push(None, Some(event(0).as_bytes()), &[]);
+            let sequence = ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 0 };
+            let client = Client::new(brokers(ledger));
+            let connection = client.connect_to_leader(&partition).await?;
+            connection
+                .produce_one(&partition, writer.finish(Some(sequence), Compression::None))
+                .await
+        };
+        eventually("the batch has a verdict", || match runtime.block_on(send()) {
+            Err(error) if error.code() != Some(ErrorCode::ProducerFenced) => None,
+            verdict => Some(verdict.ok()),
+        })
+    };
+    let old = site.serve("old", "--from tables");
+    let earlier = new_id("old");
+    assert_eq!(send_first("old", earlier), Some(0));
+    drop(old);
+    site.succeeds("snapshot export --config old/ledgerline.toml --final --out export");
+
+    for (ledger, flags) in [("successor", "--from export"), ("unrelated", "--from tables")] {
+        let _new = site.serve(ledger, flags);
+        let own = new_id(ledger);
+        assert_eq!([earlier, own, own].map(|id| send_first(ledger, id)), [None, Some(0), Some(0)]);
+    }
 }
 
 #[test]

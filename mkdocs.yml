@@ -83,6 +83,7 @@ nav:
       - Interfaces:
           - reference/commands.md
           - reference/configuration.md
+          - reference/settings.md
           - reference/http.md
           - reference/kafka-protocol.md
           - reference/tallyway.md

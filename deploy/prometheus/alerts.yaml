@@ -246,6 +246,13 @@ groups:
           summary: "The ledger's clocks have leapt ahead, and {{ $labels.subject }} does not follow them."
           runbook: docs/reference/runbooks.md#ledgerlinetimeheldback
 
+      - alert: LedgerlineSettingsDiffer
+        expr: max by (job, subject) (ledgerline_alert{kind="settings_differ"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The file of {{ $labels.subject }} has other settings than the ledger."
+          runbook: docs/reference/runbooks.md#ledgerlinesettingsdiffer
+
       - alert: LedgerlineTimersLate
         # One replica that keeps up is enough.
         expr: |

@@ -45,7 +45,7 @@ use anyhow::{Context, ensure};
 use futures::stream::BoxStream;
 use ledgerline_api::Timestamp;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
-use ledgerline_config::CheckpointsConfig;
+use ledgerline_config::{CheckpointsConfig, LedgerSettings};
 use ledgerline_config::identity::Identity;
 use ledgerline_order_log::Records;
 use ledgerline_protocol::LaneId;
@@ -62,6 +62,7 @@ pub use self::report::Report;
 pub use self::verify::Findings;
 
 const ROOT: &str = "backup.json";
+const SETTINGS: &str = "settings.json";
 /// Raise it in each release that stores anything here which the one before would misread.
 const FORMAT: u32 = 1;
 /// How many files are read or copied at a time. Each takes up to about 16 MiB of memory.
@@ -138,6 +139,14 @@ impl Backup {
             identity.ledger
         );
         Ok(backup)
+    }
+
+    /// The ledger's latest settings, unless the backup is of an earlier release or has lost them.
+    pub async fn settings(&self) -> anyhow::Result<Option<LedgerSettings>> {
+        match self.files.find(SETTINGS).await {
+            Err(error) if error.is_damage() => Ok(None),
+            found => Ok(found.map_err(of_backup)?),
+        }
     }
 
     fn of(store: CheckpointStore, root: Root) -> anyhow::Result<Backup> {

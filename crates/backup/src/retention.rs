@@ -24,9 +24,11 @@ const PERIODS_MS: [(u64, u64); 3] =
     [(DAY_MS, DAY_MS), (2 * HOUR_MS, HOUR_MS), (15 * MINUTE_MS, 10 * MINUTE_MS)];
 
 /// Those of these points, oldest first, that stay if every moment of the last `keep` is to be kept.
-pub(crate) fn kept(points: &[PointName], now_ms: u64, keep: Duration) -> Vec<PointName> {
+/// The calendar may have leapt, so all moments after `aged` stay, which is that old in running time.
+pub(crate) fn kept(points: &[PointName], (now_ms, aged): (u64, Option<Epoch>), keep: Duration) -> Vec<PointName> {
     let horizon_ms = now_ms.saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
-    let mut oldest = points.iter().rposition(|point| point.time_ms <= horizon_ms).unwrap_or(0);
+    let is_old = |point: &PointName| point.time_ms <= horizon_ms && Some(point.epoch) <= aged;
+    let mut oldest = points.iter().rposition(is_old).unwrap_or(0);
     if planted!("a-backup-drops-its-oldest-point") {
         oldest = points.partition_point(|point| point.time_ms <= horizon_ms).min(points.len() - 1);
     }
@@ -89,12 +91,24 @@ mod tests {
     const KEEP: Duration = Duration::from_millis(35 * DAY_MS);
 
     #[test]
+    fn a_leap_of_the_calendar_takes_no_moment_away() {
+        let point = |(epoch, day): (u64, u64)| PointName {
+            stretch: 0,
+            epoch: Epoch(epoch),
+            time_ms: day * DAY_MS,
+            is_first: false,
+        };
+        let points = [(1, 20_000), (2, 20_001), (3, 20_002), (4, 21_000)].map(point);
+        assert!(kept(&points, (21_000 * DAY_MS, None), KEEP) == points);
+    }
+
+    #[test]
     fn forty_days_of_points_thin_out_and_still_cover_the_stated_time() {
         let (mut points, start_ms) = (Vec::new(), 20_000 * DAY_MS);
         for minute in 0..40 * 24 * 60 {
             let (time_ms, is_first) = (start_ms + minute * MINUTE_MS, minute % 10_007 == 0);
             points.push(PointName { stretch: 0, epoch: Epoch(minute), time_ms, is_first });
-            points = kept(&points, time_ms, KEEP);
+            points = kept(&points, (time_ms, minute.checked_sub(35 * 24 * 60).map(Epoch)), KEEP);
             assert!(points[0].time_ms <= start_ms.max(time_ms - 35 * DAY_MS), "minute {minute}");
             assert!(points[0].time_ms + 36 * DAY_MS >= time_ms && points.len() < 95);
             assert_eq!(points.last().unwrap().time_ms, time_ms);

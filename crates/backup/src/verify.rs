@@ -68,6 +68,8 @@ impl Check<'_> {
     /// Looks for the small documents whose loss would only make the backup seem to have less.
     async fn catalog(&mut self) -> Result<()> {
         let (backup, points) = (self.backup, self.backup.points().await?);
+        let settings = backup.files.find::<serde::de::IgnoredAny>(crate::SETTINGS).await;
+        self.note(settings.map_err(Into::into))?;
         let mut expected = Vec::new();
         if let Some(&newest) = points.last() {
             expected = self.note(backup.point(newest).await)?.map_or_else(Vec::new, |it| it.kept);

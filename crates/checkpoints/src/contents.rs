@@ -206,6 +206,7 @@ impl CheckpointStore {
             paths.extend(self.objects.list(folder).await?.into_iter().map(|object| object.path));
         }
         paths.retain(|path| !path.ends_with(".log-servers.json"));
+        paths.retain(|path| !path.ends_with(super::settings::SUFFIX));
         let closed = self.cases(&[]).await?.iter().filter(|case| case.finding.is_some()).count();
         for number in 0..closed {
             paths.extend(["case", "finding"].map(|kind| cases::case_path(number, kind)));

@@ -20,6 +20,8 @@
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
 //! configurations/ each proposed reconfiguration, its verdict and its indexing, and each change of the log servers
+//!                or the settings
+//! ages.json      for how long the ledger has run since some earlier checkpoints
 //! creator.json   a random mark, with which the ledger claims its results topics
 //! created/       the topics that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
@@ -54,6 +56,7 @@
 #[macro_use]
 extern crate ledgerline_planted;
 
+mod ages;
 mod answers;
 mod cases;
 mod columns;
@@ -99,6 +102,7 @@ mod row_file;
 mod rows;
 mod samples;
 mod scratch;
+mod settings;
 mod sharing;
 mod sightings;
 mod sorter;
@@ -204,6 +208,7 @@ pub struct CheckpointStore {
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     topic_notes: Arc<Mutex<topics::TopicNotes>>,
+    ages: Arc<Mutex<ages::Ages>>,
     indexer: Option<Arc<Indexer>>,
     /// For uploading parts, and for merging.
     threads: usize,
@@ -238,6 +243,7 @@ impl CheckpointStore {
             damage,
             spares,
             topic_notes: Arc::default(),
+            ages: Arc::default(),
             indexer: None,
             threads: 1,
         }

@@ -2,15 +2,16 @@
 //! to know them by, and, so that it can trim them, which topics it created and when it had ordered
 //! their records.
 //!
-//! Producers choose the records' timestamps, and a node's clock may be wrong. So the only times here
-//! are those at which the checkpoint store says that it wrote an object.
+//! Producers choose the records' timestamps, and a node's clock may be wrong. So the only dates here
+//! are those at which the checkpoint store says that it wrote an object. Its clock may leap too, so
+//! the ledger's [running time](super::ages) must agree.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_protocol::{Checkpoint, Partition, Position, StreamTopic};
+use ledgerline_protocol::{Checkpoint, Epoch, Partition, Position, StreamTopic};
 use serde::{Deserialize, Serialize};
 
 use super::objects::is_number;
@@ -93,6 +94,7 @@ impl CheckpointStore {
     /// the positions of the newest such note that is at least `age` old. Any node may call it.
     pub async fn ordered_for(&self, age: Duration) -> Result<Positions> {
         let newest = self.newest_manifest().await?.checkpoint;
+        let aged = self.complete_for(age, newest.epoch).await?;
         let (path, current) = (format!("{ORDERED}/{:020}.json", newest.epoch.0), positions(newest));
         self.objects.create(&path, document::encode(&Vec::from_iter(&current))).await?;
         self.objects.put(CLOCK, Bytes::from_static(b"now")).await?;
@@ -102,6 +104,7 @@ impl CheckpointStore {
         let Some(clock) = notes.pop_if(|it| it.path == CLOCK) else { return Ok(Positions::new()) };
         let age = age.saturating_add(CLOCK_STEP);
         notes.retain(|note| clock.written.duration_since(note.written).is_ok_and(|it| it >= age));
+        notes.retain(|note| note.stem().parse().is_ok_and(|epoch| Some(Epoch(epoch)) <= aged));
         let Some(due) = notes.pop() else { return Ok(Positions::new()) };
         self.objects.delete(notes.into_iter().map(|note| note.path).collect()).await?;
         let noted: Vec<(Source, Position)> =

@@ -33,6 +33,7 @@ pub struct KafkaConfig {
     pub let_kafka_place_partitions: bool,
     /// Allows sources that brokers do not fsync. They are faster, but a power cut on all of a
     /// partition's brokers can lose events that Kafka acknowledged.
+    /// After a change, run `settings apply`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_event_loss_on_power_cut: bool,
     /// Allows sources with a finite `retention.ms` or `retention.bytes`. Kafka can then delete
@@ -41,6 +42,7 @@ pub struct KafkaConfig {
     pub allow_event_loss_by_retention: bool,
     /// Reads producers' transactions though a broker runs Kafka 4.3 or newer, or may. Such a broker
     /// can skip a transaction's marker, so that committed events are lost and aborted ones run.
+    /// After a change, run `settings apply`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_event_loss_by_skipped_markers: bool,
     /// Allows results topics that brokers do not fsync every 5,000 records. A power cut on all of a
@@ -60,6 +62,7 @@ pub struct KafkaConfig {
     pub allow_unclaimed_topics: bool,
     /// How long an event stays in its source after the ledger has ordered it, by default 604800,
     /// which is a week. The ledger trims only the sources that it created.
+    /// After a change, run `settings apply`.
     pub trim_sources_after_seconds: Option<u64>,
     /// The least time between two fetches of sources from one broker, by default 5. A shorter one
     /// trades the brokers' CPU for latency.

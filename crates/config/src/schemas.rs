@@ -15,6 +15,7 @@ use crate::security::OR_ALLOW;
 #[serde(deny_unknown_fields)]
 pub struct SchemaRegistryConfig {
     /// Its address, such as `https://registry.example.com`, with any path before `/schemas`.
+    /// After a change, run `settings apply`.
     pub url: String,
     /// The user or API key, for basic authentication.
     pub username: Option<String>,

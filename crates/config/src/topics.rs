@@ -1,7 +1,5 @@
 //! The topics that a ledger serves itself, and how a client reaches a ledger's topics of either kind.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use ledgerline_kafka::{Login, Mechanism, Security};
 use ledgerline_security::{Renewed, TlsFiles};
@@ -10,16 +8,15 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::security::Role;
 
-const RETENTION_SECONDS: u64 = 7 * 24 * 3600;
-
 /// How long the checkpoint store keeps the records of those topics.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TopicsConfig {
-    /// How long a record is kept, by default 604800, which is a week.
+    /// How long a record is kept, by default 604800, which is a week. After a change, run
+    /// `settings apply`.
     pub retention_seconds: Option<u64>,
     /// Once all topics together take more than this in the checkpoint store, the oldest records go
-    /// sooner. By default there is no such limit.
+    /// sooner. By default there is no such limit. After a change, run `settings apply`.
     pub retention_mib: Option<u64>,
 }
 
@@ -44,13 +41,6 @@ impl Config {
     /// Whether the nodes themselves serve the ledger's topics to Kafka clients.
     pub fn serves_topics(&self) -> bool {
         self.kafka.is_none() && self.nodes.iter().any(|node| node.kafka.is_some())
-    }
-
-    /// How long such topics' records are kept, and how many bytes of them.
-    pub fn topic_retention(&self) -> (Duration, u64) {
-        let TopicsConfig { retention_seconds, retention_mib } = self.topics;
-        let bytes = retention_mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
-        (Duration::from_secs(retention_seconds.unwrap_or(RETENTION_SECONDS)), bytes)
     }
 
     /// The most that a node's Kafka clients can take of its memory, with all their requests.

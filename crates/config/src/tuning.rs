@@ -60,6 +60,7 @@ pub struct Tuning {
     /// The time between checkpoints while events arrive. By default 10,000.
     pub checkpoint_interval_ms: Option<u64>,
     /// For how long a request with an `Idempotency-Key` may be sent again. By default 120.
+    /// After a change, run `settings apply`.
     pub idempotency_window_s: Option<u64>,
     /// How many posted events may wait in the checkpoint store for Kafka to take them. New ones are
     /// then turned away. By default 100,000,000.

@@ -82,7 +82,7 @@ impl KafkaLog {
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
         let landmarks = Arc::new(Landmarks::new(&client, config, topics.clone(), checkpoint_store));
-        let trimmer = Trimmer::new(&client, config, ids, (&topics, &landmarks), checkpoint_store);
+        let trimmer = Trimmer::new(&client, ids, (&topics, &landmarks), checkpoint_store);
         let trimmer = Arc::new(trimmer);
         let audit = Arc::new(Audit::new(&client, config, topics.clone()).await);
         let destinations = Destinations { withheld: audit.withheld(), ..Destinations::of(&names) };

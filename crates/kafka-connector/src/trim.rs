@@ -10,22 +10,24 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::CheckpointStore;
-use ledgerline_config::KafkaConfig;
+use ledgerline_config::SettingsRecord;
 use ledgerline_config::identity::KafkaIdentity;
 use ledgerline_kafka::{self as kafka, Client};
 use ledgerline_protocol::{Partition, Position};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
 use super::sources::Landmarks;
 use super::topics::Topics;
 
-const DEFAULT_AGE: Duration = Duration::from_secs(7 * 86_400);
 /// The ledger trims this many times in each retention period. A record is deleted at most two turns
 /// late, and each turn can leave a note in the checkpoint store.
 const TURNS_PER_AGE: u32 = 100;
 const SHORTEST_TURN: Duration = Duration::from_secs(1);
-const LONGEST_TURN: Duration = Duration::from_secs(3600);
+/// Records age only from turn to turn, so a restart can add this much to their time.
+const LONGEST_TURN: Duration = Duration::from_secs(900);
+const SETTINGS_POLL: Duration = Duration::from_secs(5);
 const PARTITIONS_AT_ONCE: usize = 8;
 
 pub struct Trimmer {
@@ -34,7 +36,6 @@ pub struct Trimmer {
     landmarks: Arc<Landmarks>,
     checkpoint_store: CheckpointStore,
     own_sources: BTreeSet<String>,
-    age: Duration,
     /// By topic, what Kafka refused in the last turn for a reason that will not pass.
     refusals: Mutex<BTreeMap<String, kafka::Error>>,
 }
@@ -42,7 +43,6 @@ pub struct Trimmer {
 impl Trimmer {
     pub fn new(
         client: &Client,
-        config: &KafkaConfig,
         identity: &KafkaIdentity,
         (topics, landmarks): (&Arc<Topics>, &Arc<Landmarks>),
         checkpoint_store: &CheckpointStore,
@@ -53,7 +53,6 @@ impl Trimmer {
             landmarks: landmarks.clone(),
             checkpoint_store: checkpoint_store.clone(),
             own_sources: identity.created_sources.clone(),
-            age: config.trim_sources_after_seconds.map_or(DEFAULT_AGE, Duration::from_secs),
             refusals: Mutex::default(),
         }
     }
@@ -62,13 +61,36 @@ impl Trimmer {
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         let mut trimmed = BTreeMap::new();
         while !self.own_sources.is_empty() {
-            match self.checkpoint_store.ordered_for(self.age).await {
-                Ok(due) => self.trim_all(due, &mut trimmed).await,
-                Err(error) => tracing::warn!("the sources are not trimmed for now: {error}"),
+            let (began, age) = (Instant::now(), self.age().await);
+            if let Some(age) = age {
+                match self.checkpoint_store.ordered_for(age).await {
+                    Ok(due) => self.trim_all(due, &mut trimmed).await,
+                    Err(error) => tracing::warn!("the sources are not trimmed for now: {error}"),
+                }
             }
-            tokio::time::sleep((self.age / TURNS_PER_AGE).clamp(SHORTEST_TURN, LONGEST_TURN)).await;
+            let turn = age.map_or(LONGEST_TURN, |age| age / TURNS_PER_AGE);
+            let next_at = began + turn.clamp(SHORTEST_TURN, LONGEST_TURN);
+_ = timeout_at(next_at, self.until_age_is_not(age)).await;
         }
         Ok(())
+    }
+
+    /// The ledger's `trim_sources_after_seconds`, if that is known just now.
+    async fn age(&self) -> Option<Duration> {
+        let record = self.checkpoint_store.settings().await;
+        let record = record.inspect_err(|error| tracing::debug!("cannot trim: {error}")).ok()?;
+        let settings = record.and_then(SettingsRecord::for_deleting)?;
+        settings.trim_sources_after_seconds.map(Duration::from_secs)
+    }
+
+    async fn until_age_is_not(&self, age: Option<Duration>) {
+        let mut poller = self.checkpoint_store.poller();
+        loop {
+            poller.next(SETTINGS_POLL).await;
+            if self.age().await != age {
+                return;
+            }
+        }
     }
 
     async fn trim_all(

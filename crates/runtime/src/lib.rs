@@ -21,6 +21,7 @@ mod reconfiguration;
 pub mod replay;
 pub mod samples;
 mod schemas;
+mod settings;
 mod spill;
 mod state_stores;
 pub mod status;

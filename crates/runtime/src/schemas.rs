@@ -30,6 +30,8 @@ pub(crate) struct SchemaTroubles(Mutex<Weak<Shared>>);
 
 struct Shared {
     config: Option<SchemaRegistryConfig>,
+    /// Whether some node's file names another registry, which may have the schemas that this one lacks.
+    is_disputed: bool,
     /// It is made anew after a failure, which takes up renewed certificates.
     client: Mutex<Option<Arc<Registry>>>,
     turns: Semaphore,
@@ -41,12 +43,12 @@ struct Shared {
 
 impl SchemaFinder {
     pub fn new(
-        config: Option<SchemaRegistryConfig>,
+        (config, is_disputed): (Option<SchemaRegistryConfig>, bool),
         inputs: Inputs,
         troubles: &SchemaTroubles,
     ) -> SchemaFinder {
         let ((client, failures, ended), turns) = (Default::default(), Semaphore::new(AT_ONCE));
-        let shared = Arc::new(Shared { config, client, turns, failures, inputs, ended });
+        let shared = Arc::new(Shared { config, is_disputed, client, turns, failures, inputs, ended });
         *troubles.0.lock() = Arc::downgrade(&shared);
         SchemaFinder(shared)
     }
@@ -90,12 +92,19 @@ impl Shared {
     }
 
     async fn ask(&self, id: u32) -> Result<Resolution> {
-        let config = self.config.as_ref().context("this node's file has no [schema_registry]")?;
+        let config = self.config.as_ref().context("the ledger has no [schema_registry]; run `settings apply`")?;
         let client = match &mut *self.client.lock() {
             Some(client) => client.clone(),
             none => none.insert(Arc::new(Registry::new(config)?)).clone(),
         };
-        client.look_up(id).await
+        let resolution = client.look_up(id).await?;
+        anyhow::ensure!(
+            resolution.is_ok() || !self.is_disputed,
+            "{} does not give it, and the nodes' files name different registries; run `settings \
+             apply` with the right file",
+            config.url
+        );
+        Ok(resolution)
     }
 }
 

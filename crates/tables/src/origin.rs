@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
+use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::{Checkpoint, KeyWindow};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ pub struct Origin {
     pub taken_ms: u64,
     /// For how much longer it would then have recognized a client's retry.
     pub key_window_left_ms: u64,
+    /// Its settings, if it has ended. Its successor inherits those that its own file leaves out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<LedgerSettings>,
 }
 
 impl Origin {
@@ -29,10 +33,13 @@ impl Origin {
     pub async fn of(checkpoint_store: &CheckpointStore, manifest: &Manifest) -> Result<Origin> {
         let lanes = &manifest.checkpoint.lanes;
         let left = lanes.iter().map(|lane| lane.keys.time_left(lane.time)).max();
+        let is_final = checkpoint_store.is_final(manifest.epoch()).await?;
+        let record = if is_final { checkpoint_store.settings().await? } else { None };
         Ok(Origin {
             ledger: format!("{:016x}", checkpoint_store.identity_in(0).await?.ledger),
             has_log_servers: checkpoint_store.has_used_log_servers().await?,
-            is_final: checkpoint_store.is_final(manifest.epoch()).await?,
+            is_final,
+            settings: record.map(|record| record.current),
             request_times: KeyWindow::times_ever(lanes),
             taken_ms: now_ms(),
             key_window_left_ms: left.unwrap_or_default().as_millis() as u64,

@@ -101,7 +101,10 @@ impl Copier<'_> {
 
         points.push(name);
         // One clock that is far ahead must not empty the backup.
-        let mut kept = retention::kept(&points, now_ms().min(time_ms), follower.settings.keep);
+        let keep = follower.settings.keep;
+        follower.clearance().await;
+        let aged = backup.store.complete_for(keep, epoch).await?;
+        let mut kept = retention::kept(&points, (now_ms().min(time_ms), aged), keep);
         points.retain(|point| !kept.contains(point));
         kept.pop();
         let document = Files::encode(&PointDocument { contents, documents, waivers, kept });

@@ -8,6 +8,7 @@ mod assembler;
 mod checkpoints;
 mod epochs;
 mod fenced;
+mod settings;
 mod totals;
 
 use std::convert::Infallible;
@@ -286,6 +287,7 @@ impl Session {
         let epochs = tokio::spawn(async move { epochs::copy(&session, seen).await });
         tokio::select! {
             ending = AbortOnDropHandle::new(epochs) => ending?,
+            never = self.follower.keep_settings(checkpoints.clone()) => match never {},
             ending = checkpoints::copy(self, checkpoints) => Ok(ending),
             never = self.watch_checkpoints(newest) => match never {},
             never = self.keep_noting(|| self.note_reach()) => match never {},

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::Epoch;
 
 use super::segment::SegmentName;
@@ -28,28 +29,35 @@ impl Default for TopicRetention {
 }
 
 impl TopicRetention {
-    /// What a configuration file asks for.
-    pub fn of(config: &ledgerline_config::Config) -> Self {
-        let (age, bytes) = config.topic_retention();
-        TopicRetention { age, bytes }
+    /// What a ledger's settings ask for. While those are unknown, everything is kept.
+    pub fn of(settings: Option<LedgerSettings>) -> Self {
+        let seconds = settings.as_ref().map_or(u64::MAX, |known| known.retention_seconds);
+        let mib = settings.and_then(|known| known.retention_mib).unwrap_or(u64::MAX);
+        TopicRetention { age: Duration::from_secs(seconds), bytes: mib.saturating_mul(1 << 20) }
     }
 }
 
 impl Shelf {
     /// The oldest epoch whose segments `retention` keeps at the calendar time `now_ms`. It is no
     /// later than `needed`, the oldest checkpoint whose records the ledger itself may want.
+    ///
+    /// The calendar may have leapt. So only segments up to the epoch `aged` can be too old, which is
+    /// the latest that the ledger has outlived by the retention in running time.
     pub async fn find_cut(
         &self,
         retention: TopicRetention,
-        now_ms: u64,
+        (now_ms, aged): (u64, Option<Epoch>),
         needed: Epoch,
     ) -> Result<Epoch> {
         let mut kept_bytes = 0u64;
         let is_surplus = |(name, bytes): &(SegmentName, u64)| {
             kept_bytes = kept_bytes.saturating_add(*bytes);
             let age = Duration::from_millis(now_ms.saturating_sub(name.time_ms));
+            // After a leap, the calendar stands still until real time has caught up with it.
+            let has_stood_still = name.time_ms == now_ms && name.epoch < needed;
+            let is_old = Some(name.epoch) <= aged && (age > retention.age || has_stood_still);
             // A segment of an unknown time goes with the next one that is too old.
-            name.time_ms > 0 && age > retention.age || kept_bytes > retention.bytes
+            name.time_ms > 0 && is_old || kept_bytes > retention.bytes
         };
         let newest_surplus = self.segments().await?.into_iter().rev().find(is_surplus);
         let cut = newest_surplus.map_or(0, |(name, _)| name.epoch.0.saturating_add(1));

@@ -102,7 +102,8 @@ impl CheckpointStore {
     /// Finds the records that `retention` no longer keeps, so that this process's next part leaves
     /// them out. Deletes those that no kept checkpoint has any more.
     ///
-    /// Ages go by the ledger's calendar, so one node's wrong clock deletes nothing.
+    /// A record must be too old both by the ledger's calendar and by its running time, so no wrong
+    /// clock deletes any.
     pub async fn retain_topics(&self, retention: TopicRetention) -> Result<()> {
         let (shelf, kept) = (self.topics_shelf(0), self.checkpoints().await?);
         let Some((&oldest, &newest)) = kept.first().zip(kept.last()) else { return Ok(()) };
@@ -120,7 +121,8 @@ impl CheckpointStore {
             self.topic_notes.lock().deleted = unneeded;
         }
         let now_ms = self.manifest(newest).await?.topics.first().map_or(0, |file| file.time_ms);
-        let cut = shelf.find_cut(retention, now_ms, newest).await?;
+        let aged = self.complete_for(retention.age, newest).await?;
+        let cut = shelf.find_cut(retention, (now_ms, aged), newest).await?;
         self.topic_notes.lock().cut = cut;
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_checkpoints::topics::TopicRetention;
-use ledgerline_checkpoints::{CheckpointStore, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Files, Verdict};
 use ledgerline_engine::TopicsPart;
 use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
 use ledgerline_protocol::{Epoch, LaneId, LaneState, ShardId};
@@ -81,6 +81,40 @@ fn a_partition_takes_its_records_and_producers_to_the_shard_that_a_new_layout_gi
     assert_eq!(held, [None, Some(0..195)]);
 }
 
+/// As if the ledger had run for a year since its newest checkpoint.
+fn outlive_every_checkpoint(ledger: &Ledger) {
+    let ages = Files::encode(&[(ledger.newest(), 365 * 24 * HOUR_MS)]);
+    wait(ledger.checkpoint_store.files().put("ages.json", ages)).unwrap();
+}
+
+#[test]
+fn a_leap_of_the_calendar_deletes_no_record_and_keeps_none_for_ever() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    let (store, leapt_ms) = (ledger.checkpoint_store.clone(), 100_000 * HOUR_MS);
+    for time_ms in [HOUR_MS, 2 * HOUR_MS, leapt_ms, leapt_ms, leapt_ms] {
+        checkpoint_at(&mut ledger, time_ms);
+        wait(store.retain_topics(TopicRetention::default())).unwrap();
+    }
+    assert_eq!(offsets_at(&store, ledger.newest(), ShardId(0)), Some(0..25));
+    outlive_every_checkpoint(&ledger);
+    wait(store.retain_topics(TopicRetention::default())).unwrap();
+    checkpoint_at(&mut ledger, leapt_ms);
+    assert_eq!(offsets_at(&store, ledger.newest(), ShardId(0)), Some(20..30));
+}
+
+#[test]
+fn a_leap_of_the_stores_clock_makes_no_source_due_for_trimming() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    checkpoint_at(&mut ledger, HOUR_MS);
+    let due = || wait(ledger.checkpoint_store.ordered_for(Duration::from_millis(HOUR_MS))).unwrap();
+    assert!(due().is_empty());
+    let note = std::fs::File::open(&files_under(&ledger.folder().join("ordered"))[0]).unwrap();
+    note.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(due().is_empty());
+    outlive_every_checkpoint(&ledger);
+    assert!(due().contains_key(&PARTITION));
+}
+
 #[test]
 fn retention_goes_by_the_ledgers_calendar_and_deletes_nothing_that_a_kept_checkpoint_has() {
     let mut ledger = Ledger::in_folder(2, 1);
@@ -90,6 +124,7 @@ fn retention_goes_by_the_ledgers_calendar_and_deletes_nothing_that_a_kept_checkp
     for hour in (1..=38).chain([0, 40]) {
         checkpoint_at(&mut ledger, hour * HOUR_MS);
         ledger.compact_and_collect(IMPATIENT);
+        outlive_every_checkpoint(&ledger);
         wait(store.retain_topics(retention)).unwrap();
         for kept in wait(store.checkpoints()).unwrap() {
             offsets_at(&store, kept, ShardId(0));

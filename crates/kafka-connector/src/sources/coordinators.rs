@@ -36,7 +36,7 @@ const TRUSTED_FOR: Duration = Duration::from_secs(15);
 const SKIPS_MARKERS: &str = "Kafka 4.3 or newer, which can skip a transaction's marker, so that \
     aborted events run and committed ones do not. docs/reference/outside-kafka.md says under \"Transactions\" how to \
     check whether it has. To read on and accept that risk, set \
-    `allow_event_loss_by_skipped_markers = true` under [kafka], and restart the nodes";
+    `allow_event_loss_by_skipped_markers = true` under [kafka], and run `settings apply`";
 
 /// Why a transaction's records may not be read.
 #[derive(Clone)]

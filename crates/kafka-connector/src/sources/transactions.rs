@@ -15,8 +15,8 @@ const UNANSWERED_PROBES: u32 = 200;
 const MARKER_IS_MISSING: &str = "Kafka has skipped that transaction's marker: its producer writes \
     under a later epoch before there is one. So the next transaction's marker would decide for \
     both. docs/reference/outside-kafka.md says under \"Transactions\" how to go on without a loss. To read on and \
-    accept that marker, set `allow_event_loss_by_skipped_markers = true` under [kafka], and restart \
-    the nodes";
+    accept that marker, set `allow_event_loss_by_skipped_markers = true` under [kafka], and run \
+    `settings apply`";
 
 impl Sources {
     /// Where the first new batch of a transaction begins, if it may not be read. That goes for

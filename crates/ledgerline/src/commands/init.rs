@@ -222,10 +222,12 @@ impl Init {
         self.check_nothing_is_missing(&past, identity.kafka.as_ref())?;
         let mut genesis = Checkpoint::genesis(&identity.layout, starts);
         past.ledger.refuse_retries_in(&mut genesis);
+        let settings = config.settings_after(past.ledger.settings.as_ref());
         if past.is_continued_by(identity.kafka.as_ref(), self.start) {
-            let key_window = config.idempotency_window();
+            let key_window = settings.idempotency_window();
             spawn_blocking(move || past.ledger.wait_out_retries(key_window)).await?;
         }
+        checkpoint_store.begin_settings(settings, config).await?;
         Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
     }
 

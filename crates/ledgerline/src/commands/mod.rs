@@ -17,6 +17,7 @@ mod poison;
 mod reconfiguration;
 mod results;
 mod serve;
+mod settings;
 mod sink;
 mod skip_input;
 mod snapshot;
@@ -77,6 +78,9 @@ pub enum Command {
     /// Changes a running cluster's shards, replicas or nodes.
     #[command(subcommand)]
     Layout(reconfiguration::Layout),
+    /// Shows or changes the settings that the ledger owns, such as its retention.
+    #[command(subcommand)]
+    Settings(settings::Settings),
     /// Gives a running cluster zones, or replaces a zone that will not return.
     #[command(subcommand)]
     Zones(zones::Zones),
@@ -114,6 +118,7 @@ impl Command {
             Self::Status(command) => command.run().await,
             Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,
+            Self::Settings(command) => command.run(&application).await,
             Self::Zones(command) => command.run(&application).await,
             Self::Version(command) => command.run(application).await,
             Self::Sink(command) => command.run(application).await,

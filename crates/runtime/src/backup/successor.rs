@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use ledgerline_backup::{Backup, Moment};
 use ledgerline_checkpoints::{CheckpointStore, KnownIndexes, Manifest};
 use ledgerline_config::identity::{Ancestry, Identity, KafkaIdentity};
-use ledgerline_config::{CheckpointsConfig, Config};
+use ledgerline_config::{CheckpointsConfig, Config, LedgerSettings};
 use ledgerline_protocol::{
     Checkpoint, LaneState, Layout, Mark, Partition, Position, Replacement, StreamTopic,
 };
@@ -31,7 +31,7 @@ impl Restore {
         let derivation = Derivation::Restore(&old.layout);
         let layout = derive_layout(config, (&self.application, version), derivation).await?;
         ensure!(
-            config.schema_registry.is_some()
+            self.settings(config).await?.schema_registry.is_some()
                 || layout.routes.iter().all(|route| !route.uses_registry),
             "the ledger decodes events by a schema registry, whose address the backup does not hold. \
              Add [schema_registry] to the new ledger's configuration file"
@@ -39,10 +39,14 @@ impl Restore {
         Ok(layout)
     }
 
+    async fn settings(&self, config: &Config) -> Result<LedgerSettings> {
+        Ok(config.settings_restoring(self.backup.settings().await?.as_ref()))
+    }
+
     /// A configuration `file` as it is written, with all that the new ledger inherits added.
     pub async fn complete(&self, file: &Config, layout: &Layout) -> Result<Config> {
         let version = self.identity().await?.version_in(&self.application)?;
-        let mut file = file.inheriting(layout, version);
+        let mut file = file.inheriting(layout, version).following(&self.settings(file).await?);
         if file.schema_registry.is_some() {
             for (name, section) in schema_sections(layout, version) {
                 file.schemas.entry(name).or_insert(section);
@@ -95,6 +99,13 @@ impl Restore {
         files.extend(store.segments_of(contents.manifest.segment_epochs()).await?);
         copy(files, store, target).await?;
 
+        if self.backup.settings().await?.is_none() {
+            tracing::warn!(
+                "the backup does not hold the ledger's settings, so the retention and the \
+                 idempotency window are those of the new file; check them with `settings show`"
+            );
+        }
+        target.begin_settings(self.settings(config).await?, config).await?;
         let drawn = Identity::draw(version, config, topics);
         let mut identity = Identity { ledger, layout, ..drawn };
         identity.configuration.number = CONFIGURATION;

@@ -22,15 +22,20 @@ const NO_TIME: &str =
 const DISPUTED: &str = "the node hears from only two log servers, whose clocks disagree about the \
     Idempotency-Time, and its own clock may be the wrong one; try another node";
 
-pub(super) struct Clocks {
-    window_ms: u64,
+pub(crate) struct Clocks {
+    window: Mutex<Duration>,
     /// When a request with a suspect time last came, and how far off that time was.
     last_suspect: Mutex<Option<(Instant, String)>>,
 }
 
 impl Clocks {
     pub fn new(window: Duration) -> Clocks {
-        Clocks { window_ms: window.as_millis() as u64, last_suspect: Mutex::default() }
+        Clocks { window: window.into(), last_suspect: Mutex::default() }
+    }
+
+    /// Takes the ledger's idempotency window in place of the file's.
+    pub fn set_window(&self, window: Duration) {
+        *self.window.lock() = window;
     }
 
     /// Refuses a time that is ahead, or was before the window when the request came `waited` ago.
@@ -42,7 +47,7 @@ impl Clocks {
             servers => servers.unwrap_or_default(),
         };
         let now_ms = agreed_time_ms(own_ms(), servers.iter().map(|it| it.1));
-        let most_behind_ms = self.window_ms + waited.as_millis() as u64;
+        let most_behind_ms = (*self.window.lock() + waited).as_millis() as u64;
         let ahead_ms = sent_ms.saturating_sub(now_ms);
         let is_expired = now_ms.saturating_sub(sent_ms) > most_behind_ms;
         if is_expired || ahead_ms > TOLERATED_MS {

@@ -126,7 +126,9 @@ pub struct Gateway {
     pub(crate) schemas: crate::schemas::SchemaTroubles,
     pub(crate) backups: Arc<crate::backup::Backups>,
     stored: StoredAnswers,
-    clocks: Clocks,
+    pub(crate) clocks: Clocks,
+    /// How the node's file differs from the ledger's settings, if it does.
+    pub(crate) settings_alert: Mutex<Option<ledgerline_support::Alert>>,
     pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
     /// The newest epoch that every lane is known to have logged.
     logged: AtomicU64,
@@ -173,6 +175,7 @@ impl Gateway {
             backups: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
+            settings_alert: Mutex::default(),
             calendar: Arc::default(),
             schemas: Default::default(),
             logged: AtomicU64::new(0),
@@ -424,6 +427,7 @@ impl Gateway {
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         status.alerts.extend(crate::status::credentials::alerts());
+        status.alerts.extend(self.settings_alert.lock().clone());
         self.disk.describe(&mut status);
         self.backups.describe(&mut status);
         let (asker, report) = oneshot::channel();

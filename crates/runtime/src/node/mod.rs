@@ -24,7 +24,7 @@ use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, NodeConfig};
+use ledgerline_config::{Config, NodeConfig, SettingsRecord};
 use ledgerline_engine::Stop;
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
@@ -41,6 +41,7 @@ use crate::gateway::Gateway;
 use crate::log::cluster::Replay;
 use crate::log::order::{check_log_holds_newest, stand_down};
 use crate::reconfiguration::Watch;
+use crate::settings::SettingsWatch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
 use crate::{MemoryGauge, checkpoint};
@@ -106,6 +107,12 @@ impl Node {
     /// Makes it a node that reads no source, and whose peers are all in this process.
     pub fn only_replaying(self, replay: Replay) -> Node {
         Node { only_replays: true, replay, ..self }
+    }
+
+    /// Takes its file again before it runs, after a new ledger has added what it inherits.
+    pub fn reread(&mut self, mut config: Config) {
+        config.tuning.memory_mib = self.config.tuning.memory_mib;
+        self.config = config;
     }
 
     /// Where clients' requests go.
@@ -336,6 +343,13 @@ impl Node {
         is_cold: bool,
         stopping: &CancellationToken,
     ) -> Result<()> {
+        let settings = SettingsWatch {
+            name: &self.own.name,
+            file: self.config.ledger_settings(),
+            configuration: &identity.configuration,
+            store: &ledger.checkpoint_store,
+            gateway: &self.gateway,
+        };
         let start = async {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
@@ -349,12 +363,19 @@ impl Node {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
-            let role = Role { identity, id, application, state_store };
+            // A replay only borrows this node's name, and its file may be anybody's.
+            let record = match self.only_replays {
+                true => patiently(|| store.settings()).await?,
+                false => Some(settings.join().await?),
+            };
+            let record = record.unwrap_or_else(|| SettingsRecord::provisional(settings.file.clone()));
+            let role = Role { identity, id, application, state_store, settings: &record };
             let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
-            anyhow::Ok(started.map(|started| (started, role.state_store)))
+            let Role { state_store, .. } = role;
+            anyhow::Ok(started.map(|started| (started, state_store, record)))
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some(((driver, inputs, sentry), state_store)) = started.flatten() else {
+        let Some(((driver, inputs, sentry), state_store, record)) = started.flatten() else {
             return Ok(());
         };
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
@@ -363,6 +384,9 @@ impl Node {
                 // A backup's log says by itself where a configuration ends.
                 () = watch.until_configuration_ends(), if self.replay.backup.is_none() => {}
                 () = self.gateway.quarantine.until_outdated(&sentry) => {}
+                () = settings.until_outdated(&record), if !self.only_replays => {
+                    let _ = timeout(SHUTDOWN_STEP, self.gateway.drain()).await;
+                }
             }
         };
         let ending = tokio::select! {

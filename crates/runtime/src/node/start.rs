@@ -9,9 +9,8 @@ use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::topics::Catalog;
-use ledgerline_checkpoints::topics::TopicRetention;
 use ledgerline_checkpoints::{CheckpointStore, Finding, Retention, patiently};
-use ledgerline_config::Budget;
+use ledgerline_config::{Budget, SettingsRecord};
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Issuer, Replica, Setup, Spill};
 use ledgerline_mesh::Mesh;
@@ -44,6 +43,7 @@ pub(super) struct Role<'a> {
     /// The configuration's version.
     pub application: &'a Arc<Application>,
     pub state_store: Arc<StateStore>,
+    pub settings: &'a SettingsRecord,
 }
 
 impl Node {
@@ -55,7 +55,9 @@ impl Node {
         role: &Role<'_>,
         checkpoint_store: &CheckpointStore,
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
-        let Role { identity, id: node, application, ref state_store } = *role;
+        let Role { identity, id: node, application, ref state_store, settings } = *role;
+        let followed = self.config.following(&settings.current);
+        self.gateway.clocks.set_window(followed.idempotency_window());
         let configuration = identity.configuration.number;
         if self.config.layout(application).after(&identity.layout).outputs
             != identity.layout.outputs
@@ -111,7 +113,6 @@ impl Node {
             store: checkpoint_store.clone(),
             configuration,
             shard: node.shard,
-            retention: TopicRetention::of(&self.config),
             room_bytes: topics_bytes,
         };
         let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
@@ -128,7 +129,7 @@ impl Node {
         // A replay is told no time, so that it fires no timer.
         let first_lane = identity.layout.lanes_of(node.shard).find(|_| !self.only_replays);
         let duty = Duty::of(first_lane, application.has_timers());
-        let registry = self.config.schema_registry.clone();
+        let registry = (followed.schema_registry.clone(), settings.is_registry_disputed());
         let shell = Shell {
             schemas: SchemaFinder::new(registry, inputs.clone(), &self.gateway.schemas),
             timekeeper: Timekeeper::new(self.gateway.calendar.clone(), duty),
@@ -157,7 +158,7 @@ impl Node {
             configuration,
             layout: identity.layout.clone(),
             node,
-            settings: self.config.settings(self.budget(role)),
+            settings: followed.settings(self.budget(role)),
             spill: Spill::shared(spiller),
             threads: start_threads(
                 self.config.cores(),
@@ -238,7 +239,7 @@ impl Node {
         }
         if self.config.is_cluster() {
             let setup = cluster::Setup {
-                config: self.config.clone(),
+                config: self.config.following(&role.settings.current),
                 budget: self.budget(role),
                 application: Arc::clone(application),
                 identity: Identity::clone(identity),

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use ledgerline_checkpoints::topics::{Catalog, TopicRetention};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
+use ledgerline_config::SettingsRecord;
 use ledgerline_protocol::topics::Sequences;
 use ledgerline_protocol::{Epoch, Partition, ShardId};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Logs;
 
@@ -19,6 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Applying the retention lists every segment, so it rests for this many times as long as it took.
 const REST_PER_LISTING: u32 = 200;
 const LONGEST_REST: Duration = Duration::from_secs(3600);
+/// Records age only from turn to turn, so an idle ledger has one this often.
+const IDLE_TURN: Duration = Duration::from_secs(600);
 
 /// Opens `shard`'s logs at a checkpoint, and returns its partitions' producers and catalogs. `None` if that
 /// checkpoint is no longer kept.
@@ -49,7 +52,6 @@ pub(crate) struct Upkeep {
     pub store: CheckpointStore,
     pub configuration: u32,
     pub shard: ShardId,
-    pub retention: TopicRetention,
     /// How much of what checkpoints hold stays in memory too.
     pub room_bytes: usize,
 }
@@ -59,7 +61,7 @@ impl Upkeep {
     pub fn start(self, complete: watch::Receiver<Epoch>) -> JoinSet<()> {
         let (mut tasks, (adopted, adoptions)) = (JoinSet::new(), watch::channel(Vec::new()));
         tasks.spawn(sample(self.store.clone(), adoptions.clone()));
-        tasks.spawn(retain(self.store.clone(), self.retention, adoptions));
+        tasks.spawn(retain(self.store.clone(), self.logs.clone(), adoptions));
         tasks.spawn(self.follow(complete, adopted));
         tasks
     }
@@ -111,10 +113,17 @@ async fn sample(store: CheckpointStore, mut turns: Adoptions) {
     }
 }
 
-async fn retain(store: CheckpointStore, retention: TopicRetention, mut turns: Adoptions) {
-    while turns.changed().await.is_ok() {
+async fn retain(store: CheckpointStore, logs: Arc<Logs>, mut turns: Adoptions) {
+    while !matches!(timeout(IDLE_TURN, turns.changed()).await, Ok(Err(_))) {
+        if !logs.are_in_use() {
+            continue;
+        }
+        let turn = async {
+            let settings = store.settings().await?.and_then(SettingsRecord::for_deleting);
+            store.retain_topics(TopicRetention::of(settings)).await
+        };
         let began = Instant::now();
-        match store.retain_topics(retention).await {
+        match turn.await {
             Ok(()) => sleep(LONGEST_REST.min(began.elapsed() * REST_PER_LISTING)).await,
             Err(error) => tracing::warn!("old records of topics are kept for longer: {error}"),
         }

@@ -167,6 +167,8 @@ impl EmbeddedLedger {
         if identity.is_none() {
             let origin = (options.from.clone(), backup);
             create(application, (folder, &config), checkpoint_store, origin).await?;
+            config = Config::load(&folder.config_file())?;
+            node.node.reread(config.clone());
         } else if let Some((location, moment)) = &backup {
             let epoch = check_restored(&checkpoint_store, (location, *moment), true).await?.epoch;
             tracing::info!("the ledger exists already, and was restored as of epoch {epoch}");
@@ -182,8 +184,7 @@ impl EmbeddedLedger {
             );
             tracing::warn!("the ledger exists already, so {} is not loaded", from.display());
         }
-        // A restore may have added to the file.
-        Ok((node, Config::load(&folder.config_file())?, address))
+        Ok((node, config, address))
     }
 }
 
@@ -252,7 +253,7 @@ async fn create(
             let place = (home, config, &checkpoint_store);
             Box::pin(restore(application, place, identity.ledger, backup)).await?
         }
-        None => import(application, config, &checkpoint_store, &identity, from).await?,
+        None => import(application, (home, config), &checkpoint_store, &identity, from).await?,
     }
     // Once the ledger exists, nothing looks at this file.
     let _ = fs::remove_file(loading);
@@ -278,25 +279,29 @@ async fn restore(
 
 async fn import(
     application: Arc<Application>,
-    config: &Config,
+    (folder, config): (&Folder, &Config),
     checkpoint_store: &CheckpointStore,
     identity: &Identity,
     from: Option<PathBuf>,
 ) -> Result<()> {
     let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());
-    let key_window = config.idempotency_window();
+    let own = config.clone();
     let import = move || {
         let tables = tables::import(&application, &layout, from.as_deref(), &target)?;
         let mut genesis = Checkpoint::genesis(&layout, []);
         let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
-        if let Some(origin) = export.and_then(|export| export.origin) {
+        let origin = export.and_then(|export| export.origin);
+        let settings = own.settings_after(origin.as_ref().and_then(|old| old.settings.as_ref()));
+        if let Some(origin) = origin {
             origin.refuse_retries_in(&mut genesis);
             if origin.is_final {
-                origin.wait_out_retries(key_window);
+                origin.wait_out_retries(settings.idempotency_window());
             }
         }
-        anyhow::Ok((tables, genesis))
+        anyhow::Ok((tables, genesis, settings))
     };
-    let (tables, genesis) = spawn_blocking(import).await??;
+    let (tables, genesis, settings) = spawn_blocking(import).await??;
+    folder.update_config(&folder.written_config()?.following(&settings))?;
+    checkpoint_store.begin_settings(settings, config).await?;
     Ok(checkpoint_store.create_ledger(identity, &genesis, &tables).await?)
 }

@@ -6,6 +6,7 @@ mod feeds;
 mod followers;
 mod inheritance;
 mod regions;
+mod settings;
 mod site;
 mod topics;
 mod traffic;

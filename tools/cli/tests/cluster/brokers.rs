@@ -90,6 +90,7 @@ async fn an_idle_ledger_trims_all_that_it_has_ordered_and_goes_on_after_a_restar
     let text = std::fs::read_to_string(&config).unwrap();
     std::fs::write(config, text.replace("[kafka]", "[kafka]\ntrim_sources_after_seconds = 1"))
         .unwrap();
+    ledger.succeeds(&["settings", "apply", "--accept-data-loss"]);
     let client = Client::new([ledger.kafka.bootstrap()]);
     for round in 1..=2 {
         for index in 0..24 {

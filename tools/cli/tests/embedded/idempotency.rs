@@ -192,6 +192,8 @@ fn at_the_bound_on_keys_new_requests_are_turned_away_and_known_ones_answered_unt
     let config = fs::read_to_string(site.config()).unwrap();
     let tuning = "[tuning]\nidempotency_window_s = 20\nallow_exceeding_memory = true";
     fs::write(site.config(), config.replace("[tuning]", tuning)).unwrap();
+    let apply = ["settings", "apply", "--accept-data-loss", "--config"];
+    succeeds(ledgerline().args(apply).arg(site.config()));
     let server = site.serve();
     let send =
         |key: &str| server.client.post_with(TRANSFER, &[(KEY, key)], &transfer(key, 1, 2, 1));

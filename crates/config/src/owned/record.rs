@@ -1,0 +1,108 @@
+//! A ledger's record of its settings, and the ways in which that changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{LIMITS, LedgerSettings};
+use crate::Config;
+
+/// A ledger's settings, and what it knows of its nodes' files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsRecord {
+    /// What every node goes by.
+    pub current: LedgerSettings,
+    /// Whether the record began without `init`, and some node has yet to show its file. That file may
+    /// keep more, so nothing is deleted meanwhile.
+    pub is_provisional: bool,
+    /// What each node's file said when it last started.
+    files: BTreeMap<String, LedgerSettings>,
+    /// The settings that the ledger has left behind. A file with one of their values is outdated.
+    former: BTreeSet<LedgerSettings>,
+}
+
+impl SettingsRecord {
+    /// That of a new ledger, whose nodes will start with `file`.
+    pub fn first(current: LedgerSettings, file: &Config) -> SettingsRecord {
+        let files = file.nodes.iter().map(|node| (node.name.clone(), file.ledger_settings()));
+        let mut record = SettingsRecord::provisional(file.ledger_settings());
+        record.files = files.collect();
+        record.replace(current);
+        record
+    }
+
+    /// That of a ledger which has no record, and has seen only this file.
+    pub fn provisional(current: LedgerSettings) -> SettingsRecord {
+        let (files, former) = Default::default();
+        SettingsRecord { current, is_provisional: true, files, former }
+    }
+
+    /// The settings by which records may be deleted, unless those are not known yet.
+    pub fn for_deleting(self) -> Option<LedgerSettings> {
+        (!self.is_provisional).then_some(self.current)
+    }
+
+    /// Carries out an operator's command. No file that a node has now can undo it.
+    pub fn replace(&mut self, wanted: LedgerSettings) {
+        self.former.insert(std::mem::replace(&mut self.current, wanted));
+        self.former.extend(self.files.values().cloned());
+        self.is_provisional = false;
+    }
+
+    /// Takes note of the file with which one of the `members` runs.
+    ///
+    /// One file can only make the ledger keep more, or name its first registry. The files of all
+    /// members together can also change the registry and the accepted risks. None brings a former
+    /// value back, except to end a risk.
+    pub fn note_file(&mut self, node: &str, file: &LedgerSettings, members: &[&str]) {
+        let (earlier, before) = (self.files.insert(node.into(), file.clone()), self.current.clone());
+        self.files.retain(|name, _| members.contains(&&**name));
+        let has_all = self.files.len() == members.len();
+        self.is_provisional &= !has_all;
+        for limit in &LIMITS {
+            let wanted = (limit.of)(file);
+            if wanted > (limit.of)(&before) && self.former.iter().all(|old| (limit.of)(old) != wanted) {
+                (limit.copy)(&mut self.current, file);
+            }
+        }
+        macro_rules! is_new {
+            ($field:ident) => {
+                self.former.iter().all(|old| old.$field != file.$field)
+            };
+        }
+        // Files that have not changed since a command do not outvote it.
+        macro_rules! all_agree {
+            ($field:ident) => {
+                has_all
+                    && earlier.as_ref().is_none_or(|earlier| earlier.$field != file.$field)
+                    && self.files.values().all(|other| other.$field == file.$field)
+            };
+        }
+        macro_rules! settle_risk {
+            ($field:ident) => {
+                if all_agree!($field) && (!file.$field || is_new!($field)) {
+                    self.current.$field = file.$field;
+                }
+            };
+        }
+        settle_risk!(allow_event_loss_on_power_cut);
+        settle_risk!(allow_event_loss_by_skipped_markers);
+        if file.schema_registry.is_some()
+            && is_new!(schema_registry)
+            && (before.schema_registry.is_none() || all_agree!(schema_registry))
+        {
+            self.current.schema_registry.clone_from(&file.schema_registry);
+        }
+        if self.current != before {
+            self.former.insert(before);
+        }
+    }
+
+    /// Whether some node's file names a registry that the ledger has never had. That may be the right
+    /// one, so it proves nothing if the ledger's lacks a schema.
+    pub fn is_registry_disputed(&self) -> bool {
+        let known = || self.former.iter().chain([&self.current]);
+        let mut named = self.files.values().filter(|file| file.schema_registry.is_some());
+        named.any(|file| known().all(|had| had.schema_registry != file.schema_registry))
+    }
+}

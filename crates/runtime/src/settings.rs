@@ -1,0 +1,115 @@
+//! A node's side of the settings that the ledger owns.
+//!
+//! Whatever deletes records reads them from the checkpoint store just before. A replica takes the
+//! others when it starts, and is started again if those change.
+
+use std::time::Duration;
+
+use ledgerline_checkpoints::{CheckpointStore, Result, patiently};
+use ledgerline_config::identity::Configuration;
+use ledgerline_config::{LedgerSettings, SettingChange, SettingsRecord};
+use ledgerline_support::Alert;
+use tokio::time::sleep;
+
+use crate::gateway::Gateway;
+
+const POLL: Duration = Duration::from_secs(2);
+/// Running nodes see a change within a poll and a survey of the checkpoint store.
+const NOTICE: Duration = Duration::from_secs(8);
+
+/// One node's watch over the settings, in one configuration.
+pub(crate) struct SettingsWatch<'a> {
+    pub name: &'a str,
+    /// What the node's own file says.
+    pub file: LedgerSettings,
+    pub configuration: &'a Configuration,
+    pub store: &'a CheckpointStore,
+    pub gateway: &'a Gateway,
+}
+
+impl SettingsWatch<'_> {
+    /// Shows the ledger this node's file, and returns the record that its next replica goes by.
+    pub async fn join(&self) -> anyhow::Result<SettingsRecord> {
+        let before = patiently(|| self.store.settings()).await?;
+        let record = match before.clone().filter(|found| *found == self.noted(before.clone())) {
+            Some(unchanged) => unchanged,
+            None => patiently(|| self.look()).await?,
+        };
+        self.report(&record);
+        let Some(before) = before.map(|record| record.current) else { return Ok(record) };
+        for change in before.changes_to(&record.current) {
+            tracing::info!("for the whole ledger, {change}");
+        }
+        // This node must not promise clients a window that its peers do not keep yet.
+        if record.current.idempotency_window_s > before.idempotency_window_s
+            && self.configuration.members.len() > 1
+        {
+            sleep(NOTICE).await;
+        }
+        Ok(record)
+    }
+
+    /// Returns once a replica that was started by this record must be started again.
+    pub async fn until_outdated(&self, started_by: &SettingsRecord) {
+        let mut poller = self.store.poller();
+        loop {
+            poller.next(POLL).await;
+            let look = async {
+                match self.store.settings().await? {
+                    Some(record) if !record.is_provisional => Ok(record),
+                    // The record was lost, and needs every node's file again.
+                    _ => self.look().await,
+                }
+            };
+            match look.await {
+                Ok(record) if held_by_replica(&record) != held_by_replica(started_by) => {
+                    return tracing::info!("the ledger's settings have changed");
+                }
+                Ok(record) => self.report(&record),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot look for new settings");
+                    poller.repeat();
+                }
+            }
+        }
+    }
+
+    async fn look(&self) -> Result<SettingsRecord> {
+        self.store.update_settings(|found| self.noted(found)).await
+    }
+
+    fn noted(&self, found: Option<SettingsRecord>) -> SettingsRecord {
+        let mut record = found.unwrap_or_else(|| SettingsRecord::provisional(self.file.clone()));
+        let members = Vec::from_iter(self.configuration.members.iter().map(|node| &*node.name));
+        record.note_file(self.name, &self.file, &members);
+        record
+    }
+
+    fn report(&self, record: &SettingsRecord) {
+        let describe =
+            |SettingChange { name, from, to, .. }| format!("`{name}` is {from}, and not {to}");
+        let changes = Vec::from_iter(record.current.changes_to(&self.file).into_iter().map(describe));
+        let alert = (!changes.is_empty()).then(|| Alert {
+            kind: "settings_differ".into(),
+            subject: self.name.into(),
+            message: format!(
+                "{} follows the ledger's settings in place of its file's: {}. Restart it with the \
+                 current file, or if its own is right, run `settings apply` with that",
+                self.name,
+                changes.join("; ")
+            ),
+        });
+        let earlier = std::mem::replace(&mut *self.gateway.settings_alert.lock(), alert.clone());
+        if let Some(alert) = alert.filter(|alert| earlier.as_ref() != Some(alert)) {
+            tracing::warn!("{}", alert.message);
+        }
+    }
+}
+
+/// All but the settings that are read afresh for each deletion.
+fn held_by_replica(record: &SettingsRecord) -> (LedgerSettings, bool) {
+    let (retention_seconds, retention_mib, trim_sources_after_seconds) = Default::default();
+    let current = record.current.clone();
+    let held = LedgerSettings { retention_seconds, retention_mib, trim_sources_after_seconds, ..current };
+    (held, record.is_registry_disputed())
+}

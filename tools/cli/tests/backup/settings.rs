@@ -1,0 +1,71 @@
+//! The settings that a ledger owns, through outdated files, restores and starting over.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::inheritance::write_file;
+use crate::site::{Site, assert_holds, eventually, files_in};
+use crate::traffic::{Traffic, event};
+
+const LONG: &str = "[topics]\nretention_seconds = 31536000\n[tuning]\nidempotency_window_s = 3600";
+const SHORT: &str = "[topics]\nretention_seconds = 1\n[tuning]\nidempotency_window_s = 1";
+
+#[test]
+fn records_outlast_an_outdated_file_and_a_restore_and_go_only_on_command() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    write_file(&site, "old", LONG);
+    site.serve("old", "--from tables").stop();
+    write_file(&site, "old", "[topics]\nretention_seconds = 1");
+    let (_old, url) = (site.serve("old", ""), site.url("old"));
+    let work = || {
+        traffic.send(&url, 1);
+        std::thread::sleep(Duration::from_millis(400));
+        traffic.checkpoint(&url)
+    };
+    work();
+    let first_segment = files_in(&site.path("old/checkpoints/topics")).remove(0);
+    let last = (0..12).map(|_| work()).max().unwrap();
+    assert!(first_segment.exists());
+    assert_holds(&site.status("old"), "`retention_seconds` is 31536000, and not 1");
+
+    let _follower = site.follow("old", "backup");
+    site.await_epoch("backup", last);
+    let _new = site.serve("new", "--from-backup backup");
+    let shown = site.succeeds("settings show --config new/ledgerline.toml");
+    assert_holds(&shown, "retention_seconds: 31536000\n");
+    assert_holds(&shown, "idempotency_window_s: 3600\n");
+
+    site.refuses("settings apply --config old/ledgerline.toml", "lose all records older than 1 s");
+    site.succeeds("settings apply --config old/ledgerline.toml --accept-data-loss");
+    eventually("the records go", || Some(work()).filter(|_| !first_segment.exists()));
+}
+
+#[test]
+fn a_node_with_an_outdated_file_keeps_the_ledgers_window() {
+    let site = Site::new();
+    write_file(&site, "ledger", LONG);
+    site.serve("ledger", "--from tables").stop();
+    write_file(&site, "ledger", SHORT);
+    let _running = site.serve("ledger", "");
+    let (client, mut numbers) = (reqwest::blocking::Client::new(), 0..);
+    let mut post_late = || {
+        let sent = UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(600);
+        let number = numbers.next().unwrap();
+        let request = client.post(format!("{}/v1/streams/transfers/events", site.url("ledger")));
+        let request = request.header("Idempotency-Time", sent.as_millis().to_string());
+        request.header("Idempotency-Key", number).body(event(number)).send().unwrap().status()
+    };
+    assert_eq!(post_late(), 200);
+    site.succeeds("settings apply --config ledger/ledgerline.toml --accept-data-loss");
+    eventually("the running node has the shorter window", || (post_late() == 504).then_some(()));
+}
+
+#[test]
+fn a_ledger_that_starts_over_keeps_the_settings_that_its_file_leaves_out() {
+    let site = Site::new();
+    write_file(&site, "old", LONG);
+    let _old = site.serve("old", "--from tables");
+    site.succeeds("snapshot export --config old/ledgerline.toml --final --out export");
+    let _new = site.serve("new", "--from export");
+    let shown = site.succeeds("settings show --config new/ledgerline.toml");
+    assert_holds(&shown, "retention_seconds: 31536000\n");
+}

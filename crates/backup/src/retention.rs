@@ -25,7 +25,11 @@ const PERIODS_MS: [(u64, u64); 3] =
 
 /// Those of these points, oldest first, that stay if every moment of the last `keep` is to be kept.
 /// The calendar may have leapt, so all moments after `aged` stay, which is that old in running time.
-pub(crate) fn kept(points: &[PointName], (now_ms, aged): (u64, Option<Epoch>), keep: Duration) -> Vec<PointName> {
+pub(crate) fn kept(
+    points: &[PointName],
+    (now_ms, aged): (u64, Option<Epoch>),
+    keep: Duration,
+) -> Vec<PointName> {
     let horizon_ms = now_ms.saturating_sub(keep.as_millis().try_into().unwrap_or(u64::MAX));
     let is_old = |point: &PointName| point.time_ms <= horizon_ms && Some(point.epoch) <= aged;
     let mut oldest = points.iter().rposition(is_old).unwrap_or(0);

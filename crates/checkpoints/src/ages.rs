@@ -41,7 +41,9 @@ impl Ages {
         for (&epoch, &age_ms) in self.least_ms.iter().rev() {
             match kept[..] {
                 [.., (_, later_ms)] if age_ms <= later_ms => continue,
-                [.., (_, later_ms), _] if age_ms - later_ms < later_ms / PRECISION => _ = kept.pop(),
+                [.., (_, later_ms), _] if age_ms - later_ms < later_ms / PRECISION => {
+                    _ = kept.pop()
+                }
                 _ => {}
             }
             kept.push((epoch, age_ms));

@@ -83,7 +83,12 @@ impl Replica {
     }
 
     fn retain(&mut self, retention: TopicRetention, needed: Epoch) -> Epoch {
-        let cut = block_on(self.shelf.find_cut(retention, (1000 * self.epoch, Some(Epoch(self.epoch))), needed)).unwrap();
+        let cut = block_on(self.shelf.find_cut(
+            retention,
+            (1000 * self.epoch, Some(Epoch(self.epoch))),
+            needed,
+        ))
+        .unwrap();
         for (log, model) in self.logs.iter_mut().zip(&mut self.model) {
             let (catalog, _) = log.unsaved(Epoch(0));
             log.adopt(block_on(self.shelf.trim(&catalog, cut)).unwrap());

@@ -70,7 +70,7 @@ impl Trimmer {
             }
             let turn = age.map_or(LONGEST_TURN, |age| age / TURNS_PER_AGE);
             let next_at = began + turn.clamp(SHORTEST_TURN, LONGEST_TURN);
-_ = timeout_at(next_at, self.until_age_is_not(age)).await;
+            _ = timeout_at(next_at, self.until_age_is_not(age)).await;
         }
         Ok(())
     }

@@ -48,7 +48,8 @@ impl SchemaFinder {
         troubles: &SchemaTroubles,
     ) -> SchemaFinder {
         let ((client, failures, ended), turns) = (Default::default(), Semaphore::new(AT_ONCE));
-        let shared = Arc::new(Shared { config, is_disputed, client, turns, failures, inputs, ended });
+        let shared =
+            Arc::new(Shared { config, is_disputed, client, turns, failures, inputs, ended });
         *troubles.0.lock() = Arc::downgrade(&shared);
         SchemaFinder(shared)
     }
@@ -92,7 +93,10 @@ impl Shared {
     }
 
     async fn ask(&self, id: u32) -> Result<Resolution> {
-        let config = self.config.as_ref().context("the ledger has no [schema_registry]; run `settings apply`")?;
+        let config = self
+            .config
+            .as_ref()
+            .context("the ledger has no [schema_registry]; run `settings apply`")?;
         let client = match &mut *self.client.lock() {
             Some(client) => client.clone(),
             none => none.insert(Arc::new(Registry::new(config)?)).clone(),

@@ -86,9 +86,11 @@ impl SettingsWatch<'_> {
     }
 
     fn report(&self, record: &SettingsRecord) {
+        *self.gateway.settings.lock() = Some(record.current.clone());
         let describe =
             |SettingChange { name, from, to, .. }| format!("`{name}` is {from}, and not {to}");
-        let changes = Vec::from_iter(record.current.changes_to(&self.file).into_iter().map(describe));
+        let changes =
+            Vec::from_iter(record.current.changes_to(&self.file).into_iter().map(describe));
         let alert = (!changes.is_empty()).then(|| Alert {
             kind: "settings_differ".into(),
             subject: self.name.into(),
@@ -110,6 +112,7 @@ impl SettingsWatch<'_> {
 fn held_by_replica(record: &SettingsRecord) -> (LedgerSettings, bool) {
     let (retention_seconds, retention_mib, trim_sources_after_seconds) = Default::default();
     let current = record.current.clone();
-    let held = LedgerSettings { retention_seconds, retention_mib, trim_sources_after_seconds, ..current };
+    let held =
+        LedgerSettings { retention_seconds, retention_mib, trim_sources_after_seconds, ..current };
     (held, record.is_registry_disputed())
 }

@@ -26,7 +26,7 @@ pub(crate) const BACKLOG: u32 = 4096;
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Server {
-    node: Node,
+    pub(crate) node: Node,
     name: String,
     kafka: Option<Listener>,
     http: TaskTracker,

@@ -61,14 +61,14 @@ pub fn export(
 /// What became of a draft that met no fault.
 enum Written {
     /// It holds this export, which replaces those files of the folder.
-    Whole(Snapshot, Vec<String>),
+    Whole(Box<Snapshot>, Vec<String>),
     /// The folder holds tables that must stay.
     Refused(anyhow::Error),
 }
 
 fn finish(draft: Draft, written: Result<Written>) -> Result<Snapshot> {
     match written? {
-        Written::Whole(snapshot, replaced) => draft.commit(&replaced).map(|()| snapshot),
+        Written::Whole(snapshot, replaced) => draft.commit(&replaced).map(|()| *snapshot),
         Written::Refused(reason) => {
             draft.withdraw();
             Err(reason)
@@ -131,7 +131,7 @@ fn write(
     let (epoch, origin) = (manifest.epoch(), Some(origin));
     let snapshot = Snapshot { epoch, application, format, rows, checksums, sources, origin };
     snapshot.write(&draft.dir()).with_context(|| unwritable(out))?;
-    Ok(Written::Whole(snapshot, replaced))
+    Ok(Written::Whole(snapshot.into(), replaced))
 }
 
 /// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.

@@ -70,7 +70,10 @@ impl LedgerSettings {
             ("idempotency_window_s", self.idempotency_window_s.to_string()),
             ("trim_sources_after_seconds", or_none(self.trim_sources_after_seconds)),
             ("allow_event_loss_on_power_cut", self.allow_event_loss_on_power_cut.to_string()),
-            ("allow_event_loss_by_skipped_markers", self.allow_event_loss_by_skipped_markers.to_string()),
+            (
+                "allow_event_loss_by_skipped_markers",
+                self.allow_event_loss_by_skipped_markers.to_string(),
+            ),
             ("schema_registry.url", or_none(self.schema_registry.as_ref())),
         ]
     }
@@ -112,7 +115,9 @@ const LIMITS: [Limit; 4] = [
         name: "idempotency_window_s",
         of: |settings| settings.idempotency_window_s,
         copy: |to, from| to.idempotency_window_s = from.idempotency_window_s,
-        loss: |limit| format!("new keys are forgotten after {limit} s, and a later retry can run again"),
+        loss: |limit| {
+            format!("new keys are forgotten after {limit} s, and a later retry can run again")
+        },
     },
     Limit {
         name: "trim_sources_after_seconds",
@@ -165,13 +170,17 @@ impl Config {
     pub fn settings_after(&self, old: Option<&LedgerSettings>) -> LedgerSettings {
         let own = self.ledger_settings();
         let Some(old) = old.cloned() else { return own };
-        let trim = self.kafka.as_ref().and_then(|kafka| {
-            kafka.trim_sources_after_seconds.or(old.trim_sources_after_seconds)
-        });
+        let trim = self
+            .kafka
+            .as_ref()
+            .and_then(|kafka| kafka.trim_sources_after_seconds.or(old.trim_sources_after_seconds));
         LedgerSettings {
             retention_seconds: self.topics.retention_seconds.unwrap_or(old.retention_seconds),
             retention_mib: self.topics.retention_mib.or(old.retention_mib),
-            idempotency_window_s: self.tuning.idempotency_window_s.unwrap_or(old.idempotency_window_s),
+            idempotency_window_s: self
+                .tuning
+                .idempotency_window_s
+                .unwrap_or(old.idempotency_window_s),
             trim_sources_after_seconds: trim.or(own.trim_sources_after_seconds),
             allow_event_loss_on_power_cut: own.allow_event_loss_on_power_cut,
             allow_event_loss_by_skipped_markers: own.allow_event_loss_by_skipped_markers,

@@ -55,13 +55,16 @@ impl SettingsRecord {
     /// members together can also change the registry and the accepted risks. None brings a former
     /// value back, except to end a risk.
     pub fn note_file(&mut self, node: &str, file: &LedgerSettings, members: &[&str]) {
-        let (earlier, before) = (self.files.insert(node.into(), file.clone()), self.current.clone());
+        let (earlier, before) =
+            (self.files.insert(node.into(), file.clone()), self.current.clone());
         self.files.retain(|name, _| members.contains(&&**name));
         let has_all = self.files.len() == members.len();
         self.is_provisional &= !has_all;
         for limit in &LIMITS {
             let wanted = (limit.of)(file);
-            if wanted > (limit.of)(&before) && self.former.iter().all(|old| (limit.of)(old) != wanted) {
+            if wanted > (limit.of)(&before)
+                && self.former.iter().all(|old| (limit.of)(old) != wanted)
+            {
                 (limit.copy)(&mut self.current, file);
             }
         }

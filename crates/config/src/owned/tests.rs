@@ -48,7 +48,9 @@ fn one_file_lengthens_the_limits_unless_a_command_has_shortened_them_since() {
     assert_eq!(record.current, settings(200, "first", false));
     record.replace(settings(10, "first", true));
     for limit in [50, 100, 200] {
-        NODES.iter().for_each(|node| record.note_file(node, &settings(limit, "first", false), &NODES));
+        NODES
+            .iter()
+            .for_each(|node| record.note_file(node, &settings(limit, "first", false), &NODES));
         assert_eq!(record.current, settings(10, "first", true));
     }
 }

@@ -34,7 +34,8 @@ impl Ledger {
         let checkpoint = Checkpoint::genesis(&identity.layout, (0..).map(partition).zip(positions));
         let tables = StartingTables::empty([""; 0], &identity.layout);
         self.checkpoint_store().create_ledger(identity, &checkpoint, &tables).await.unwrap();
-        let file = serde_json::json!({"checkpoints": {"url": ""}, "kafka": self.config, "nodes": []});
+        let file =
+            serde_json::json!({"checkpoints": {"url": ""}, "kafka": self.config, "nodes": []});
         let file: ledgerline_config::Config = serde_json::from_value(file).unwrap();
         let record = |_| ledgerline_config::SettingsRecord::first(file.ledger_settings(), &file);
         self.checkpoint_store().update_settings(record).await.unwrap();

@@ -8,7 +8,8 @@ use ledgerline_config::{Config, LedgerSettings, SettingsRecord};
 
 use crate::Application;
 
-const UNSETTLED: &str = "The ledger has yet to see every node's file, and deletes no old records until it has.";
+const UNSETTLED: &str =
+    "The ledger has yet to see every node's file, and deletes no old records until it has.";
 
 /// What to do with the ledger's settings.
 #[derive(Debug, clap::Subcommand)]
@@ -92,7 +93,9 @@ async fn apply(
     );
     match changes.is_empty() {
         true => println!("The ledger has this file's settings."),
-        false => println!("The ledger has new settings, which its nodes follow within 10 s:\n{lines}"),
+        false => {
+            println!("The ledger has new settings, which its nodes follow within 10 s:\n{lines}")
+        }
     }
     Ok(())
 }

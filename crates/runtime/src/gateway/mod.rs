@@ -127,6 +127,8 @@ pub struct Gateway {
     pub(crate) backups: Arc<crate::backup::Backups>,
     stored: StoredAnswers,
     pub(crate) clocks: Clocks,
+    /// The ledger's settings, as the node last saw them.
+    pub(crate) settings: Mutex<Option<ledgerline_config::LedgerSettings>>,
     /// How the node's file differs from the ledger's settings, if it does.
     pub(crate) settings_alert: Mutex<Option<ledgerline_support::Alert>>,
     pub(crate) calendar: Arc<Mutex<crate::calendar::Calendar>>,
@@ -175,6 +177,7 @@ impl Gateway {
             backups: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
+            settings: Mutex::default(),
             settings_alert: Mutex::default(),
             calendar: Arc::default(),
             schemas: Default::default(),

@@ -1,6 +1,7 @@
 //! Keeps the metadata that clients get, and the listener's being open, in step with the ledger.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::Config;
@@ -30,6 +31,7 @@ pub(super) struct View {
 
 #[derive(PartialEq)]
 struct Facts {
+    retention_seconds: u64,
     configuration: u32,
     history: u32,
     /// For each node, in the order of their ids.
@@ -85,7 +87,10 @@ impl View {
         let configuration = &standing.identity.configuration;
         let names_itself = is_open && !presence.is_on_probation();
         let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
+        let settings = self.gateway.settings.lock().clone();
+        let settings = settings.unwrap_or_else(|| self.config.ledger_settings());
         let facts = Facts {
+            retention_seconds: settings.retention_seconds,
             configuration: configuration.number,
             history: self.ledger.records.history(),
             are_up: configuration.members.iter().map(|member| is_up(member.id)).collect(),
@@ -117,7 +122,7 @@ impl View {
             nodes: nodes.collect(),
             topics: self.topics(standing, &numbers),
             history: facts.history,
-            retention: self.config.topic_retention().0,
+            retention: Duration::from_secs(facts.retention_seconds),
         }
     }
 

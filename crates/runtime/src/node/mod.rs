@@ -368,7 +368,8 @@ impl Node {
                 true => patiently(|| store.settings()).await?,
                 false => Some(settings.join().await?),
             };
-            let record = record.unwrap_or_else(|| SettingsRecord::provisional(settings.file.clone()));
+            let record =
+                record.unwrap_or_else(|| SettingsRecord::provisional(settings.file.clone()));
             let role = Role { identity, id, application, state_store, settings: &record };
             let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
             let Role { state_store, .. } = role;

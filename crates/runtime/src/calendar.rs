@@ -78,8 +78,16 @@ impl Calendar {
                 times.push(expected_ms);
             }
         }
-        let [shown_ms, time_ms] = [shown, times].map(|mut all| *all.select_nth_unstable(middle).1);
+        // Of two clocks, the earlier is outvoted if the other agrees with the time so far.
+        let counted_ms = self.count_on(now).map_or(0, |time| time.0);
+        let later_ms = *times.iter().max()?;
+        let is_seconded = times.len() == 2 && later_ms.abs_diff(counted_ms) <= TOLERATED_MS;
+        let [shown_ms, mut time_ms] =
+            [shown, times].map(|mut all| *all.select_nth_unstable(middle).1);
         self.held_back_ms = Some(shown_ms - time_ms).filter(|&ms| ms > TOLERATED_MS).unwrap_or(0);
+        if is_seconded && counted_ms.saturating_sub(time_ms) > TOLERATED_MS {
+            time_ms = later_ms.min(counted_ms);
+        }
         self.given = Some(Reading(time_ms, now));
         if time_ms > reached_ms {
             self.reached = self.given;
@@ -233,6 +241,13 @@ mod tests {
         assert_eq!(corrected, (vec![NOON, NOON + 1000, NOON + 2000], DAY / 24));
         let uncorrected = times(&[&first, &[leapt + 1000, leapt + 1000, NOON + DAY]]);
         assert_eq!(uncorrected, (vec![NOON, NOON + 1000], DAY / 24));
+    }
+
+    #[test]
+    fn a_slow_clock_stays_outvoted_when_a_third_server_goes() {
+        let slow = NOON - DAY;
+        let outvoted = times(&[&[slow, NOON, NOON], &[slow, NOON + 1000], &[slow, NOON + 4000]]);
+        assert_eq!(outvoted, (vec![NOON, NOON + 1000, NOON + 2000], 0));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_api::erased::{SLOTS, TableSchema};
+use ledgerline_api::erased::{CalendarTime, SLOTS, TableSchema};
 use ledgerline_checkpoints::{
     CheckpointStore, Manifest, Plan, StagedTable, StartingTables, block_on,
 };
@@ -116,12 +116,14 @@ fn copy_table(
     let missing = staged.missing(ranges)?;
     let progress = progress_bar(missing.len() as u64);
     progress.set_message(format!("copying {}", table.name()));
+    let now = CalendarTime(super::origin::now_ms());
     workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
         let mut writer = staged.writer(slots);
         for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
             let mut rows = source.read(&piece);
             while let Some((key, value)) = rows.next_row()? {
-                writer.push(key, value)?;
+                let earlier = value.and_then(|row| table.bring_forward(key, row, now));
+                writer.push(key, earlier.as_deref().or(value))?;
             }
         }
         progress.inc(1);

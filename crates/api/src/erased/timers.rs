@@ -167,6 +167,22 @@ impl TimerTable {
     }
 }
 
+impl TableSchema {
+    /// If this row is an enqueued event that is due after `now`, the same one due at `now`. Only a
+    /// ledger whose clock was ahead leaves such a row. Those of one key keep their order by their names.
+    #[inline]
+    pub fn bring_forward(&self, key: &[u8], row: &[u8], now: CalendarTime) -> Option<Vec<u8>> {
+        self.timers.as_ref()?;
+        let firing = Firing::of(key, row).filter(|firing| firing.due > now)?;
+        split_enqueued(firing.name())?;
+        let event = str::from_utf8(firing.event).ok()?;
+        let mut earlier = Vec::new();
+        stored::append(&Row { format: FORMAT, due_ms: now.0, event }, &mut earlier)
+            .expect("a row can be written to memory");
+        Some(earlier)
+    }
+}
+
 /// A timer's key and row, on their way through the order log.
 ///
 /// ```text

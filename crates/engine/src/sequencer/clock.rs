@@ -7,6 +7,7 @@
 //!
 //! Batches are still cut during a stall, as several epochs may be in flight. So the time gets no
 //! more than one step ahead of the last epoch that has finished, however many batches there are.
+//! Epochs that finish while the lane takes no events, as for checkpoints or reads, end no stall.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(crate) struct Clock {
     at: Duration,
     /// The time of the last epoch that every shard is known to have done.
     finished: LedgerTime,
+    /// What that was when the lane last took events.
+    working: LedgerTime,
     /// The times of the later batches in the log.
     unfinished: VecDeque<(Epoch, LedgerTime)>,
 }
@@ -40,7 +43,13 @@ impl Clock {
     /// Goes on from a checkpoint.
     pub fn resuming(time: LedgerTime, now: Duration) -> Clock {
         let (finished, unfinished) = (time, VecDeque::new());
-        Clock { time: Duration::from_millis(time.0), at: now, finished, unfinished }
+        Clock {
+            time: Duration::from_millis(time.0),
+            at: now,
+            finished,
+            working: finished,
+            unfinished,
+        }
     }
 
     /// Goes on from a batch that another process cut.
@@ -53,18 +62,42 @@ impl Clock {
     }
 
     /// Every shard has done this epoch. The wait for that counts only up to the earlier bound.
-    pub fn handle_finished(&mut self, epoch: Epoch, now: Duration) {
+    pub fn handle_finished(&mut self, epoch: Epoch, takes_events: bool, now: Duration) {
         self.step(now);
         while let Some((_, time)) = self.unfinished.pop_front_if(|it| it.0 <= epoch) {
             self.finished = time;
+        }
+        if takes_events {
+            self.working = self.finished;
         }
     }
 
     /// The time for a batch that is cut now.
     pub fn step(&mut self, now: Duration) -> LedgerTime {
-        let latest = Duration::from_millis(self.finished.plus(LONGEST_STEP).0);
+        let latest = Duration::from_millis(self.working.plus(LONGEST_STEP).0);
         self.time = latest.min(self.time + now.saturating_sub(self.at)).max(self.time);
         self.at = now;
         LedgerTime::START.plus(self.time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_adds_a_minute_at_most_though_epochs_go_on_finishing() {
+        let mut clock = Clock::resuming(LedgerTime::START, Duration::ZERO);
+        let mut run = |seconds: std::ops::RangeInclusive<u64>, takes_events| {
+            let epoch_at = |second| {
+                let (epoch, now) = (Epoch(second), Duration::from_secs(second));
+                let time = clock.step(now);
+                clock.handle_ordered(epoch, time);
+                clock.handle_finished(epoch, takes_events, now);
+                time.0 / 1000
+            };
+            seconds.map(epoch_at).max().unwrap()
+        };
+        assert_eq!([run(1..=10, true), run(11..=500, false), run(501..=511, true)], [10, 70, 80]);
     }
 }

@@ -182,7 +182,8 @@ impl Sequencer {
 
     pub(crate) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = Duration::MAX;
-        self.clock.handle_finished(pace.finished, context.now);
+        let takes_events = self.turn(head, pace, context).takes_events;
+        self.clock.handle_finished(pace.finished, takes_events, context.now);
         self.intakes.posts.grace.keep_time(head.epoch, pace.finished, context.now);
         self.intakes.all_mut().into_iter().for_each(|it| it.advance(context));
         if head.at_end && context.builds.is_named() {

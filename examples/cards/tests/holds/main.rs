@@ -36,6 +36,21 @@ fn timers_survive_a_crash_and_an_export_and_those_that_fell_due_meanwhile_fire()
 }
 
 #[test]
+fn events_that_were_enqueued_under_a_fast_clock_run_at_once_after_starting_over() {
+    let site = Site::new();
+    let due_ms = (real_time() + 30 * DAY).unix_millis();
+    let payout = r#""{""merchant"":""inn"",""amount"":""10""}""#;
+    let rows = format!("name,format,due_ms,event\n~{:038x}:0,1,{due_ms},{payout}\n", 0);
+    fs::write(site.path("tables/payouts_timers.csv"), rows).unwrap();
+    let address = format!("127.0.0.1:{}", site.ports.port(0));
+    let _running =
+        site.start(&format!("serve --dir new --from tables --listen {address}"), "clock");
+    let node = site.node(&address);
+    let paid = || node.try_get("/v1/tables/merchants/rows/inn").filter(|(code, _)| *code == 200);
+    assert!(eventually("the merchant is paid", paid).1.contains("10.00"));
+}
+
+#[test]
 fn an_embedded_ledger_does_not_follow_a_leap_of_its_clock() {
     let site = Site::new();
     let address = format!("127.0.0.1:{}", site.ports.port(0));

@@ -119,7 +119,7 @@ pub struct Node<'a> {
 }
 
 impl Node<'_> {
-    fn try_get(&self, path: &str) -> Option<(u16, String)> {
+    pub fn try_get(&self, path: &str) -> Option<(u16, String)> {
         let answer = self.client.get(format!("{}{path}", self.url)).send().ok()?;
         Some((answer.status().as_u16(), answer.text().ok()?))
     }

@@ -59,7 +59,6 @@ impl SettingsRecord {
             (self.files.insert(node.into(), file.clone()), self.current.clone());
         self.files.retain(|name, _| members.contains(&&**name));
         let has_all = self.files.len() == members.len();
-        self.is_provisional &= !has_all;
         for limit in &LIMITS {
             let wanted = (limit.of)(file);
             if wanted > (limit.of)(&before)
@@ -96,9 +95,32 @@ impl SettingsRecord {
         {
             self.current.schema_registry.clone_from(&file.schema_registry);
         }
+        if self.is_provisional {
+            self.drop_what_is_contested(file);
+        }
+        self.is_provisional &= !has_all;
         if self.current != before {
             self.former.insert(before);
         }
+    }
+
+    /// The file that began a provisional record may be the outdated one. So the ledger accepts only
+    /// the risks that all files do, and has no registry until an operator has chosen between two.
+    fn drop_what_is_contested(&mut self, file: &LedgerSettings) {
+        let current = &mut self.current;
+        current.allow_event_loss_on_power_cut &= file.allow_event_loss_on_power_cut;
+        current.allow_event_loss_by_skipped_markers &= file.allow_event_loss_by_skipped_markers;
+        if file.schema_registry.is_some() && file.schema_registry != current.schema_registry {
+            current.schema_registry = None;
+            self.former.insert(file.clone());
+        }
+    }
+
+    /// Whether `file` names no registry though the ledger has one, or one that the ledger has left.
+    pub fn is_registry_outdated_in(&self, file: &LedgerSettings) -> bool {
+        let (current, named) = (&self.current.schema_registry, &file.schema_registry);
+        let is_former = self.former.iter().any(|old| old.schema_registry == *named);
+        current.is_some() && named != current && (named.is_none() || is_former)
     }
 
     /// Whether some node's file names a registry that the ledger has never had. That may be the right

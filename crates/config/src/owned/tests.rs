@@ -65,6 +65,8 @@ fn the_registry_changes_once_all_files_agree_and_never_back() {
     NODES.iter().for_each(|node| record.note_file(node, &settings(100, "first", false), &NODES));
     assert_eq!(record.current, settings(100, "second", false));
     assert!(!record.is_registry_disputed());
+    assert!(record.is_registry_outdated_in(&settings(100, "first", false)));
+    assert!(!record.is_registry_outdated_in(&settings(100, "third", false)));
 }
 
 #[test]
@@ -86,4 +88,14 @@ fn a_restore_shortens_no_limit_and_inherits_no_risk() {
         let restored = file(limit, "second", false).settings_restoring(Some(&old));
         assert_eq!(restored, settings(kept, "second", false));
     }
+}
+
+#[test]
+fn a_ledger_without_a_record_takes_no_registry_or_risk_from_whichever_node_is_first() {
+    let files = [settings(100, "first", true), settings(100, "second", false)];
+    let mut record = SettingsRecord::provisional(files[0].clone());
+    for (node, file) in NODES.iter().zip(&files).cycle().take(5) {
+        record.note_file(node, file, &NODES);
+    }
+    assert_eq!(record.current, LedgerSettings { schema_registry: None, ..files[1].clone() });
 }

@@ -75,6 +75,13 @@ async fn apply(
          the file is current. To go ahead, pass --accept-data-loss"
     );
     ensure!(
+        accepts_loss
+            || record.as_ref().is_none_or(|record| !record.is_registry_outdated_in(&wanted)),
+        "nothing was changed, because this file names a former schema registry or none, so valid \
+         events could be rejected or wait:\n{lines}Check that the file is current. To go ahead, pass \
+         --accept-data-loss"
+    );
+    ensure!(
         accepts_loss || record.is_some_and(|record| !record.is_provisional),
         "nothing was changed. {UNSETTLED} Start every node first. To delete by this file, though \
          another may keep more, pass --accept-data-loss"

@@ -53,6 +53,12 @@ pub(crate) struct PointDocument {
     pub waivers: u64,
     /// The earlier points that were kept when it was written, so that the loss of one shows.
     pub kept: Vec<PointName>,
+    /// For how long followers had run since some earlier points.
+    #[serde(default)]
+    pub ages: Vec<(Epoch, u64)>,
+    /// Whether the backup had the ledger's settings by then, so that their loss is noticed.
+    #[serde(default)]
+    pub has_settings: bool,
 }
 
 /// A checkpoint in a backup, with all that a replay needs beside the order log.

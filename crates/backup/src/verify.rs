@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ledgerline_checkpoints::DataFile;
 use ledgerline_checkpoints::topics::FollowedLinks;
+use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::{Build, Epoch};
 
 use crate::log::chunk_path;
@@ -68,11 +69,14 @@ impl Check<'_> {
     /// Looks for the small documents whose loss would only make the backup seem to have less.
     async fn catalog(&mut self) -> Result<()> {
         let (backup, points) = (self.backup, self.backup.points().await?);
-        let settings = backup.files.find::<serde::de::IgnoredAny>(crate::SETTINGS).await;
-        self.note(settings.map_err(Into::into))?;
         let mut expected = Vec::new();
         if let Some(&newest) = points.last() {
-            expected = self.note(backup.point(newest).await)?.map_or_else(Vec::new, |it| it.kept);
+            let point = self.note(backup.point(newest).await)?;
+            if point.as_ref().is_some_and(|point| point.has_settings) {
+                let settings = backup.files.read::<LedgerSettings>(crate::SETTINGS).await;
+                self.note(settings.map_err(Into::into))?;
+            }
+            expected = point.map_or_else(Vec::new, |point| point.kept);
         }
         let used = BTreeSet::from_iter(points.iter().map(|point| point.stretch));
         for number in &used | &backup.stretches().await?.into_iter().collect() {

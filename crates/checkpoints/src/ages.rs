@@ -19,15 +19,30 @@ const LONGEST_STEP: Duration = Duration::from_secs(2 * 3600);
 /// A checkpoint's age is underestimated by at most about this fraction.
 const PRECISION: u64 = 32;
 
-/// What one process knows.
+/// What one process knows of the ages of checkpoints.
 #[derive(Default)]
-pub(super) struct Ages {
+pub struct Ages {
     /// Everything up to each epoch is at least so many milliseconds old.
     least_ms: BTreeMap<Epoch, u64>,
     as_of: Option<Instant>,
 }
 
 impl Ages {
+    /// Takes in `stored` counts, and that the checkpoint `newest` is complete. Returns the latest one
+    /// that is at least `age` old, and the counts to store.
+    pub fn count(
+        &mut self,
+        stored: Vec<(Epoch, u64)>,
+        newest: Epoch,
+        age: Duration,
+    ) -> (Option<Epoch>, Vec<(Epoch, u64)>) {
+        // A ledger that has discarded checkpoints makes them again.
+        self.least_ms.retain(|epoch, _| *epoch <= newest);
+        let others = stored.into_iter().filter(|(epoch, _)| *epoch <= newest);
+        self.advance(Instant::now(), others.chain([(newest, 0)]));
+        (self.newest_older_than(age), self.least_ms.clone().into_iter().collect())
+    }
+
     /// Moves on to `now`, and takes in other counts that hold at that moment.
     fn advance(&mut self, now: Instant, others: impl IntoIterator<Item = (Epoch, u64)>) {
         let step = self.as_of.replace(now).map_or(Duration::ZERO, |last| now - last);
@@ -62,16 +77,9 @@ impl CheckpointStore {
     /// `age`, counting only the time in which some caller ran. Call it at least hourly.
     pub async fn complete_for(&self, age: Duration, newest: Epoch) -> Result<Option<Epoch>> {
         let stored: Vec<(Epoch, u64)> = self.objects.find_whole(AGES).await?.unwrap_or_default();
-        let (counts, found) = {
-            let mut ages = self.ages.lock();
-            // A ledger that has discarded checkpoints makes them again.
-            ages.least_ms.retain(|epoch, _| *epoch <= newest);
-            let others = stored.into_iter().filter(|(epoch, _)| *epoch <= newest);
-            ages.advance(Instant::now(), others.chain([(newest, 0)]));
-            (document::encode(&Vec::from_iter(&ages.least_ms)), ages.newest_older_than(age))
-        };
+        let (found, counts) = self.ages.lock().count(stored, newest, age);
         // A store that is full must still get rid of what is old.
-        if let Err(error) = self.objects.put(AGES, counts).await {
+        if let Err(error) = self.objects.put(AGES, document::encode(&counts)).await {
             tracing::debug!(%error, "cannot save the ages of checkpoints");
         }
         Ok(found)

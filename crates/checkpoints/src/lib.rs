@@ -125,6 +125,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::ages::Ages;
 pub use self::cases::{Case, Finding};
 pub use self::configurations::{Proposal, Verdict};
 pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};
@@ -208,7 +209,7 @@ pub struct CheckpointStore {
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     topic_notes: Arc<Mutex<topics::TopicNotes>>,
-    ages: Arc<Mutex<ages::Ages>>,
+    ages: Arc<Mutex<Ages>>,
     indexer: Option<Arc<Indexer>>,
     /// For uploading parts, and for merging.
     threads: usize,

@@ -83,12 +83,8 @@ impl Replica {
     }
 
     fn retain(&mut self, retention: TopicRetention, needed: Epoch) -> Epoch {
-        let cut = block_on(self.shelf.find_cut(
-            retention,
-            (1000 * self.epoch, Some(Epoch(self.epoch))),
-            needed,
-        ))
-        .unwrap();
+        let now = (1000 * self.epoch, self.epoch.checked_sub(retention.age.as_secs()).map(Epoch));
+        let cut = block_on(self.shelf.find_cut(retention, now, needed)).unwrap();
         for (log, model) in self.logs.iter_mut().zip(&mut self.model) {
             let (catalog, _) = log.unsaved(Epoch(0));
             log.adopt(block_on(self.shelf.trim(&catalog, cut)).unwrap());

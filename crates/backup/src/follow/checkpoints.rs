@@ -32,6 +32,7 @@ struct Copier<'a> {
     /// The last bundle that was copied, after the configuration and the waivers that it was copied for.
     documents: Option<((u32, u64), u64)>,
     swept_at: Option<Instant>,
+    ages: ledgerline_checkpoints::Ages,
 }
 
 /// Returns only if another follower has begun a later stretch.
@@ -39,8 +40,9 @@ pub(super) async fn copy(
     session: &Session,
     mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
 ) -> Ending {
-    let (held, indexes, documents, swept_at) = Default::default();
-    let (mut copier, mut failures) = (Copier { session, held, indexes, documents, swept_at }, 0);
+    let (held, indexes, documents, swept_at, ages) = Default::default();
+    let (mut copier, mut failures) =
+        (Copier { session, held, indexes, documents, swept_at, ages }, 0);
     loop {
         let (newest, began) = (checkpoints.borrow_and_update().clone(), Instant::now());
         if let Some(manifest) = newest {
@@ -79,6 +81,11 @@ impl Copier<'_> {
         }
         store.check_not_halted().await?;
 
+        let counted = match (&previous, points.last()) {
+            (Some((_, document)), _) => document.ages.clone(),
+            (None, Some(&last)) => backup.point(last).await.map_or(Vec::new(), |point| point.ages),
+            (None, None) => Vec::new(),
+        };
         let waivers = store.accepted_changes().await?;
         let era = |it: &Manifest| (it.configuration, it.checkpoint.lanes[0].claim.build);
         let is_first = previous.is_none_or(|(_, before)| {
@@ -102,12 +109,19 @@ impl Copier<'_> {
         points.push(name);
         // One clock that is far ahead must not empty the backup.
         let keep = follower.settings.keep;
-        follower.clearance().await;
-        let aged = backup.store.complete_for(keep, epoch).await?;
+        let (aged, ages) = self.ages.count(counted, epoch, keep);
+        let has_settings = follower.copy_settings().await?;
         let mut kept = retention::kept(&points, (now_ms().min(time_ms), aged), keep);
         points.retain(|point| !kept.contains(point));
         kept.pop();
-        let document = Files::encode(&PointDocument { contents, documents, waivers, kept });
+        let document = Files::encode(&PointDocument {
+            contents,
+            documents,
+            waivers,
+            kept,
+            ages,
+            has_settings,
+        });
         follower.totals.lock().checkpoints.add(document.len());
         follower.clearance().await;
         backup.files.create(&name.path(), document).await?;

@@ -24,12 +24,13 @@ impl Follower {
         }
     }
 
-    async fn copy_settings(&self) -> Result<()> {
-        let Some(record) = self.store.settings().await? else { return Ok(()) };
+    /// Returns whether the ledger has any.
+    pub(super) async fn copy_settings(&self) -> Result<bool> {
+        let Some(record) = self.store.settings().await? else { return Ok(false) };
         if self.backup.settings().await?.as_ref() != Some(&record.current) {
             self.clearance().await;
             self.backup.files.put(SETTINGS, Files::encode(&record.current)).await?;
         }
-        Ok(())
+        Ok(true)
     }
 }

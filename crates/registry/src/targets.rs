@@ -14,7 +14,7 @@ use ledgerline_protocol::{Layout, OutputId, StreamTopic};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Language, Registry, compile};
+use crate::{Found, Language, Registry, compile};
 
 /// The topics whose schemas a file decides. All others keep theirs.
 pub(crate) enum Settling {
@@ -53,7 +53,10 @@ pub(crate) async fn settle_schemas(
         let running = layout.schemas.iter().find(|it| it.topic == topic);
         let has_repeats = matches!(topic, StreamTopic::Results(stream)
             if application.streams()[usize::from(stream.0)].outcomes().is_some());
-        let schema = settle(config, (topic, name, has_repeats), wanted, running).await;
+        // Only `layout apply` compiles again what an earlier release has compiled.
+        let kept = running
+            .filter(|old| !(matches!(settling, Settling::All) && old.target.schema.is_outdated()));
+        let schema = settle(config, (topic, name, has_repeats), wanted, kept).await;
         let schema = schema.with_context(|| format!("cannot use [schemas.\"{name}\"]"))?;
         let is_fixed = matches!(settling, Settling::AllBut(fixed) if fixed.contains(&topic));
         ensure!(
@@ -114,8 +117,10 @@ async fn settle(
         }
         (None, id) => {
             let id = id.context("give `file` or `id`")?;
-            let schema = registry.look_up(id).await?.map_err(|why| anyhow!(why))?;
-            Target { id, ..check(schema)? }
+            match registry.look_up(id).await? {
+                Found::Settled(Ok(schema)) => Target { id, ..check(schema)? },
+                Found::Settled(Err(why)) | Found::Missing(why) => bail!(why),
+            }
         }
     };
     Ok(TopicSchema { topic, origin, target })

@@ -81,6 +81,8 @@ pub enum Shape {
     List,
     /// Any number of [entries](Meaning::MapEntry).
     Map,
+    /// One, without which consumers refuse the message.
+    Required,
 }
 
 /// The type of a field's values.
@@ -105,7 +107,8 @@ pub enum Kind {
     /// With an index into [`Schema::enums`].
     Enum(usize),
     Message(MessageId),
-    /// A type of a file that the registry does not name. A message is given as bytes, and an enum not at all.
+    /// A type of a file that the registry does not name. A message is given as bytes, and an enum as its
+    /// number.
     Undefined,
 }
 

@@ -9,6 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
+mod array_keys;
 mod expiring;
 mod placements;
 mod start;
@@ -44,7 +45,7 @@ use crate::reconfiguration::Watch;
 use crate::settings::SettingsWatch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
-use crate::{MemoryGauge, checkpoint};
+use crate::{MemoryGauge, checkpoint, defaults};
 
 /// Where an embedded ledger keeps its order log, within the node's folder.
 pub const ORDER_LOG_FOLDER: &str = "order-log";
@@ -67,6 +68,8 @@ pub struct Node {
     replay: Replay,
     /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
     has_regrouped: AtomicBool,
+    /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
+    has_asked_for_rebuild: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
     has_had_feeds: AtomicBool,
 }
@@ -100,6 +103,7 @@ impl Node {
             only_replays: false,
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
+            has_asked_for_rebuild: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
         })
     }
@@ -356,13 +360,19 @@ impl Node {
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
             patiently(|| store.check_forms(identity, application)).await?;
+            array_keys::check_widths(application, identity, store).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
             patiently(|| store.raise_format(identity.configuration.number)).await?;
+            defaults::adopt(store, application).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
+            if !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
+                let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
+                self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
+            }
             // A replay only borrows this node's name, and its file may be anybody's.
             let record = match self.only_replays {
                 true => patiently(|| store.settings()).await?,

@@ -292,6 +292,7 @@ impl Node {
             retention: Retention::default(),
             inputs: inputs.clone(),
             retire: archiver.start(),
+            samples: self.gateway.samples.clone(),
         })
     }
 

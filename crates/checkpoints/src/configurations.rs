@@ -92,6 +92,12 @@ impl CheckpointStore {
         self.identity_in(self.newest_manifest().await?.configuration).await
     }
 
+    /// As [`Self::current_identity`], once the manifests are [mended](Self::mend_manifests). No replica
+    /// can run in a configuration whose successor has batches in the order log.
+    pub async fn identity_to_run(&self) -> Result<Identity> {
+        self.identity_in(self.mend_manifests().await?.configuration).await
+    }
+
     /// Keeps earlier releases away from the ledger, for good. They read the first identity or the
     /// running `configuration`'s, and refuse its format.
     pub async fn raise_format(&self, configuration: u32) -> Result<()> {

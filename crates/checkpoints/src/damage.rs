@@ -102,6 +102,14 @@ impl CheckpointStore {
         Ok(is_damaged)
     }
 
+    /// Fails if restoring these slots from nothing would need an index or a file that is lost.
+    pub async fn check_restorable(&self, slots: &Range<u16>, target: &Manifest) -> Result<()> {
+        for table in (0..=u8::MAX).take(target.tables.len()).map(TableId) {
+            self.check_table(table, slots, target, "").await?;
+        }
+        Ok(())
+    }
+
     /// The tables whose `slots` cannot be restored to the newest checkpoint, each with the reason.
     async fn diagnose(
         &self,
@@ -205,7 +213,7 @@ impl Salvage {
     pub fn finish(self) -> Result<()> {
         let Salvage { store, table, name, writer } = self;
         let files = Vec::from_iter(writer.finish()?.into_iter().map(|file| (table.0, file)));
-        let newest = block_on(store.newest_manifest())?;
+        let newest = block_on(store.mend_manifests())?;
         let from = |other| Some(if other == table { name.to } else { newest.epoch() });
         let (chains, _pin) = block_on(store.chains(name.slots.clone(), from, &newest))?;
         for mut chain in chains.into_iter().filter(|it: &Chain| it.table == table) {

@@ -1,5 +1,7 @@
 //! A checkpoint is complete when its manifest exists.
 
+use std::collections::BTreeMap;
+
 use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Checkpoint, Epoch, LaneState, Layout, ShardId};
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::layer::LayerName;
 use super::part::part_name;
 use super::topics::TopicsFile;
-use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result, document};
+use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, PARTS, Result, document};
 
 /// A complete checkpoint: all that is needed to resume from it, or to find its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,66 @@ impl CheckpointStore {
                 found => return found,
             }
         }
+    }
+
+    /// As [`Self::newest_manifest`], but it first completes every later checkpoint that has all its
+    /// parts. The store may have lost that manifest, and the ledger cannot always compute it again.
+    pub async fn mend_manifests(&self) -> Result<Manifest> {
+        loop {
+            let newest = self.newest_manifest().await?;
+            if !self.join_successor(&newest).await? {
+                return Ok(newest);
+            }
+        }
+    }
+
+    /// The newest checkpoint, for a caller that knows that the one at `epoch` was complete.
+    pub async fn newest_manifest_since(&self, epoch: Epoch) -> Result<Manifest> {
+        let mut newest = self.newest_manifest().await?;
+        if newest.epoch() < epoch {
+            let path = manifest_path(epoch);
+            newest = self.mend_manifests().await?;
+            if newest.epoch() < epoch {
+                return Err(self.objects.missing(&path));
+            }
+            let object = self.objects.locate(&path);
+            tracing::warn!("a manifest was made again from its parts: {object} was lost");
+        }
+        Ok(newest)
+    }
+
+    /// Writes the manifest after `previous` if all its parts are there, and says whether it did.
+    async fn join_successor(&self, previous: &Manifest) -> Result<bool> {
+        let edge = |epoch: u64| format!("{PARTS}/{epoch:020}");
+        let later = edge(previous.epoch().0.saturating_add(1))..edge(u64::MAX);
+        let mut counts = BTreeMap::<Epoch, usize>::new();
+        for part in self.objects.list_between(PARTS, later).await? {
+            let name = LayerName::parse(part.stem());
+            if let Some(name) = name.filter(|name| name.from == Some(previous.epoch())) {
+                *counts.entry(name.to).or_default() += 1;
+            }
+        }
+        counts.retain(|_, count| *count >= usize::from(previous.layout.shards));
+        for epoch in counts.into_keys() {
+            // After a halt, manifests are deleted on purpose, and their parts only afterwards.
+            match self.check_not_halted().await {
+                Err(CheckpointStoreError::Refused(_)) => break,
+                checked => checked?,
+            }
+            // An index that has yet to be built shows that no manifest was lost.
+            let joiner = Self { indexer: None, ..self.clone() };
+            match joiner.join_parts(previous.clone(), epoch, None).await {
+                Ok(Some(manifest)) => {
+                    self.objects.create(&manifest_path(epoch), document::encode(&manifest)).await?;
+                    tracing::info!(%epoch, "completed a checkpoint that lacked only its manifest");
+                    return Ok(true);
+                }
+                Ok(None) | Err(CheckpointStoreError::IndexAwaited) => {}
+                Err(error) if error.is_damage() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
     }
 
     /// No checkpoint can follow one whose manifest is unreadable, and no backup is that recent.

@@ -207,7 +207,7 @@ impl CheckpointStore {
     }
 
     async fn try_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
-        let newest = self.newest_manifest().await?;
+        let newest = self.newest_manifest_since(part.previous).await?;
         // Whichever replica's part wins, this node's later catalogs link to its own segments.
         if let Some(on_disk) = part.on_disk.clone() {
             let objects = self.objects.clone();

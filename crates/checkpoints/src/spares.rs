@@ -93,7 +93,12 @@ impl CheckpointStore {
         pass: &mut Pass,
         step_bytes: impl Fn(u64) -> u64,
     ) -> Result<()> {
-        let needed = self.needed_spares(own, &self.newest_manifest().await?);
+        let newest = match self.newest_manifest_since(own.0).await {
+            // The store has been rolled back, so no spare belongs in it.
+            Err(error) if error.is_missing() => return Ok(()),
+            newest => newest?,
+        };
+        let needed = self.needed_spares(own, &newest);
         let folders = needed.keys().filter_map(|path| Some(path.rsplit_once('/')?.0));
         let mut listed = BTreeSet::new();
         for folder in BTreeSet::from_iter(folders) {

@@ -25,6 +25,19 @@ impl CheckpointStore {
         self.objects.decode(&path, &self.objects.create(&path, document::encode(&proposal)).await?)
     }
 
+    /// Takes over the foundings that another copy of this store has settled since it was copied.
+    pub async fn take_foundings_from(&self, other: &CheckpointStore) -> Result<()> {
+        let own = self.objects.list(FOUNDINGS).await?;
+        for founding in other.objects.list(FOUNDINGS).await? {
+            if own.iter().all(|known| known.path != founding.path)
+                && let Some(ruling) = other.objects.get(&founding.path).await?
+            {
+                self.objects.create(&founding.path, ruling).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Records that a lane has left this timeline. It comes before the next one takes a record.
     pub async fn end_timeline(&self, timeline: u64) -> Result<()> {
         self.objects

@@ -32,7 +32,7 @@ pub(crate) async fn replay(
 ) -> Result<()> {
     // The order log may end in a later configuration, which has other nodes.
     loop {
-        let identity = checkpoint_store.current_identity().await?;
+        let identity = checkpoint_store.identity_to_run().await?;
         let has_ended = identity.configuration.has_ended;
         let results = || Results::newest(application, config, checkpoint_store);
         if has_ended && (goal.is_copy() || results().await?.count_unpublished().await? == 0) {

@@ -255,7 +255,7 @@ pub(crate) async fn open(
 ) -> Result<(CheckpointStore, Identity)> {
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
     checkpoint_store.identity_in(0).await?.check(application, config)?;
-    let identity = checkpoint_store.current_identity().await?;
+    let identity = checkpoint_store.identity_to_run().await?;
     checkpoint_store.check_forms(&identity, identity.version_in(application)?).await?;
     Ok((checkpoint_store, identity))
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use futures::{StreamExt, stream};
 use ledgerline_protocol::Epoch;
 
-use super::segment::{self, SegmentName};
+use super::segment::SegmentName;
 use crate::objects::REQUESTS_AT_ONCE;
 use crate::{CheckpointStore, DataFile, Manifest, Result};
 
@@ -58,9 +58,8 @@ impl CheckpointStore {
             level.retain(|(link, _)| {
                 link.height > 0 && followed.0.insert((link.segment.digest, link.position))
             });
-            let reads = stream::iter(std::mem::take(&mut level)).map(|(link, start)| async move {
-                (shelf.load(&shelf.indexes, link, segment::read_index).await, start)
-            });
+            let reads = stream::iter(std::mem::take(&mut level))
+                .map(|(link, start)| async move { (shelf.index(link).await, start) });
             let mut reads = reads.buffered(REQUESTS_AT_ONCE);
             while let Some((index, start)) = reads.next().await {
                 match index {

@@ -3,13 +3,15 @@
 //!
 //! ```text
 //! topics/SHELF/EPOCH-TIME-DIGEST.segment
+//! topics/spare-indexes/SHELF/EPOCH-TIME-DIGEST.segment.indexes
 //! ```
 //!
 //! At each checkpoint a sequencer [saves](Shelf::save) the new batches of all its partitions
 //! together, in *blocks* of about a MiB. Each partition has a [`Catalog`] of a few dozen links,
 //! which belongs in the checkpoint. When it has sixteen links of one height, they become an *index*
 //! in the same segment, and one link of the next height. So any offset or time of a week is a few
-//! range reads away, and a reader never lists.
+//! range reads away, and a reader never lists. A lost index would hide the intact segments below it,
+//! so a segment's indexes are stored a second time.
 //!
 //! Segments follow from the catalogs and the batches alone, and are named by their content. Replicas
 //! therefore write the same objects, and any of them may do so, even late or twice.
@@ -27,7 +29,7 @@ mod segment;
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::TopicBatch;
 use parking_lot::Mutex;
@@ -45,11 +47,15 @@ use crate::objects::{Objects, REQUESTS_AT_ONCE, spawn_blocking};
 use crate::uploads::Uploads;
 use crate::{CheckpointStore, Result, TOPICS};
 
+const SPARE_SUFFIX: &str = ".indexes";
+
 /// A folder of segments. Cloning is cheap.
 #[derive(Clone)]
 pub struct Shelf {
     objects: Objects,
     folder: Arc<str>,
+    /// The folder with the second copies of indexes.
+    spares: Arc<str>,
     indexes: Arc<Mutex<Cache<Link>>>,
     blocks: Arc<Mutex<Cache<TopicBatch>>>,
 }
@@ -60,6 +66,7 @@ impl CheckpointStore {
         Shelf {
             objects: self.objects.clone(),
             folder: format!("{TOPICS}/{name}").into(),
+            spares: format!("{TOPICS}/spare-indexes/{name}").into(),
             // Apart, so that a reader's blocks do not push out the indexes that lead to its next ones.
             indexes: Arc::new(Mutex::new(Cache::new(cache_bytes / 8))),
             blocks: Arc::new(Mutex::new(Cache::new(cache_bytes - cache_bytes / 8))),
@@ -80,11 +87,15 @@ impl Shelf {
         mut additions: Vec<(Catalog, Vec<TopicBatch>)>,
     ) -> Result<Vec<Catalog>> {
         let (mut uploads, folder) = (Uploads::new(&self.objects), self.folder.clone());
+        let spares = self.spares.clone();
         let save = move || {
             let mut writer = SegmentWriter::new(epoch, time_ms);
             let mut upload = |writer: &mut SegmentWriter, all: &mut [(Catalog, _)]| {
                 let Some((name, bytes)) = writer.finish() else { return Ok(()) };
                 all.iter_mut().for_each(|(catalog, _)| catalog.name_newest_segment(name));
+                if let Some(indexes) = writer.take_indexes() {
+                    uploads.send(name.path(&spares) + SPARE_SUFFIX, indexes)?;
+                }
                 uploads.send(name.path(&folder), bytes)
             };
             for index in 0..additions.len() {
@@ -104,7 +115,7 @@ impl Shelf {
     }
 
     /// Consecutive batches, from the one that holds `offset`. They take at most `most_bytes`, unless
-    /// the first does. Empty if the catalog does not hold that offset.
+    /// the first does, and end before any damage. Empty if the catalog does not hold that offset.
     pub async fn read(
         &self,
         catalog: &Catalog,
@@ -116,15 +127,20 @@ impl Shelf {
         }
         let (mut unvisited, mut blocks, mut bytes) = (catalog.newest_first(), Vec::new(), 0);
         // A quiet partition has a small block for each checkpoint.
-        while (blocks.is_empty() || bytes < most_bytes as u64)
-            && blocks.len() < REQUESTS_AT_ONCE
-            && let Some(block) = self.next_block(&mut unvisited, |it| it.end > offset).await?
-        {
+        while (blocks.is_empty() || bytes < most_bytes as u64) && blocks.len() < REQUESTS_AT_ONCE {
+            let block = match self.next_block(&mut unvisited, |link| link.end > offset).await {
+                Ok(Some(block)) => block,
+                Err(error) if blocks.is_empty() => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
             let wanted = block.end - offset.max(block.first);
             bytes += block.raw_bytes.saturating_mul(wanted) / (block.end - block.first);
             blocks.push(block);
         }
-        let blocks = try_join_all(blocks.iter().map(|link| self.block(catalog, link))).await?;
+        let mut read =
+            join_all(blocks.iter().map(|link| self.block(catalog, link))).await.into_iter();
+        let first = read.next().transpose()?;
+        let blocks = Vec::from_iter(first.into_iter().chain(read.map_while(Result::ok)));
         let batches = blocks.iter().flat_map(|block| block.iter());
         Ok(take_within(batches.skip_while(|batch| batch.end() <= offset), most_bytes))
     }
@@ -154,13 +170,22 @@ impl Shelf {
             match link.height {
                 _ if !is_wanted(&link) => {}
                 0 => return Ok(Some(link)),
-                _ => {
-                    let index = self.load(&self.indexes, link, segment::read_index).await?;
-                    unvisited.extend(index.iter().rev());
-                }
+                _ => unvisited.extend(self.index(link).await?.iter().rev()),
             }
         }
         Ok(None)
+    }
+
+    async fn index(&self, link: Link) -> Result<Arc<[Link]>> {
+        let damage = match self.load(&self.indexes, link, segment::read_index).await {
+            Err(error) if error.is_damage() => error,
+            loaded => return loaded,
+        };
+        let copy = self.objects.get(&(link.segment.path(&self.spares) + SPARE_SUFFIX)).await?;
+        let find = move || segment::find_index(&link, &copy?);
+        let index: Arc<[Link]> = spawn_blocking(find).await.ok_or(damage)?.into();
+        self.indexes.lock().insert(&link, index.clone());
+        Ok(index)
     }
 
     async fn block(&self, catalog: &Catalog, link: &Link) -> Result<Arc<[TopicBatch]>> {

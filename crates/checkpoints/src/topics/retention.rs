@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_protocol::Epoch;
 
 use super::segment::SegmentName;
-use super::{Catalog, Shelf};
+use super::{Catalog, SPARE_SUFFIX, Shelf};
 use crate::Result;
 
 /// How much of a shelf is kept. Whichever limit is reached first applies.
@@ -66,6 +66,13 @@ impl Shelf {
 
     /// Deletes the segments that were saved before the epoch `cut`, and returns their size.
     pub async fn delete_before(&self, cut: Epoch) -> Result<u64> {
+        let spares = self.objects.list(&self.spares).await?.into_iter().map(|spare| spare.path);
+        let is_doomed = |path: &String| {
+            let name = path.strip_suffix(SPARE_SUFFIX);
+            name.and_then(|name| SegmentName::parse(name, &self.spares))
+                .is_some_and(|name| name.epoch < cut)
+        };
+        self.objects.delete(spares.filter(is_doomed).collect()).await?;
         let mut doomed = self.segments().await?;
         doomed.retain(|(name, _)| name.epoch < cut);
         self.objects

@@ -140,7 +140,13 @@ impl CheckpointStore {
         let mut cut = previous.topic_files_of(shard).map(|it| it.cut).min().unwrap_or(wanted_cut);
         if let Some(own) = set_aside {
             // A sibling's part may have moved the cut since.
-            catalogs = try_join_all(own.iter().map(|it| shelf.trim(it, cut))).await?;
+            let starts = catalogs.iter().map(|saved| (saved.partition(), saved.offsets().start));
+            let starts = BTreeMap::from_iter(starts);
+            let trim = |own: &Catalog| match starts.get(&own.partition()) {
+                Some(&start) if start > own.offsets().start => own.starting_at(start),
+                _ => own.clone(),
+            };
+            catalogs = own.iter().map(trim).collect();
         }
         if wanted_cut > cut {
             let trimmed = try_join_all(catalogs.iter().map(|it| shelf.trim(it, wanted_cut))).await;

@@ -72,6 +72,8 @@ pub(super) fn blocks(batches: &[TopicBatch]) -> impl Iterator<Item = &[TopicBatc
 pub(super) struct SegmentWriter {
     name: SegmentName,
     segment: Vec<u8>,
+    /// Its pieces that are indexes, each after its length.
+    indexes: Vec<u8>,
     raw: Vec<u8>,
     compressor: zstd::bulk::Compressor<'static>,
 }
@@ -81,6 +83,7 @@ impl SegmentWriter {
         SegmentWriter {
             name: SegmentName { epoch, time_ms, digest: THIS_SEGMENT },
             segment: Vec::new(),
+            indexes: Vec::new(),
             raw: Vec::new(),
             compressor: compressor().expect("the compressor's parameters are valid"),
         }
@@ -104,7 +107,9 @@ impl SegmentWriter {
     pub fn write_index(&mut self, links: &[Link]) -> Link {
         self.raw.put_list(links, |out, link| link.encode(out));
         let spans = links.iter().map(|it| (it.first, it.end, it.newest_timestamp_ms));
-        self.write_piece(links[0].height + 1, spans)
+        let index = self.write_piece(links[0].height + 1, spans);
+        self.indexes.put_bytes(&self.segment[index.position as usize..]);
+        index
     }
 
     fn write_piece(&mut self, height: u8, spans: impl Iterator<Item = (u64, u64, i64)>) -> Link {
@@ -130,6 +135,11 @@ impl SegmentWriter {
 
     pub fn is_full(&self) -> bool {
         self.segment.len() >= SEGMENT_BYTES
+    }
+
+    /// A copy of the indexes that were written since the last call, if there are any.
+    pub fn take_indexes(&mut self) -> Option<Bytes> {
+        (!self.indexes.is_empty()).then(|| std::mem::take(&mut self.indexes).into())
     }
 
     /// The segment so far, unless it is empty. The next piece begins another.
@@ -177,6 +187,12 @@ pub(super) fn read_index(link: &Link, stored: &[u8]) -> Result<Vec<Link>, String
         return Err("an index holds other records than its link".into());
     }
     Ok(links)
+}
+
+/// Finds an index in the [copy](SegmentWriter::take_indexes) of its segment's indexes.
+pub(super) fn find_index(link: &Link, copy: &[u8]) -> Option<Vec<Link>> {
+    let mut reader = Reader(copy);
+    std::iter::from_fn(|| reader.bytes().ok()).find_map(|stored| read_index(link, stored).ok())
 }
 
 fn unpack(link: &Link, stored: &[u8]) -> Result<Vec<u8>, String> {

@@ -196,3 +196,49 @@ fn an_earlier_format_is_raised_for_good_and_nothing_else_changes() {
     }
     assert_eq!(read(), raised);
 }
+
+#[test]
+fn the_next_checkpoint_makes_lost_manifests_again_as_they_were() {
+    let mut ledger = Ledger::in_folder(2, 1);
+    let steps: [fn(&mut Ledger); 2] =
+        [|ledger| ledger.run(2), |ledger| _ = reconfigure(ledger, proposal(3, TABLES))];
+    for (step, count) in steps.into_iter().flat_map(|step| [(step, 1), (step, 2)]) {
+        step(&mut ledger);
+        ledger.compact_and_collect(PATIENT);
+        let lose = |_| {
+            let file = last_in(&ledger, "manifests");
+            let original = fs::read(&file).unwrap();
+            fs::remove_file(&file).unwrap();
+            (file, original)
+        };
+        let lost = Vec::from_iter((0..count).map(lose));
+        ledger.run(1);
+        lost.iter().for_each(|(file, original)| assert_eq!(fs::read(file).unwrap(), *original));
+        ledger.assert_kept_checkpoints_restore();
+    }
+}
+
+#[test]
+fn a_node_that_starts_finds_the_configuration_whose_first_manifest_is_lost() {
+    let mut ledger = Ledger::in_folder(2, 1);
+    ledger.run(1);
+    reconfigure(&mut ledger, proposal(3, TABLES));
+    // The checkpoint after it lacks a part, and must stay incomplete.
+    let (shard, part) = ledger.parts(&Changes::new()).remove(0);
+    wait(ledger.checkpoint_store.upload_part(shard, &part)).unwrap();
+    fs::remove_file(last_in(&ledger, "manifests")).unwrap();
+    assert_eq!(wait(open_folder(ledger.folder()).identity_to_run()).unwrap().layout.shards, 3);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_manifest_that_is_being_discarded_after_a_disagreement_is_not_made_again() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    ledger.run(1);
+    let (store, trusted) = (ledger.checkpoint_store.clone(), ledger.newest());
+    ledger.run(1);
+    wait(store.halt_and_dispute("replicas disagree", trusted)).unwrap();
+    fs::remove_file(ledger.folder().join("HALTED")).unwrap();
+    fs::remove_file(last_in(&ledger, "manifests")).unwrap();
+    assert_eq!(wait(store.mend_manifests()).unwrap().epoch(), trusted);
+}

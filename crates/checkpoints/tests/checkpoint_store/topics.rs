@@ -145,3 +145,46 @@ fn a_lost_segment_is_reported_from_when_a_sample_meets_it_until_it_is_back() {
     std::fs::write(&file, content).unwrap();
     assert_eq!(sample(0), None);
 }
+
+#[test]
+fn a_lost_segment_hides_none_of_the_records_before_it() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    (1..35).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));
+    let store = &ledger.checkpoint_store;
+    let manifest = wait(store.newest_manifest()).unwrap();
+    let catalog = wait(store.catalogs_at(&manifest, ShardId(0))).unwrap().remove(0);
+    let mut segments = files_under(&ledger.folder().join("topics"));
+    segments.retain(|file| file.extension().is_some_and(|extension| extension == "segment"));
+    for (lost, file) in (0..).zip(segments) {
+        let content = std::fs::read(&file).unwrap();
+        std::fs::remove_file(&file).unwrap();
+        let read_on = |mut offset| {
+            while let Ok(read) = wait(store.topics_shelf(0).read(&catalog, offset, 1 << 20))
+                && let Some(last) = read.last()
+            {
+                assert_eq!(read[0].first, offset);
+                assert!(read.is_sorted_by(|earlier, later| earlier.end() == later.first));
+                offset = last.end();
+            }
+            offset
+        };
+        assert_eq!([read_on(0), read_on(5 * lost + 5)], [5 * lost, 5 * 34], "segment {lost}");
+        std::fs::write(&file, content).unwrap();
+    }
+}
+
+#[test]
+fn a_part_that_was_set_aside_is_saved_though_an_old_segment_is_lost() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    (1..20).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));
+    // The sixteenth holds the index of the first sixteen blocks.
+    std::fs::remove_file(&files_under(&ledger.folder().join("topics"))[15]).unwrap();
+    let (shard, mut part) = ledger.parts(&Changes::new()).remove(0);
+    part.topics = Some(Arc::default());
+    let (store, disk) = (&ledger.checkpoint_store, tempfile::tempdir().unwrap());
+    let catalogs = || wait(store.catalogs_at(&wait(store.newest_manifest()).unwrap(), shard));
+    let (before, slots) = (catalogs().unwrap(), ledger.layout.slots_of(shard));
+    let part = wait(store.set_aside(&part, slots, before.clone(), disk.path().into())).unwrap();
+    assert!(wait(store.upload_part(shard, &part)).unwrap());
+    assert_eq!(catalogs().unwrap(), before);
+}

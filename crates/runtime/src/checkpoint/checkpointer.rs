@@ -387,7 +387,8 @@ impl Uploader {
             poll = SLOWEST_POLL.min(poll * 2);
         }
         self.inputs.send(Input::CheckpointComplete(part.epoch));
-        let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
+        let newest =
+            persist(STORING, || self.checkpoint_store.newest_manifest_since(part.epoch)).await?;
         if newest.indexed.iter().any(|&(_, built)| built == part.epoch) {
             // The part lacks the new index, so only the next configuration's restore may bring the
             // state store to this checkpoint.

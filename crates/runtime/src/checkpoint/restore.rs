@@ -194,7 +194,10 @@ async fn reach_newest(
     persist(STEP, || checkpoint_store.check_not_halted()).await?;
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
     loop {
-        let newest = persist(STEP, || checkpoint_store.newest_manifest()).await?;
+        let mut newest = persist(STEP, || checkpoint_store.newest_manifest()).await?;
+        if writer.store().epoch() > Some(newest.epoch()) {
+            newest = persist(STEP, || checkpoint_store.mend_manifests()).await?;
+        }
         let crosses =
             planted!("a-restore-crosses-configurations") && newest.configuration > configuration;
         if newest.configuration != configuration && !crosses {
@@ -224,6 +227,11 @@ async fn reach(
     let stamp = target.lineage.stamp(epoch);
     let is_ancestor =
         state_store.newest() == stamp || target.lineage.includes(state_store.newest());
+    if state_store.epoch() > Some(epoch) {
+        // A store that has lost a checkpoint may have lost rows too, which only this disk still has.
+        let slots = state_store.slots();
+        persist(STEP, || checkpoint_store.check_restorable(&slots, target)).await?;
+    }
     if state_store.epoch().is_some_and(|stored| stored > epoch || !is_ancestor) {
         tracing::warn!(
             %epoch,

@@ -230,7 +230,7 @@ impl Node {
         let mut before: Option<(u32, Option<NodeId>)> = None;
         let mut is_mending = false;
         loop {
-            let find = patiently(|| ledger.checkpoint_store.current_identity());
+            let find = patiently(|| ledger.checkpoint_store.identity_to_run());
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };

@@ -81,3 +81,25 @@ async fn a_disk_that_saved_its_own_checkpoints_is_trusted() {
     ledger.restore(&replica.state_store).await;
     check_holds(&replica.state_store, 2);
 }
+
+#[tokio::test]
+async fn a_disk_that_has_the_only_copy_of_some_rows_is_kept_though_the_manifest_is_lost() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=3).await;
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
+    row_files(folder.path()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    let lose =
+        |name: String| fs::remove_file(folder.path().join("checkpoints").join(name)).unwrap();
+    lose(format!("manifests/{:020}.json", 3));
+    assert_eq!(ledger.restore(&state_store).await, 3);
+
+    // Without its part, the manifest cannot be made again.
+    lose(format!("manifests/{:020}.json", 3));
+    lose(format!("parts/{:020}_2_0000-4096.json", 3));
+    let restored =
+        ledgerline_runtime::checkpoint::restore(&state_store, &ledger.checkpoint_store, 0);
+    assert!(format!("{:#}", restored.await.unwrap_err()).contains(".rows is missing"));
+    check_holds(&state_store, 3);
+}

@@ -38,8 +38,14 @@ impl LogServer {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(threads).thread_name("lanes").enable_all().build()?;
         let serve = async move {
-            ledgerline_server::log_server::run(&config, &self.name, listener, shutdown_signal())
-                .await
+            ledgerline_server::log_server::run(
+                &config,
+                Some(&self.config),
+                &self.name,
+                listener,
+                shutdown_signal(),
+            )
+            .await
         };
         let outcome = runtime.spawn(serve).await;
         runtime.shutdown_background();

@@ -309,17 +309,19 @@ impl Client {
 
     /// Whether the voters are two of three assigned servers, and the third has long been silent.
     async fn lacks_only_a_dead_voter(&self, lane: Lane, leader: &Report) -> bool {
-        let voters = leader.voters.concat();
-        let is_in_order = async |Member { name, .. }: &Member| {
-            let missed = Request::HasLongMissed { name: name.clone() };
-            self.shared.ask_leader(lane, missed).await.is_ok()
-                || matches!(
-                    self.shared.ask(name, Request::Report { lane, open: false }).await,
-                    Ok(Response::Report(Some(own))) if voters.contains(&own.id)
-                )
+        let ([voters], 3) = (&leader.voters[..], leader.assigned.len()) else { return false };
+        let vote_of = async |Member { name, .. }: &Member| {
+            let own = self.shared.ask(name, Request::Report { lane, open: false }).await;
+            matches!(own, Ok(Response::Report(Some(own))) if voters.contains(&own.id))
         };
-        (voters.len(), leader.assigned.len()) == (2, 3)
-            && !join_all(leader.assigned.iter().map(is_in_order)).await.contains(&false)
+        if voters.len() != 2 {
+            return false;
+        }
+        let votes = join_all(leader.assigned.iter().map(vote_of)).await;
+        let mut others = leader.assigned.iter().zip(votes).filter(|(_, votes)| !votes);
+        let (Some((third, _)), None) = (others.next(), others.next()) else { return false };
+        let missed = Request::HasLongMissed { name: third.name.clone() };
+        self.shared.ask_leader(lane, missed).await.is_ok()
     }
 
     /// Makes every lane that has no majority go on from its most up-to-date copy among the
@@ -372,6 +374,11 @@ impl Client {
         let attempt = async || {
             let status = self.status().await;
             let mut stuck = stuck_lanes(&status)?;
+            for (_, copy) in status.lanes.iter().filter_map(|lane| status.best_copy(lane.lane)) {
+                if let Err(why) = check_two_stay(copy.lane, &copy.assigned, names) {
+                    return Ok(Err(Error::Invalid(why)));
+                }
+            }
             // Only another lane's leader can show that a half-created lane has nothing to lose.
             let best = status.lanes.iter().filter_map(|lane| status.best_copy(lane.lane));
             let counted = best.map(|(_, copy)| copy.lanes).min().unwrap_or(0);
@@ -426,6 +433,20 @@ impl Client {
         });
         join_all(asked).await.into_iter().flatten().max().map(|(_, _, name)| name)
     }
+}
+
+/// Fails if giving up these servers would leave the lane on one disk.
+fn check_two_stay(lane: Lane, assigned: &[Member], given_up: &[String]) -> Result<(), String> {
+    let staying = assigned.iter().filter(|server| !given_up.contains(&server.name)).count();
+    if staying >= assigned.len().min(2) {
+        return Ok(());
+    }
+    Err(format!(
+        "without log server {}, lane {lane} would commit on one disk. Start a server under such a \
+         name instead, on an empty folder if its disk is lost, or recover the order log accepting \
+         data loss, as \"Losing a majority\" in docs/how-to/recover-order-log.md describes",
+        given_up.join(" and ")
+    ))
 }
 
 /// Whether the lane has a leader, and all its members count that are not absent.

@@ -9,7 +9,7 @@ use ledgerline_security::{Acceptor, Connector};
 
 use tokio::net::TcpListener;
 
-use crate::Member;
+use crate::{Label, Member};
 
 /// One log server's settings. Which lanes it holds is not among them: the groups decide that.
 pub struct ServerConfig {
@@ -34,9 +34,10 @@ pub struct ServerConfig {
 }
 
 /// Settles questions for good, apart from the servers' disks. It is given a question's name and a
-/// proposal, and answers with the first proposal that was ever made under that name.
+/// proposal, and answers with the first proposal that was ever made under that name. It also gets the
+/// lane's label, and must fail if that shows that another arbiter has taken its place.
 pub type Arbiter =
-    Arc<dyn Fn(String, String) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
+    Arc<dyn Fn(Label, String, String) -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
 
 /// Both ends of a log server's connections. The default encrypts nothing.
 #[derive(Clone, Default)]

@@ -114,6 +114,17 @@ async fn next_change(
         let leaving = if next.len() == 5 { leaving } else { 1 };
         spare.get(..leaving).unwrap_or_default().iter().for_each(|id| _ = next.remove(id));
     }
+    // A pair whose third server is still dead stays a pair, so a newcomer takes a voter's place.
+    let is_dropped = |server: &Member| {
+        next.iter().all(|&id| name_of(id) != server.name) && shared.has_long_missed(&server.name)
+    };
+    if (current.len(), next.len(), assigned.len()) == (2, 3, 3) && assigned.iter().any(is_dropped) {
+        match spare.first() {
+            Some(spare) => _ = next.remove(spare),
+            None if !is_assigned(copy.id) => return None,
+            None => {}
+        }
+    }
     if next != *current && is_majority(&next, is_live) {
         return Some(Change::ReplaceAllVoters(next));
     }

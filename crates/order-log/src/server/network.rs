@@ -1,6 +1,6 @@
 //! Carries openraft's messages to another server's copy of the lane.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -35,6 +35,7 @@ type Answer<T> = Result<T, RPCError<Types>>;
 #[derive(Clone)]
 pub(super) struct Network {
     pub lane: Lane,
+    pub creation: Arc<OnceLock<u64>>,
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
 }
@@ -64,7 +65,8 @@ impl Target {
         link: &Link,
         message: RaftMessage,
     ) -> impl Future<Output = Answer<Response>> + use<> {
-        let request = Request::Raft { lane: self.network.lane, to: self.id, message };
+        let creation = *self.network.creation.get().expect("a copy with peers has a log");
+        let request = Request::Raft { lane: self.network.lane, creation, to: self.id, message };
         link.call(request, ANSWER_TIMEOUT).map(|answer| answer.map_err(unreachable))
     }
 

@@ -7,7 +7,7 @@
 //!
 //! A whole voter can found the group again, and no timeline need begin. It can do so with the other
 //! voter, whatever became of that disk, or else with the dropped server, should that return. Those two
-//! foundings share no server that can be trusted to remember, so the [arbiter](super::Arbiter) allows only one.
+//! foundings share no server that can be trusted to remember, so the [`Arbiter`] allows only one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::copy::LaneCopy;
 use super::resume::{Obstacle, Reports};
-use super::{CALL_TIMEOUT, Shared};
+use super::{Arbiter, CALL_TIMEOUT, Shared};
 use crate::Lane;
 use crate::raft::{Membership, RaftId, Snapshot, voters};
 use crate::wire::{Report, Request};
@@ -90,22 +90,63 @@ pub(super) async fn founding(
     let proposal = match (both.is_subset(&present), whole) {
         (true, Some((id, _))) => format!("{BOTH}, of which {id} is whole"),
         (true, None) => BOTH.to_owned(),
-        (false, Some((id, _))) if present.len() > 1 => format!("only voter {id}"),
+        (false, Some((id, _))) if present.len() > 1 => alone(id),
         (false, _) => return Ok(Founding { servers: both, is_whole: false }),
     };
-    // The voters' logs may end in different memberships, as learners come and go, but of the same ids.
-    let question = pair().fold(format!("lane-{lane}"), |name, (id, _)| format!("{name}-{id:016x}"));
-    let ruling = timeout(ARBITER_PATIENCE, arbiter(question, proposal.clone())).await;
-    let ruling =
-        ruling.unwrap_or_else(|_| Err("it does not answer".to_owned())).map_err(|why| {
-            Obstacle::Stuck(format!(
-                "lane {lane} has no majority, and needs the checkpoint store to go on: {why}"
-            ))
-        })?;
+    let ruling = settle(arbiter, lane, latest, &proposal).await?;
     // Another whole id than the first that was named may be one whose note was left on an old machine.
     let is_whole = whole.is_some() && ruling == proposal;
     let is_allowed = is_whole || (ruling.starts_with(BOTH) && proposal.starts_with(BOTH));
     Ok(Founding { servers: if is_allowed { present } else { all }, is_whole })
+}
+
+/// Fails if a voter that is to be given up was allowed to go on with the dropped server, and that
+/// server's disk is empty now. No copy that is left would have what those two committed.
+pub(super) async fn check_none_went_on(
+    shared: &Shared,
+    lane: Lane,
+    latest: &Snapshot,
+    reports: &Reports,
+    given_up: &[String],
+) -> Result<(), Obstacle> {
+    let empty = reports.iter().find(|(_, report)| report.last.is_none());
+    let mut pair = voters(latest.meta.last_membership.membership());
+    let gone = pair.find(|(_, node)| given_up.contains(&node.member.name));
+    if let (Some(arbiter), Some((empty, _)), Some((id, node))) =
+        (&shared.config.arbiter, empty, gone)
+        && settle(arbiter, lane, latest, BOTH).await? == alone(id)
+    {
+        return Err(Obstacle::Lost(format!(
+            "the copy of lane {lane} on log server {empty} is empty, and {} may have committed \
+             records with only that server; put either disk back, or follow \"Losing a majority\" \
+             in docs/how-to/recover-order-log.md",
+            node.member.name
+        )));
+    }
+    Ok(())
+}
+
+/// How a founding by this voter and the dropped server is named to the arbiter.
+fn alone(id: RaftId) -> String {
+    format!("only voter {id}")
+}
+
+/// The first proposal that was made for founding this pair again.
+async fn settle(
+    arbiter: &Arbiter,
+    lane: Lane,
+    latest: &Snapshot,
+    proposal: &str,
+) -> Result<String, Obstacle> {
+    // The voters' logs may end in different memberships, as learners come and go, but of the same ids.
+    let pair = voters(latest.meta.last_membership.membership());
+    let question = pair.fold(format!("lane-{lane}"), |name, (id, _)| format!("{name}-{id:016x}"));
+    let ruling = timeout(ARBITER_PATIENCE, arbiter(latest.label, question, proposal.into())).await;
+    ruling.unwrap_or_else(|_| Err("it does not answer".to_owned())).map_err(|why| {
+        Obstacle::Stuck(format!(
+            "lane {lane} has no majority, and needs the checkpoint store to go on: {why}"
+        ))
+    })
 }
 
 impl Report {

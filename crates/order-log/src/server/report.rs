@@ -124,7 +124,7 @@ impl LaneCopy {
             id: self.id,
             heir_of: self.heir_of,
             disk: self.store.disk,
-            creation: latest.meta.last_log_id.map(|_| latest.history.creation),
+            creation: self.creation(),
             leads,
             term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
             last: latest.meta.last_log_id,

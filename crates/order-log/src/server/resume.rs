@@ -97,6 +97,11 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
                 electing_since = None;
                 continue;
             }
+            // A rival founding has won, and may count this id as a voter that it cannot reach.
+            let is_rival = |other: &Report| other.leads && other.creation != copy.creation();
+            if reports.values().any(is_rival) && !copy.store.has_held_records() {
+                return copy.retire(Fate::SetAside);
+            }
             let is_electing = !reports.values().any(|report| report.leads)
                 && reports.values().any(|report| {
                     could_be_elected(report, &reports)
@@ -146,11 +151,12 @@ fn has_moved(shared: &Shared, copy: &LaneCopy, leader: &Report) -> bool {
 }
 
 /// Asks every server that this one has heard of. Voters that have no copy open an empty one,
-/// unless somebody leads.
+/// unless somebody leads. So does a server that a pair has dropped.
 async fn survey(shared: &Shared, copy: &LaneCopy) -> Reports {
     let latest = copy.latest();
     let members = voters(latest.meta.last_membership.membership()).map(|(_, node)| &node.member);
-    let members: Vec<_> = members.collect();
+    let dropped = latest.assigned.iter().filter(|_| pair::is_pair(&latest));
+    let members: Vec<_> = members.chain(dropped).collect();
     members.iter().copied().chain(&latest.assigned).for_each(|server| shared.peers.learn(server));
     let everybody = shared.peers.all();
     let names = everybody.iter().map(|server| &server.name);
@@ -233,7 +239,7 @@ async fn found_again(
         }
         // One voter alone would commit on one disk.
         Terms::Without { names: gone, .. }
-            if is_pair && gone.iter().any(|it| names.contains(it)) =>
+            if names.iter().filter(|name| !gone.contains(name)).count() < 2 =>
         {
             names.extend(latest.assigned.iter().map(|server| server.name.clone()));
         }
@@ -257,6 +263,9 @@ async fn found_again(
                 check_other_disks(lane, membership, &reports, given_up)?;
             }
             check_disks(lane, membership, &reports)?;
+            if is_pair {
+                pair::check_none_went_on(shared, lane, &latest, &reports, given_up).await?;
+            }
         }
         if is_trial {
             return Ok(absent);
@@ -522,6 +531,9 @@ pub(super) async fn create(
     // An absent server may have begun to found the lane too.
     let term = if absent.is_empty() { term } else { term.next_multiple_of(TERMS_PER_HISTORY) };
     let membership = membership_of(shared, &reports);
+    if !copy.joins(snapshot.history.creation) {
+        return passing(format!("another server has founded the group of lane {lane}"));
+    }
     found(shared, copy, term, |leader_id| {
         let last = LogId::new(leader_id, 0);
         let last_membership = StoredMembership::new(Some(last), membership);

@@ -180,10 +180,22 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
     let obstacle = |obstacle: Obstacle| obstacle.why();
     match request {
         Request::Heartbeat | Request::Read { .. } => Err("it needs its own connection".to_owned()),
-        Request::Raft { lane, to, message } => {
+        Request::Raft { lane, creation, to, message } => {
             let copy = held(lane)?;
             if copy.id != to || !message.is_well_formed() {
                 return Err("the message is malformed, or for an id that is retired".to_owned());
+            }
+            // A vote ties an empty copy to no founder, since that may die before it leads.
+            let is_own = match message {
+                RaftMessage::Append(_) | RaftMessage::Snapshot(..) => copy.joins(creation),
+                _ => copy.creation().is_none_or(|own| own == creation),
+            };
+            if !is_own {
+                // Its own founder may be dead, and an empty copy does not look for another.
+                if copy.store.last().is_none() {
+                    copy.retire(Fate::Reopen);
+                }
+                return Err("the message is of another creation of the lane".to_owned());
             }
             let raft = copy.wake(shared).await.map_err(text)?;
             answer_raft(shared, &copy, raft, message).await

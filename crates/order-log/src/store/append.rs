@@ -50,14 +50,20 @@ impl State {
 struct Fallback(Option<Arc<Store>>);
 
 impl Fallback {
-    fn disarm(mut self) -> Option<Arc<Store>> {
-        self.0.take()
+    /// An acknowledgement covers all earlier writes. So the own log still takes over if the shared
+    /// one has lost the `earlier` write, and has been opened again since.
+    fn disarm(mut self, earlier: u64) -> Option<Arc<Store>> {
+        self.0.take_if(|store| store.acknowledgements.lock().durable >= earlier)
     }
 }
 
 impl Drop for Fallback {
     fn drop(&mut self) {
-        self.0.iter().for_each(|store| store.state.lock().send_deferred());
+        if let Some(store) = &self.0 {
+            let mut state = store.state.lock();
+            state.last_unshared = state.writes;
+            state.send_deferred();
+        }
     }
 }
 
@@ -79,9 +85,10 @@ impl Store {
         if let Some(((log, lane), previous)) = shared.zip(previous) {
             state.defer(Change::Append(entries.clone()), bytes);
             let (last, fallback) = (state.memory.last(), Fallback(Some(self.clone())));
+            let earlier = std::mem::replace(&mut state.last_shared, write);
             drop(state);
             let then = move || {
-                if let Some(store) = fallback.disarm() {
+                if let Some(store) = fallback.disarm(earlier) {
                     store.acknowledge(write, last).unwrap_or_else(|error| store.fail(error));
                 }
             };

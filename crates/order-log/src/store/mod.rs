@@ -88,6 +88,8 @@ struct State {
     synced: u64,
     /// The last of them that later entries depend on, and that the shared log lacks.
     last_unshared: u64,
+    /// The last of them that was given to the shared log.
+    last_shared: u64,
     unsynced_bytes: usize,
     disk_bytes: u64,
     syncing_since: Option<Instant>,
@@ -165,6 +167,7 @@ impl Store {
             writes: 0,
             synced: 0,
             last_unshared: 0,
+            last_shared: 0,
             unsynced_bytes: 0,
             disk_bytes: wal.on_disk_size(),
             syncing_since: None,

@@ -127,7 +127,7 @@ impl SharedLog {
     }
 
     /// After a failure, this gives that failure once, and then opens the log again.
-    fn open(&self) -> io::Result<Arc<Store>> {
+    pub(super) fn open(&self) -> io::Result<Arc<Store>> {
         let last = self.state.lock().store.clone();
         match last {
             Some(store) if !store.closed.is_cancelled() => return Ok(store),

@@ -117,3 +117,31 @@ fn damage_to_the_shared_log_costs_every_lane_its_identity() {
         assert!(after.damage.is_some() && after.disk != before.disk);
     }
 }
+
+#[test]
+fn a_write_to_the_reopened_shared_log_does_not_acknowledge_one_that_failed() {
+    let lanes = Lanes::busy();
+    let (done, acknowledged) = mpsc::channel();
+    let stay_busy = || (0..BUSY).for_each(|_| _ = lanes.0.wants(0));
+    let append = |index| {
+        let payload = EntryPayload::Normal(Command::Record(vec![7; 100].into(), 1));
+        let (entry, done) = (Entry { log_id: id(1, index), payload }, done.clone());
+        stay_busy();
+        lanes.1[0].append(vec![entry], move || _ = done.send(index));
+    };
+    let own_log_stalled = lanes.1[0].wal.write();
+    let failing = lanes.0.open().unwrap();
+    let still_open = failing.wal.write();
+    failing.fail(io::ErrorKind::StorageFull.into());
+    append(BUSY);
+    drop(still_open);
+    block_on(failing.closed.cancelled());
+    assert!(lanes.0.open().is_err());
+
+    let reopened = lanes.0.open().unwrap();
+    append(BUSY + 1);
+    block_on(reopened.synced()).unwrap();
+    assert_eq!(acknowledged.try_recv().ok(), None, "the first entry is on no disk");
+    drop(own_log_stalled);
+    assert!(acknowledged.iter().take(2).eq([BUSY, BUSY + 1]));
+}

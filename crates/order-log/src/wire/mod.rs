@@ -30,6 +30,8 @@ pub(crate) enum Request {
     /// For the copy with this id. A later copy on the same server refuses it.
     Raft {
         lane: Lane,
+        /// The sender's. A copy of another creation of the lane refuses the message too.
+        creation: u64,
         to: RaftId,
         message: RaftMessage,
     },
@@ -231,7 +233,7 @@ pub(crate) struct Report {
     /// The id that stood down for this one, if the copy then held all that it had acknowledged.
     pub heir_of: Option<RaftId>,
     pub disk: u64,
-    /// Which creation of the lane it holds, if any.
+    /// Which creation of the lane it belongs to, if any.
     pub creation: Option<u64>,
     /// Whether this id has taken any part in Raft.
     pub awake: bool,

@@ -46,8 +46,10 @@ fn samples() -> Vec<Vec<u8>> {
         RaftMessage::Snapshot(vote, snapshot),
         RaftMessage::HandOver(TransferLeaderRequest::new(vote, 2, None)),
     ];
-    let requests =
-        raft.into_iter().map(|message| Request::Raft { lane: 1, to: 2, message }).chain([
+    let requests = raft
+        .into_iter()
+        .map(|message| Request::Raft { lane: 1, creation: 3, to: 2, message })
+        .chain([
             Request::Append { lane: 1, record: record.clone(), terms: Terms::default() },
             Request::Read { lane: 1, from: 3, seen: Some((id(1, 2), Origin::default())) },
             Request::Create { lane: 0, lanes: 1, members: members.clone(), absent: Vec::new() },

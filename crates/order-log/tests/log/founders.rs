@@ -1,9 +1,12 @@
 //! A new lane's founder dies, and leaves its group without a majority.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::harness::{A_WHILE, Cluster, PATIENCE, Settings, client_of};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::harness::{A_WHILE, Cluster, Order, PATIENCE, Settings, client_of};
 use crate::old_disks::commit;
 
 async fn with_one_lane() -> Cluster {
@@ -87,4 +90,59 @@ async fn lanes_are_added_while_a_zone_of_two_servers_is_down_but_not_while_two_z
     cluster.kill(4);
     let refused = client.add_lanes(3..4, &servers, 3, A_WHILE).await.unwrap_err();
     assert!(refused.to_string().contains("could not add lane 3"), "{refused}");
+}
+
+/// Pauses a server between its founding of lane 1 and its election. It notes its id just before.
+async fn pause_as_it_founds(cluster: &Cluster, server: usize) {
+    let has_note = || {
+        let notes = fs::read(cluster.notes(server)).unwrap();
+        notes.iter().skip(128).take(16).any(|&byte| byte != 0)
+    };
+    // On a busy machine another server may have been chosen.
+    let deadline = Instant::now() + 3 * A_WHILE;
+    while !has_note() && Instant::now() < deadline {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.pause(server);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rival_founder_that_wakes_late_overwrites_nothing_and_joins() {
+    let mut cluster = with_one_lane().await;
+    let members = cluster.members.clone();
+    let add_lane = |client: ledgerline_order_log::Client| {
+        let members = members.clone();
+        tokio::spawn(async move { client.add_lanes(1..2, &members, 3, 3 * PATIENCE).await })
+    };
+    // The first command misses server 1, and is held up just before it asks for the founding.
+    let (is_held, may_go_on) = (watch::Sender::new(false), watch::Sender::new(false));
+    let gate = (is_held.clone(), may_go_on.clone());
+    cluster.pause(1);
+    let first = add_lane(cluster.new_client().fenced(move || {
+        gate.0.send_replace(true);
+        let mut may_go_on = gate.1.subscribe();
+        async move { may_go_on.wait_for(|&may| may).await.map(drop).map_err(|e| e.to_string()) }
+    }));
+    let mut is_held = is_held.subscribe();
+    tokio::time::timeout(PATIENCE, is_held.wait_for(|&held| held)).await.unwrap().unwrap();
+    cluster.resume(1);
+    cluster.whole().await;
+    [1, 2].into_iter().for_each(|server| cluster.order(server, Order::SyncMillis(100)));
+
+    let second = add_lane(cluster.new_client());
+    pause_as_it_founds(&cluster, 1).await;
+    second.abort();
+    may_go_on.send_replace(true);
+    pause_as_it_founds(&cluster, 2).await;
+    first.abort();
+    cluster.resume(1);
+    sleep(A_WHILE / 2).await;
+    cluster.client.add_lanes(1..2, &members, 3, PATIENCE).await.unwrap();
+    let offset = commit(&cluster.new_client(), 1, 0, "kept".into()).await;
+    let origin = cluster.client.history(1).await.origin_of(offset).unwrap();
+
+    cluster.resume(2);
+    sleep(A_WHILE).await;
+    cluster.whole().await;
+    assert!(cluster.client.history(1).await.holds(offset, origin));
 }

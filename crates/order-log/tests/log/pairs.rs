@@ -12,9 +12,14 @@ async fn timeline(cluster: &Cluster) -> u64 {
 
 /// Servers 0 and 1 are the voters of two lanes, and server 2 is dead. Server 1 has a backup from before that.
 async fn pair() -> (Cluster, Load, u64) {
+    pair_among(3).await
+}
+
+/// As [`pair`]. Any servers after the third run, and hold nothing.
+async fn pair_among(servers: usize) -> (Cluster, Load, u64) {
     let drop_voter_after = Some(Duration::from_secs(2));
     let settings = Settings { has_proofs: true, drop_voter_after, ..Settings::default() };
-    let mut cluster = Cluster::created(3, 3, 2, settings).await;
+    let mut cluster = Cluster::created(servers, 3, 2, settings).await;
     let (load, first) = (Load::start(&cluster).await, timeline(&cluster).await);
     cluster.back_up(1).await;
     cluster.lose_power(&[2]);
@@ -111,5 +116,67 @@ async fn a_dropped_server_that_returns_and_cannot_dial_the_leader_founds_no_grou
     assert!(!rulings.exists(), "it asked the arbiter for leave to found a group");
     cluster.heal();
     cluster.order(2, crate::harness::Order::SyncMillis(1));
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_voter_goes_on_with_a_dropped_server_that_returns_empty() {
+    let (mut cluster, load, first) = pair().await;
+    [1, 2].into_iter().for_each(|server| cluster.wipe(server));
+    cluster.start(2);
+    load.progresses().await;
+    cluster.start(1);
+    cluster.whole().await;
+    load.check(&cluster).await;
+    assert_eq!(timeline(&cluster).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_is_not_done_while_a_server_that_was_left_out_is_needed() {
+    for (listed, silent) in [([3, 4, 5], &[3, 4, 5][..]), ([0, 2, 3], &[3])] {
+        let (mut cluster, load, _) = pair_among(6).await;
+        let servers = cluster.pick(&listed);
+        // Only the command reaches the newcomers.
+        silent.iter().for_each(|&new| (0..2).for_each(|old| cluster.refuse(old, new)));
+        cluster.client.set_servers(&servers, 3, 2 * A_WHILE).await.unwrap_err();
+        cluster.heal();
+        cluster.client.set_servers(&servers, 3, PATIENCE).await.unwrap();
+        load.progresses().await;
+        cluster.configured = listed.into();
+        (0..2).filter(|old| !listed.contains(old)).for_each(|old| cluster.wipe(old));
+        load.progresses().await;
+        cluster.start(2);
+        load.check(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn giving_servers_up_never_leaves_a_lane_on_one_disk() {
+    let (mut cluster, load, _) = pair().await;
+    let names = ["log-1", "log-2"].map(String::from);
+    for given_up in [&names[..], &names[..1]] {
+        cluster.kill(1);
+        let refusal = cluster.client.go_on_without(given_up, PATIENCE).await.unwrap_err();
+        assert!(refusal.to_string().contains("one disk"), "{refusal}");
+        cluster.wipe(1);
+        cluster.start(1);
+        load.progresses().await;
+        cluster.client.go_on_without(&names[1..], PATIENCE).await.unwrap();
+    }
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_voter_that_went_on_alone_is_not_given_up_beside_an_empty_disk() {
+    let (mut cluster, load, _) = pair().await;
+    cluster.kill(0);
+    cluster.start(2);
+    load.progresses().await;
+    cluster.kill(1);
+    cluster.wipe(2);
+    [0, 2].into_iter().for_each(|server| cluster.start(server));
+    let refusal = cluster.client.go_on_without(&["log-1".into()], PATIENCE).await.unwrap_err();
+    assert!(refusal.to_string().contains("committed records"), "{refusal}");
+    cluster.start(1);
     load.check(&cluster).await;
 }

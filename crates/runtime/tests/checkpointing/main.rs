@@ -9,5 +9,6 @@ mod histories;
 mod images;
 mod keys;
 mod ledger;
+mod moves;
 mod outage;
 mod restore;

@@ -5,6 +5,7 @@
 
 mod routes;
 
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Config, LogServerConfig};
 use ledgerline_mesh as mesh;
 use ledgerline_order_log::{Arbiter, Server, ServerConfig, Tls};
-use ledgerline_runtime::log::order::follow_servers;
+use ledgerline_runtime::log::order::{ArbiterStore, follow_servers};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -29,9 +30,11 @@ const STORE_PATIENCE: Duration = Duration::from_secs(2);
 const STORE_RETRY: Duration = Duration::from_millis(250);
 
 /// Runs the log server that `config` calls `name`, with its HTTP routes on `listener`, until
-/// `shutdown` or an error that waiting does not cure.
+/// `shutdown` or an error that waiting does not cure. It follows a move of the checkpoint store, if
+/// that is written into the `file` that `config` came from.
 pub async fn run(
     config: &Config,
+    file: Option<&Path>,
     name: &str,
     listener: TcpListener,
     shutdown: impl Future<Output = ()>,
@@ -63,6 +66,7 @@ pub async fn run(
         () = &mut shutdown => return Ok(()),
     };
     known_ledger.get_or_init(|| ledger);
+    let store = Arc::new(ArbiterStore::new(ledger, checkpoint_store, &config.checkpoints, file));
     let server = Server::start(ServerConfig {
         ledger,
         name: name.into(),
@@ -72,16 +76,25 @@ pub async fn run(
         tls: Tls { connector, acceptor },
         tuning: Default::default(),
         tmpfs: Some(config.order_log.tmpfs().to_owned()),
-        arbiter: Some(arbiter(checkpoint_store.clone())),
+        arbiter: Some(arbiter(store.clone())),
     });
     let server = server.await?;
     let _only_a_copy = std::fs::write(own.dir.join(LEDGER_ID_FILE), format!("{ledger}\n"));
     tracing::info!("log server {name} is at {address}");
     let server = started.get_or_init(|| server);
-    let follow = follow_servers(&config.log_servers, &checkpoint_store, |servers| {
-        is_log_new.store(servers.is_none(), Relaxed);
-        servers.inspect(|servers| server.configure(servers));
-    });
+    let follow = async {
+        loop {
+            let in_use = store.store();
+            let follow = follow_servers(&config.log_servers, &in_use, |servers| {
+                is_log_new.store(servers.is_none(), Relaxed);
+                servers.inspect(|servers| server.configure(servers));
+            });
+            tokio::select! {
+                never = follow => return never,
+                () = store.until_moved(|| server.label()) => {}
+            }
+        }
+    };
     tokio::select! {
         never = follow => match never {},
         error = server.failed() => Err(error.into()),
@@ -93,11 +106,11 @@ pub async fn run(
     }
 }
 
-fn arbiter(store: CheckpointStore) -> Arbiter {
-    Arc::new(move |name, proposal| {
+fn arbiter(store: Arc<ArbiterStore>) -> Arbiter {
+    Arc::new(move |label, name, proposal| {
         let store = store.clone();
         Box::pin(async move {
-            store.settle_founding(&name, &proposal).await.map_err(|error| error.to_string())
+            store.settle(label, &name, &proposal).await.map_err(|error| error.to_string())
         })
     })
 }

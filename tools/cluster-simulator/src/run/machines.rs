@@ -210,7 +210,7 @@ async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Resul
     let shutdown = async { drop(asked.await) };
     let (name, listener) = (role.name(), listen(&address(role.http_port())).await?);
     let Role::Node(id) = role else {
-        return log_server::run(&config, &name, listener, shutdown).await;
+        return log_server::run(&config, None, &name, listener, shutdown).await;
     };
     let flaw = scenario.flaw.filter(|_| id.replica + 1 == scenario.shapes[0].replicas);
     let mut server = Server::new(scenario.application(flaw), config, &name, listener)?;

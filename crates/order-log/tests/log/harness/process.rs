@@ -73,7 +73,7 @@ pub enum Order {
 
 /// Each ruling is a symbolic link, as that is made together with its contents.
 fn arbiter(dir: PathBuf) -> Arbiter {
-    std::sync::Arc::new(move |name, proposal| {
+    std::sync::Arc::new(move |_, name, proposal| {
         _ = std::fs::create_dir(&dir);
         _ = std::os::unix::fs::symlink(proposal, dir.join(&name));
         let ruling = std::fs::read_link(dir.join(name)).map(|it| it.display().to_string());

@@ -4,6 +4,7 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
+mod arbiter;
 mod clocks;
 mod halted;
 mod judge;
@@ -37,6 +38,7 @@ pub use ledgerline_support::packing::{Packer, Unpacker};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
 
+pub use self::arbiter::ArbiterStore;
 pub(crate) use self::halted::HaltedLog;
 pub use self::halted::{last_whole_epoch, read_halted_lane};
 pub use self::last_read::LAST_READ_FILE;

@@ -6,7 +6,7 @@
 //! behind lacks that mark, so its nodes neither trim the lane nor change the label.
 
 use anyhow::Result;
-use ledgerline_checkpoints::{CheckpointStore, patiently};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, patiently};
 use ledgerline_order_log::{Client, Label};
 use ledgerline_protocol::LaneId;
 use ledgerline_support::Alert;
@@ -14,7 +14,7 @@ use ledgerline_support::Alert;
 /// The mark before the first move, which every copy counts as having.
 const UNMOVED: u64 = 0;
 
-fn mark_and_address(label: Label) -> (u64, u64) {
+pub(super) fn mark_and_address(label: Label) -> (u64, u64) {
     ((label >> 64) as u64, label as u64)
 }
 
@@ -26,7 +26,9 @@ pub(super) async fn claim(
     new_mark: u64,
 ) -> Result<()> {
     let (address, mut label) = (store.address(), client.label(lane.0).await);
-    while mark_and_address(label).1 != address && missing_marks(label, store).await?.is_empty() {
+    while mark_and_address(label).1 != address
+        && patiently(|| missing_marks(label, store)).await?.is_empty()
+    {
         let mark = if label == 0 { UNMOVED } else { new_mark };
         if mark != UNMOVED {
             patiently(|| store.mark_move(mark)).await?;
@@ -44,17 +46,21 @@ pub(super) async fn signs_of_a_move(
 ) -> Result<Vec<String>> {
     let mut missing = Vec::new();
     for lane in lanes {
-        missing.extend(missing_marks(client.label(lane.0).await, store).await?);
+        let label = client.label(lane.0).await;
+        missing.extend(patiently(|| missing_marks(label, store)).await?);
     }
     missing.sort();
     missing.dedup();
     Ok(missing)
 }
 
-async fn missing_marks(label: Label, store: &CheckpointStore) -> Result<Vec<String>> {
+pub(super) async fn missing_marks(
+    label: Label,
+    store: &CheckpointStore,
+) -> Result<Vec<String>, CheckpointStoreError> {
     match mark_and_address(label).0 {
         UNMOVED => Ok(Vec::new()),
-        mark => patiently(|| store.missing_marks_of_move(mark)).await,
+        mark => store.missing_marks_of_move(mark).await,
     }
 }
 

@@ -74,6 +74,9 @@ pub enum Input {
     /// Clients of this node have produced these batches, for source partitions of the layout. Each has
     /// a ticket of this node with a higher number than any before, and gets one [`Output::Produced`].
     Produce(Vec<Produced>),
+    /// The clients of the produced batches with these ticket numbers have given up. Those get no
+    /// verdict, and run only if they are on their way into the order log already.
+    WithdrawProduced(Vec<u64>),
     /// A posted request has expired. The reply may never come; then give another seal.
     Seal(Seal),
     /// A request about consumer groups. The reply may never come; then ask again.

@@ -128,10 +128,15 @@ impl Connection {
     }
 
     /// Takes a request without its length, while one [is wanted](Self::wants_request).
-    pub fn handle_request(&mut self, frame: Bytes, room: Room) {
+    pub fn handle_request(&mut self, frame: Bytes, mut room: Room) {
         assert!(self.wants_request(), "the connection has no room for a request");
         match self.begin(frame) {
-            Ok(pending) => self.unanswered.push_back((pending, room)),
+            Ok(mut pending) => {
+                if let Pending::Produce(producing) = &mut pending {
+                    producing.give_back(&mut room);
+                }
+                self.unanswered.push_back((pending, room));
+            }
             Err(close) => self.close(close),
         }
         if matches!(self.login, Login::Refused) {
@@ -162,9 +167,14 @@ impl Connection {
     }
 
     /// Waits for the batches that the ledger still holds, and keeps their room until then. Otherwise
-    /// clients that reconnect to a stalled ledger would fill its memory.
+    /// clients that reconnect to a stalled ledger would fill its memory. It first withdraws those of an
+    /// idempotent client.
     pub async fn finish(mut self) {
-        self.unanswered.retain(|(pending, _)| matches!(pending, Pending::Produce(_)));
+        self.unanswered.retain_mut(|(pending, _)| {
+            let Pending::Produce(producing) = pending else { return false };
+            producing.withdraw();
+            true
+        });
         while !self.is_idle() {
             drop(future::poll_fn(|context| self.poll_response(context)).await);
         }

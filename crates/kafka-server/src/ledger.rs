@@ -37,7 +37,12 @@ pub trait Ledger: Send + Sync {
     /// A batch is under way when this returns, whether or not the reply is ever polled. One
     /// producer's batches for a partition are judged in the order of these calls, and the node sends
     /// them again itself until they are. The reply comes only once its verdict is final.
+    ///
+    /// Dropping the reply to an idempotent client's batch withdraws it, unless it is being logged.
     fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>>;
+
+    /// If the ledger is stalled, as far as this node can tell, the end of that stall.
+    fn stall(&self) -> Option<BoxFuture<'static, ()>>;
 
     /// The offsets that this node can serve. `None` if it does not hold the partition.
     fn extent(&self, partition: PartitionId) -> Option<Extent>;

@@ -24,7 +24,16 @@ const LARGER_ALLOWANCE_BYTES: usize = 64 << 10;
 /// Some of the listener's memory, until this is dropped.
 #[derive(Debug, Default)]
 pub struct Room {
-    _permit: Option<OwnedSemaphorePermit>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Room {
+    /// Gives back all but this much.
+    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+        if let Some(permit) = &mut self.permit {
+            drop(permit.split(permit.num_permits().saturating_sub(bytes)));
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -50,12 +59,12 @@ impl Share {
     /// First come, first served. Who asks for more than the whole share gets all of it.
     pub async fn take(&self, bytes: usize) -> Room {
         let permit = self.free.clone().acquire_many_owned(bytes.min(self.bytes) as u32).await;
-        Room { _permit: permit.ok() }
+        Room { permit: permit.ok() }
     }
 
     pub fn try_take(&self, bytes: usize) -> Option<Room> {
         let permit = self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?;
-        Some(Room { _permit: Some(permit) })
+        Some(Room { permit: Some(permit) })
     }
 }
 

@@ -56,6 +56,11 @@ impl Replica {
         batches.released().map(|(_, epoch)| epoch).fold(context.done, Epoch::max)
     }
 
+    /// Whether some epoch is known to have begun, and is not done here.
+    pub fn has_unfinished_epochs(&self) -> bool {
+        self.shard.context.begun > self.shard.context.done
+    }
+
     /// The batches of its lanes that are running in slices, each with how many of those have ended.
     pub fn sliced_batches(&self) -> impl Iterator<Item = ((Epoch, LaneId), usize)> {
         self.shard.batches.slices().filter(|(_, slices)| *slices > 0)

@@ -73,6 +73,11 @@ impl Replica {
                     intake.handle_inquiry(from, copies, self.groups.last_final(context), context);
                 }
             }
+            Message::ProduceWithdrawal(lane, numbers) => {
+                if let Some(lane) = find(&mut self.lanes, lane) {
+                    lane.sequencer.intakes.produced.withdraw(from, numbers);
+                }
+            }
             Message::ProduceReplies(lane, replies) => {
                 self.producers.handle_replies((from, lane), replies, context);
             }

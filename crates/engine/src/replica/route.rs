@@ -73,6 +73,7 @@ impl Replica {
             Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
             Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
             Input::Produce(batches) => self.producers.handle_batches(batches, context),
+            Input::WithdrawProduced(numbers) => self.producers.handle_withdrawn(numbers, context),
             Input::Seal(seal) => {
                 let sequencer =
                     context.layout().sequencer_of(context.layout().lane_of_key(seal.key));
@@ -174,7 +175,10 @@ impl Replica {
             Message::Post(post) => self.queue_post(post),
             Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
-            Message::Produce(_) | Message::ProduceInquiry(..) | Message::ProduceReplies(..) => {
+            Message::Produce(_)
+            | Message::ProduceInquiry(..)
+            | Message::ProduceReplies(..)
+            | Message::ProduceWithdrawal(..) => {
                 self.handle_produce_message(from, message);
             }
             Message::Seal(seal) => self.queue_seal(seal),

@@ -7,7 +7,7 @@
 //! A gap may only mean that the mesh has lost the batch before. So a client hears of one only if it
 //! was found in a copy that was sent when none of that producer's earlier batches was pending.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_protocol::topics::{ProduceReply, Produced, Verdict};
@@ -72,6 +72,26 @@ impl ProduceCourier {
                 is_early,
                 resent_to: 0,
             });
+        }
+        self.deadline = Some(context.now);
+    }
+
+    /// Forgets these batches, and has their lanes' replicas do so too.
+    pub fn handle_withdrawn(&mut self, numbers: Vec<u64>, context: &Context) {
+        let numbers = BTreeSet::from_iter(numbers);
+        for (&lane, window) in &mut self.lanes {
+            window.unsent.retain(|pending| !numbers.contains(&pending.copy.ticket.number));
+            let mut sent = Vec::new();
+            for (number, pending) in
+                window.sent.extract_if(.., |number, _| numbers.contains(number))
+            {
+                window.sent_bytes -= pending.copy.sent_bytes();
+                sent.push(number);
+            }
+            if !sent.is_empty() {
+                self.outbox.push((lane, None, Message::ProduceWithdrawal(lane, sent)));
+                send(&mut self.outbox, (lane, None), window.try_early_ones_again());
+            }
         }
         self.deadline = Some(context.now);
     }

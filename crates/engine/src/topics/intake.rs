@@ -62,6 +62,19 @@ impl ProducedIntake {
         }
     }
 
+    /// Drops a gateway's copies. One that is under way may still count, but is not queued again.
+    pub fn withdraw(&mut self, node: NodeId, numbers: Vec<u64>) {
+        let tickets =
+            BTreeSet::from_iter(numbers.into_iter().map(|number| Ticket { node, number }));
+        for &ticket in &tickets {
+            self.queues.remove(ticket);
+            self.held.queues.remove(ticket);
+        }
+        for batch in &mut self.under_way {
+            batch.retain(|queued| !tickets.contains(&queued.copy.ticket));
+        }
+    }
+
     /// Lets the batches that wait for schemas try again.
     pub fn wake(&mut self, now: Duration) {
         self.held.release(&mut self.queues, now);

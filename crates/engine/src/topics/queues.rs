@@ -100,7 +100,7 @@ impl Queues {
         self.gateways.values().map(|queue| (queue.served_at, queue.passed_over))
     }
 
-    fn remove(&mut self, ticket: Ticket) -> Option<Queued> {
+    pub fn remove(&mut self, ticket: Ticket) -> Option<Queued> {
         let queue = self.gateways.get_mut(&ticket.node)?;
         let queued = queue.copies.remove(&ticket.number)?;
         if queue.copies.is_empty() {

@@ -63,3 +63,25 @@ fn a_burst_becomes_even_epochs_that_grow_with_it() {
     assert_eq!(cut(8 * 8192), [8192; 4]);
     assert_eq!(cut(64 * 8192), [16_384; 4]);
 }
+
+#[test]
+fn a_batch_that_is_withdrawn_while_it_waits_for_its_epoch_is_not_logged() {
+    let mut bench = Bench::new(1, &[], |_| {});
+    bench.order(0, Boundary::None, &[json!({"writes": 1})]);
+    let mut logged = Vec::new();
+    let mut step = |input: Option<Input>, now_ms| {
+        let now = Duration::from_millis(now_ms);
+        input.into_iter().for_each(|input| bench.replica.handle(input, now));
+        while let Some(output) = bench.replica.poll(now) {
+            if let Output::Log(LogCommand::Append { batch, .. }) = output {
+                let batch = Batch::decode(1, &batch).unwrap().unwrap();
+                logged.extend(batch.produced().iter().map(|copy| copy.ticket.number));
+            }
+        }
+    };
+    step(Some(Input::Produce(vec![produced(0)])), 100);
+    step(Some(Input::Produce(vec![produced(1), produced(2)])), 100);
+    step(Some(Input::WithdrawProduced(vec![2])), 100);
+    step(None, 200);
+    assert_eq!(logged, [0, 1]);
+}

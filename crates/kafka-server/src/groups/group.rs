@@ -6,6 +6,7 @@
 //!
 //! Each generation is written to the ledger before any member hears of it, and a write fails if
 //! another node has written since. So of two nodes that both think they coordinate a group, only one gets on.
+//! The new id of a static member that has restarted is written before its answer too.
 //! A node that takes a group over begins at Stable, so that its consumers need not stop.
 //! One write is under way at a time, and the commits that come meanwhile share the next.
 
@@ -18,8 +19,9 @@ use ledgerline_protocol::Epoch;
 use ledgerline_protocol::topics::{Committed, GroupWrite, Membership, PartitionId};
 
 use super::member::{
-    Answer, Caller, Description, Joined, Joiner, Member, MemberDescription, Request, refuse,
+    Answer, Caller, Description, Joined, Joiner, Member, RECORDED_STATIC_ID, Request, refuse,
 };
+use crate::Cluster;
 
 /// Consumers that start together then need only one rebalance.
 const FIRST_REBALANCE_DELAY: Duration = Duration::from_millis(300);
@@ -73,12 +75,15 @@ pub(super) struct Group {
     /// The commits for the next write.
     offsets: BTreeMap<PartitionId, Committed>,
     committers: Vec<Answer<()>>,
+    /// The new ids of static members that have restarted, for the next write.
+    restarted: Vec<String>,
     call: Option<CallUnderWay>,
 }
 
 #[derive(Default)]
 struct CallUnderWay {
     committers: Vec<Answer<()>>,
+    restarted: Vec<String>,
     advances: bool,
 }
 
@@ -126,6 +131,13 @@ impl Group {
         let call = self.call.take().expect("a write was under way");
         call.committers.into_iter().for_each(|answer| _ = answer.send(Ok(())));
         self.renew_at = now + RENEWAL_INTERVAL;
+        // If a rebalance has begun meanwhile, they count as having joined that.
+        for id in call.restarted.iter().filter(|_| matches!(self.phase, Phase::Stable)) {
+            if let Some(answer) = self.members.get_mut(id).and_then(|member| member.joining.take())
+            {
+                let _ = answer.send(Ok(self.joined(id)));
+            }
+        }
         if call.advances {
             self.begin_generation(now);
             self.resume(now);
@@ -159,18 +171,24 @@ impl Group {
     pub fn poll_call(&mut self) -> Option<LedgerCall> {
         let advances = matches!(self.phase, Phase::Advancing);
         let renews = !self.members.is_empty() && self.last_used >= self.renew_at;
+        self.restarted
+            .retain(|id| matches!(self.phase, Phase::Stable) && self.members.contains_key(id));
+        let has_new_ids = advances || !self.restarted.is_empty();
         if self.call.is_some() {
             return None;
         } else if matches!(self.phase, Phase::Loading) {
             self.call = Some(CallUnderWay::default());
             return Some(LedgerCall::Read);
-        } else if !advances && !renews && self.committers.is_empty() && self.offsets.is_empty() {
+        } else if !has_new_ids && !renews && self.committers.is_empty() && self.offsets.is_empty() {
             return None;
         }
-        self.call =
-            Some(CallUnderWay { committers: std::mem::take(&mut self.committers), advances });
-        let next = advances.then(|| Membership {
-            generation: self.next_generation(),
+        self.call = Some(CallUnderWay {
+            committers: std::mem::take(&mut self.committers),
+            restarted: std::mem::take(&mut self.restarted),
+            advances,
+        });
+        let next = has_new_ids.then(|| Membership {
+            generation: if advances { self.next_generation() } else { self.generation },
             protocol_type: self.protocol_type.clone(),
             members: self.members.iter().map(|(id, it)| (id.clone(), it.record.clone())).collect(),
         });
@@ -225,7 +243,7 @@ impl Group {
     }
 
     fn join(&mut self, joiner: Joiner, answer: Answer<Joined>, now: Duration) {
-        let Joiner { id, is_new, protocol_type, mut member } = joiner;
+        let Joiner { id, is_new, protocol_type, mut member, cluster } = joiner;
         let instance = member.record.instance.clone();
         let earlier = match is_new {
             true => self.member_of(instance.as_deref()).cloned(),
@@ -240,6 +258,14 @@ impl Group {
         if !is_same_kind || !member.protocols.iter().any(|(name, _)| is_shared(name)) {
             return refuse(answer, ResponseError::InconsistentGroupProtocol);
         }
+        // With most clients only the leader looks for new partitions, and only while it runs.
+        let leads = earlier.as_ref() == Some(&self.leader);
+        let may_go_on = is_new
+            && matches!(self.phase, Phase::Stable)
+            && (!leads || self.assigns_every_partition(&cluster));
+        if leads {
+            self.leader = id.clone();
+        }
         let mut replaced = earlier.and_then(|id| self.members.remove(&id));
         let error = if is_new {
             ResponseError::FencedInstanceId
@@ -249,18 +275,31 @@ impl Group {
         replaced.iter_mut().for_each(|member| member.turn_away(error));
         (member.expires, member.is_new) = (now + member.record.session_timeout, is_new);
         self.protocol_type = protocol_type;
+        member.joining = Some(answer);
         // A static member that has restarted gets its partitions back, and disturbs nobody.
-        if let Some(replaced) = replaced.filter(|_| is_new && matches!(self.phase, Phase::Stable))
+        if let Some(replaced) = replaced.filter(|_| may_go_on)
             && member.has_same_wishes(&replaced, &self.protocol)
         {
             (member.assignment, member.is_new) = (replaced.assignment, false);
-            let _ = answer.send(Ok(self.joined(&id, Vec::new())));
+            self.restarted.push(id.clone());
         } else {
-            member.joining = Some(answer);
             self.members.insert(id, member);
             return self.rebalance(now);
         }
         self.members.insert(id, member);
+    }
+
+    fn assigns_every_partition(&self, cluster: &Cluster) -> bool {
+        let mut assigned = BTreeMap::<_, usize>::new();
+        for (topic, count) in self.members.values().flat_map(Member::assigned_counts) {
+            *assigned.entry(topic).or_default() += count;
+        }
+        let subscribed = self.members.values().filter_map(|member| member.topics(&self.protocol));
+        subscribed.flatten().all(|name| {
+            cluster
+                .topic(&name)
+                .is_none_or(|topic| assigned.get(&name) >= Some(&topic.replicas.len()))
+        })
     }
 
     fn sync(
@@ -331,8 +370,10 @@ impl Group {
     }
 
     fn member(&mut self, id: &str, instance: Option<&str>) -> Result<&mut Member, ResponseError> {
-        // A static member that restarts gets a new id, which only its coordinator knows.
-        let is_rival = |current: &String| current != id && !self.members[current].is_inherited();
+        let is_newest = |current: &String| {
+            current.ends_with(RECORDED_STATIC_ID) || !self.members[current].is_inherited()
+        };
+        let is_rival = |current: &String| current != id && is_newest(current);
         if self.member_of(instance).is_some_and(is_rival) {
             return Err(ResponseError::FencedInstanceId);
         }
@@ -384,27 +425,25 @@ impl Group {
         self.protocol = protocol.expect("each member joined with a protocol of all others").clone();
         self.leader = leader.clone();
         self.phase = Phase::Syncing { deadline: self.deadline(now) };
-        let mut everybody =
-            Vec::from_iter(self.members.iter().map(|(id, it)| it.describe(id, &self.protocol)));
         let answers = self
             .members
             .iter_mut()
             .filter_map(|(id, it)| Some((id.clone(), it.enter_generation(now)?)));
         for (id, answer) in Vec::from_iter(answers) {
-            let members =
-                if id == self.leader { std::mem::take(&mut everybody) } else { Vec::new() };
-            let _ = answer.send(Ok(self.joined(&id, members)));
+            let _ = answer.send(Ok(self.joined(&id)));
         }
     }
 
-    fn joined(&self, id: &str, members: Vec<MemberDescription>) -> Joined {
+    fn joined(&self, id: &str) -> Joined {
+        let everybody = self.members.iter().map(|(id, member)| member.describe(id, &self.protocol));
         Joined {
             id: id.into(),
             generation: self.generation,
             protocol_type: self.protocol_type.clone(),
             protocol: self.protocol.clone(),
             leader: self.leader.clone(),
-            members,
+            members: if id == self.leader { everybody.collect() } else { Vec::new() },
+            is_assigned: matches!(self.phase, Phase::Stable),
         }
     }
 

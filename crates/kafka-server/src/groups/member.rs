@@ -1,18 +1,26 @@
 //! A group's members, and what they ask of it. Nothing here shares a request's buffer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::ConsumerProtocolSubscription;
+use kafka_protocol::messages::{
+    ConsumerProtocolAssignment, ConsumerProtocolSubscription, TopicName,
+};
 use kafka_protocol::protocol::Decodable;
 use ledgerline_kafka::Guarded;
 use ledgerline_protocol::topics::{Committed, MemberRecord, PartitionId};
 
 use super::group::OVERHEAD_BYTES;
+use crate::Cluster;
 use crate::access::MOST_NAME_BYTES;
+
+/// Ends the id of a static member, which is in the ledger before the member learns it. Release 0.2 gave
+/// out ids without it, and recorded those only at a rebalance.
+pub(super) const RECORDED_STATIC_ID: &str = "-static";
 
 /// Where an answer goes. Dropping it tells the client to look for its coordinator again.
 pub(super) type Answer<T> = oneshot::Sender<Result<T, ResponseError>>;
@@ -44,6 +52,8 @@ pub(super) struct Joiner {
     pub is_new: bool,
     pub protocol_type: String,
     pub member: Member,
+    /// The topics as they are now.
+    pub cluster: Arc<Cluster>,
 }
 
 pub(super) struct Joined {
@@ -54,6 +64,8 @@ pub(super) struct Joined {
     pub leader: String,
     /// Only the leader is told.
     pub members: Vec<MemberDescription>,
+    /// Whether the generation has its assignments already.
+    pub is_assigned: bool,
 }
 
 pub(super) struct Description {
@@ -112,6 +124,12 @@ impl Request {
     }
 }
 
+/// Every version of a subscription or an assignment begins with its number, and then as version 0 does.
+fn decode<T: Decodable>(bytes: &Bytes) -> Option<T> {
+    let rest = (bytes.len() > 2).then(|| bytes.slice(2..))?;
+    T::decode(&mut Guarded::with_most_fields(rest, 1 << 12), 0).ok()
+}
+
 fn named_bytes(all: &[(String, Bytes)]) -> usize {
     size_of_val(all) + all.iter().map(|(name, bytes)| name.len() + bytes.len()).sum::<usize>()
 }
@@ -142,15 +160,20 @@ impl Member {
 
     /// Whether both are consumers of the same topics. The rest of their metadata always differs.
     pub fn has_same_wishes(&self, other: &Member, protocol: &str) -> bool {
-        let topics = |member: &Member| {
-            // Every version of a subscription begins with its number, and then as version 0 does.
-            let metadata = member.metadata(protocol).filter(|it| it.len() > 2)?.slice(2..);
-            let mut metadata = Guarded::with_most_fields(metadata, 1 << 12);
-            let mut topics = ConsumerProtocolSubscription::decode(&mut metadata, 0).ok()?.topics;
-            topics.sort();
-            Some(topics)
-        };
-        topics(self).is_some_and(|own| Some(own) == topics(other))
+        self.topics(protocol).is_some_and(|own| Some(own) == other.topics(protocol))
+    }
+
+    /// The topics that it subscribes to, in order, if it is a consumer.
+    pub fn topics(&self, protocol: &str) -> Option<Vec<TopicName>> {
+        let ConsumerProtocolSubscription { mut topics, .. } = decode(self.metadata(protocol)?)?;
+        topics.sort();
+        Some(topics.into_iter().map(TopicName).collect())
+    }
+
+    /// How many partitions of each topic it is assigned.
+    pub fn assigned_counts(&self) -> impl Iterator<Item = (TopicName, usize)> {
+        let assignment = decode::<ConsumerProtocolAssignment>(&self.assignment).unwrap_or_default();
+        assignment.assigned_partitions.into_iter().map(|own| (own.topic, own.partitions.len()))
     }
 
     pub fn has_joined(&self) -> bool {

@@ -24,7 +24,7 @@ use kafka_protocol::protocol::StrBytes;
 use ledgerline_protocol::topics::{GroupSummary, MemberRecord};
 
 use super::ask;
-use super::member::{Caller, Joiner, Member, Request};
+use super::member::{Caller, Joiner, Member, RECORDED_STATIC_ID, Request};
 use crate::access::MOST_NAME_BYTES;
 use crate::connection::Asker;
 use crate::wire::{code, millis, text};
@@ -70,6 +70,7 @@ pub(crate) fn join(
             .iter()
             .map(|it| Ok((name(&it.name)?, Bytes::copy_from_slice(&it.metadata))));
         let client_id = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES)];
+        let suffix = if instance.is_some() { RECORDED_STATIC_ID } else { "" };
         let member = Member {
             client_id: client_id.into(),
             host: format!("/{from}"),
@@ -80,9 +81,13 @@ pub(crate) fn join(
             )
         };
         let is_new = id.is_empty();
-        let id = if is_new { format!("{client_id}-{:016x}", asker.broker.serial()) } else { id };
-        Ok(Joiner { id, is_new, protocol_type: name(&request.protocol_type)?, member })
+        let id =
+            if is_new { format!("{client_id}-{:016x}{suffix}", asker.broker.serial()) } else { id };
+        let cluster = asker.broker.ledger.cluster();
+        Ok(Joiner { id, is_new, protocol_type: name(&request.protocol_type)?, member, cluster })
     };
+    // An older leader computes assignments anyway, and the group ignores them.
+    let can_skip = asker.version >= 9;
     let joined = ask(asker, &request.group_id, |answer| Ok(Request::Join(joiner()?, answer)));
     joined.map(move |joined| {
         let response = JoinGroupResponse::default().with_error_code(code(&joined));
@@ -94,6 +99,7 @@ pub(crate) fn join(
                 .with_metadata(member.metadata)
         });
         response
+            .with_skip_assignment(can_skip && joined.is_assigned && joined.leader == joined.id)
             .with_member_id(text(joined.id))
             .with_generation_id(joined.generation)
             .with_protocol_type(Some(text(joined.protocol_type)))

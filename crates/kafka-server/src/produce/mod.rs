@@ -1,5 +1,11 @@
 //! Produce and InitProducerId. A batch is checked, stamped and handed to the ledger as it arrives,
 //! without being copied. Every `acks` gets the same durability.
+//!
+//! Once one event times out, an idempotent client sends all its unanswered ones again under a new
+//! epoch, where no sequence shows them to be repeats. So its batch must not outwait its request. It is
+//! *withdrawn* when the connection closes or the request times out. A node cannot always see that in
+//! time, so a batch that comes during a stall is withdrawn from the start. Its client is asked to send
+//! it again when the stall ends.
 
 mod flows;
 
@@ -9,7 +15,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use futures::future::{MaybeDone, maybe_done};
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, MaybeDone, maybe_done};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
@@ -23,8 +30,8 @@ use ledgerline_protocol::topics::{PartitionId, ProducerId, Stamp, Verdict};
 
 pub(crate) use self::flows::{Flows, Numbering};
 use crate::connection::Asker;
-use crate::wire::{Call, code};
-use crate::{Close, Cluster, ProducedBatch, Reply, Response};
+use crate::wire::{Call, code, millis, text};
+use crate::{Close, Cluster, ProducedBatch, Reply, Response, Room};
 
 /// Every client gives up at once on this error.
 pub(crate) const NO_TRANSACTIONS: Failure = (
@@ -35,6 +42,13 @@ pub(crate) const NO_TRANSACTIONS: Failure = (
 const NO_SCHEMA: &str = "the ledger waits for the schema registry";
 /// A producer's batch is never split, so this bounds the schemas that it brings into the order log.
 const MOST_SCHEMA_IDS: usize = 64;
+/// An earlier copy of the batch may have been taken, and this error leaves that open.
+const WITHDRAWN: Failure =
+    (ResponseError::RequestTimedOut, "the ledger has stalled; send it again");
+/// Clients that fail over quickly set timeouts which a busy ledger would often pass.
+const SHORTEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// What an unanswered request takes beside its frame, and what each of its topics and batches does.
+const ENTRY_BYTES: usize = 512;
 
 thread_local! {
     /// A decoder can take megabytes, so connections share their thread's.
@@ -53,18 +67,24 @@ pub(crate) struct Producing {
     batches: Vec<(i32, Result<HandedOver, Failure>)>,
     /// How many of the first batches need no more waiting.
     settled: usize,
+    /// Ends when the idempotent client's batches have waited for long enough.
+    patience: Option<BoxFuture<'static, ()>>,
+    /// Whether it came during a stall, so that its answer waits for `patience`.
+    is_held: bool,
 }
 
 struct HandedOver {
     partition: PartitionId,
     stamp: Stamp,
-    verdict: MaybeDone<Reply<Verdict>>,
+    is_idempotent: bool,
+    /// `None` once it is withdrawn.
+    verdict: Option<MaybeDone<Reply<Verdict>>>,
 }
 
 impl Producing {
     pub fn begin(asker: &Asker, call: Call, request: ProduceRequest, flows: &mut Flows) -> Self {
         let (cluster, mut seen) = (asker.broker.ledger.cluster(), BTreeSet::new());
-        let mut sound = Vec::new();
+        let (mut sound, wants_answer) = (Vec::new(), request.acks != 0);
         let mut check = |name: &TopicName, data: PartitionProduceData| {
             if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
                 return Err(NO_TRANSACTIONS);
@@ -91,7 +111,7 @@ impl Producing {
                 schema_ids,
                 bytes,
             });
-            Ok(HandedOver { partition, stamp, verdict: MaybeDone::Gone })
+            Ok(HandedOver { partition, stamp, is_idempotent: !flows.is_own(&stamp), verdict: None })
         };
         let (mut topics, mut batches) = (Vec::new(), Vec::new());
         for topic in request.topic_data {
@@ -99,17 +119,61 @@ impl Producing {
             topics.push((name.clone(), all.len()));
             batches.extend(all.into_iter().map(|data| (data.index, check(&name, data))));
         }
+        let may_withdraw = wants_answer && sound.iter().any(|batch| !flows.is_own(&batch.stamp));
+        let stall = may_withdraw.then(|| asker.broker.ledger.stall()).flatten();
+        let is_held = stall.is_some();
+        sound.retain(|batch| !is_held || flows.is_own(&batch.stamp));
         let handed_over = batches.iter_mut().filter_map(|(_, batch)| batch.as_mut().ok());
+        let handed_over = handed_over.filter(|batch| !(is_held && batch.is_idempotent));
         for (batch, verdict) in handed_over.zip(asker.broker.ledger.produce(sound)) {
-            batch.verdict = maybe_done(verdict);
+            batch.verdict = Some(maybe_done(verdict));
         }
-        Producing { call, wants_answer: request.acks != 0, topics, batches, settled: 0 }
+        let patience = may_withdraw.then(|| {
+            let clock = asker.broker.clock.clone();
+            let deadline = clock.now() + millis(request.timeout_ms).max(SHORTEST_TIMEOUT);
+            let resumed = stall.unwrap_or_else(|| future::pending().boxed());
+            async move { _ = clock.before(deadline, resumed).await }.boxed()
+        });
+        Producing { call, wants_answer, topics, batches, settled: 0, patience, is_held }
+    }
+
+    /// Lets go of the request's frame if the ledger has none of its batches. So a stall does not stop
+    /// the reading, and leaves no old requests in the sockets.
+    pub fn give_back(&mut self, room: &mut Room) {
+        let mut sound = self.batches.iter().flat_map(|(_, batch)| batch);
+        if self.is_held && sound.all(|batch| batch.verdict.is_none()) {
+            let mut bytes = ENTRY_BYTES * (1 + self.topics.len() + self.batches.len());
+            for (name, _) in &mut self.topics {
+                *name = text(name.to_string()).into();
+                bytes += name.len();
+            }
+            room.shrink_to(bytes);
+        }
+    }
+
+    /// Withdraws the batches that their client can send again, and that have no verdict yet.
+    pub fn withdraw(&mut self) {
+        (self.patience, self.is_held) = (None, false);
+        for batch in self.batches.iter_mut().flat_map(|(_, batch)| batch) {
+            if self.wants_answer && batch.is_idempotent {
+                batch.verdict.take_if(|verdict| verdict.now_or_never().is_none());
+            }
+        }
     }
 
     pub fn poll_verdicts(&mut self, context: &mut Context) -> Poll<()> {
+        if !self.is_held && self.poll_batches(context).is_ready() {
+            return Poll::Ready(());
+        }
+        ready!(self.patience.as_mut().map_or(Poll::Pending, |wait| wait.poll_unpin(context)));
+        self.withdraw();
+        self.poll_batches(context)
+    }
+
+    fn poll_batches(&mut self, context: &mut Context) -> Poll<()> {
         while let Some((_, batch)) = self.batches.get_mut(self.settled) {
-            if let Ok(batch) = batch {
-                ready!(Pin::new(&mut batch.verdict).poll(context));
+            if let Ok(HandedOver { verdict: Some(verdict), .. }) = batch {
+                ready!(verdict.poll_unpin(context));
             }
             self.settled += 1;
         }
@@ -144,7 +208,11 @@ impl Producing {
 
 impl HandedOver {
     fn outcome(mut self, flows: &mut Flows, now: Duration) -> Result<Result<u64, Failure>, Close> {
-        let verdict = Pin::new(&mut self.verdict).take_output().expect("the verdict is in");
+        let Some(verdict) = &mut self.verdict else {
+            flows.answered(self.partition, &self.stamp, false, now);
+            return Ok(Err(WITHDRAWN));
+        };
+        let verdict = Pin::new(verdict).take_output().expect("the verdict is in");
         let verdict = verdict.map_err(|_| Close::UnknownOutcome)?;
         let must_wait = matches!(verdict, Verdict::Gap | Verdict::Crowded | Verdict::PutOff);
         let is_hopeless = flows.answered(self.partition, &self.stamp, must_wait, now);

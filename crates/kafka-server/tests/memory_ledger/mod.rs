@@ -56,6 +56,8 @@ pub struct State {
     /// The next batches' mishaps, by the count of batches before them.
     pub mishaps: BTreeMap<u64, Mishap>,
     pub batches: u64,
+    /// Whether the nodes know of a stall. The next commit ends it.
+    pub is_stalled: bool,
     /// The codecs that have been produced, by their numbers.
     pub codecs: BTreeSet<u8>,
     /// Every source record's value, by its offset.
@@ -117,6 +119,7 @@ impl MemoryLedger {
         let state = &mut *self.state.lock();
         state.now =
             Moment { epoch: Epoch(state.now.epoch.0 + 1), time: LedgerTime(state.now.time.0 + 20) };
+        state.is_stalled = false;
         std::mem::take(&mut state.uncommitted).into_iter().for_each(|step| step(state));
         state.sequences.values_mut().for_each(|table| table.settle(state.now.epoch));
         self.changes.send_replace(());
@@ -241,7 +244,25 @@ impl Ledger for NodeView {
     }
 
     fn produce(&self, batches: Vec<ProducedBatch>) -> Vec<Reply<Verdict>> {
-        batches.into_iter().map(|batch| self.ledger.order(|state| state.produce(batch))).collect()
+        let order = |batch: ProducedBatch| {
+            let (answer, answered) = oneshot::channel();
+            self.ledger.state.lock().uncommitted.push(Box::new(|state| {
+                if !(answer.is_canceled() && batch.stamp.producer.to_kafka().is_some()) {
+                    _ = answer.send(state.produce(batch));
+                }
+            }));
+            answered.map(|verdict| verdict.unwrap_or(Err(Unavailable))).boxed()
+        };
+        batches.into_iter().map(order).collect()
+    }
+
+    fn stall(&self) -> Option<BoxFuture<'static, ()>> {
+        let mut changes = self.ledger.changes.subscribe();
+        self.ledger
+            .state
+            .lock()
+            .is_stalled
+            .then(|| async move { _ = changes.changed().await }.boxed())
     }
 
     fn extent(&self, partition: PartitionId) -> Option<Extent> {

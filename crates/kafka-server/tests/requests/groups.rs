@@ -1,12 +1,14 @@
 //! Consumer groups.
 
 use bytes::Bytes;
+use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::leave_group_request::MemberIdentity;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+use kafka_protocol::protocol::Encodable;
 use ledgerline_protocol::topics::Membership;
 
 use crate::rig::*;
@@ -190,15 +192,64 @@ fn a_new_coordinator_rebalances_for_a_member_that_lacks_its_assignment() {
 }
 
 #[test]
-fn a_new_coordinator_does_not_fence_a_static_member_that_has_restarted() {
+fn a_new_coordinator_keeps_a_static_member_that_has_restarted_and_fences_its_past() {
     let rig = Rig::new();
-    let (_pair, old) = (pair(&rig), coordinator(&rig));
+    let ((_first, mut replaced), old) = (pair(&rig), coordinator(&rig));
     let mut again = Consumer { instance: Some("second"), ..Consumer::new(&rig) };
     again.join();
     again.joined = again.client.receive();
     rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
     again.client = rig.connect(coordinator(&rig));
-    assert_eq!(again.heartbeat(), Err(UnknownMemberId));
+    replaced.client = rig.connect(coordinator(&rig));
+    assert_eq!([again.heartbeat(), again.commit(100)], [Ok(()); 2]);
+    assert_eq!(replaced.heartbeat(), Err(FencedInstanceId));
+    assert_eq!((replaced.commit(10), committed(&rig)), (Err(UnknownMemberId), 100));
+}
+
+/// A fenced consumer stops for good, and release 0.2 did not record a static member's new id.
+#[test]
+fn an_id_that_an_earlier_release_recorded_fences_nobody() {
+    let rig = Rig::new();
+    let ((_first, mut second), old) = (pair(&rig), coordinator(&rig));
+    {
+        let mut state = rig.ledger.state.lock();
+        let members = &mut state.groups.get_mut(GROUP).unwrap().membership.members;
+        let record = members.remove(second.joined.member_id.as_str()).unwrap();
+        members.insert("test-00000000000000ff".into(), record);
+    }
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
+    second.client = rig.connect(coordinator(&rig));
+    assert_eq!(second.heartbeat(), Err(UnknownMemberId));
+}
+
+#[test]
+fn a_static_leader_that_restarts_still_leads_and_misses_no_new_partition() {
+    let rig = Rig::new();
+    let mut subscription = vec![0, 0];
+    let topics = ConsumerProtocolSubscription::default().with_topics(vec![text(RESULTS)]);
+    topics.encode(&mut subscription, 0).unwrap();
+    let mut request = join("").with_group_instance_id(Some(text("only")));
+    request.protocols[0].metadata = subscription.into();
+    let start = |version| {
+        let mut client = rig.connect(coordinator(&rig));
+        client.send(version, &request);
+        rig.commit();
+        rig.pass(400);
+        let joined: JoinGroupResponse = client.receive();
+        let all = TopicPartition::default()
+            .with_topic(text(RESULTS))
+            .with_partitions((0..PARTITIONS as i32).collect());
+        let (mut sync, mut bytes) = (sync(&joined), vec![0, 0]);
+        let assignment = ConsumerProtocolAssignment::default().with_assigned_partitions(vec![all]);
+        assignment.encode(&mut bytes, 0).unwrap();
+        sync.assignments.iter_mut().for_each(|own| own.assignment = bytes.clone().into());
+        assert_eq!(client.ask(5, &sync).assignment, bytes);
+        assert_eq!((&joined.leader, joined.members.len()), (&joined.member_id, 1));
+        (joined.generation_id, joined.skip_assignment)
+    };
+    assert_eq!([start(9), start(9), start(5)], [(1, false), (1, true), (1, false)]);
+    rig.ledger.edit_cluster(|cluster| cluster.topics[1].replicas.push(vec![0, 1]));
+    assert_eq!(start(9), (2, false));
 }
 
 #[test]

@@ -9,3 +9,4 @@ mod memory_ledger;
 mod metadata;
 mod produce;
 mod rig;
+mod stalls;

@@ -323,4 +323,6 @@ pub enum Message {
     ProduceReplies(LaneId, Vec<ProduceReply>),
     /// To lane 0's sequencer: order this request about consumer groups.
     Group(GroupCall),
+    /// To a sequencer: do not order the produced batches with these ticket numbers of the sender.
+    ProduceWithdrawal(LaneId, Vec<u64>),
 }

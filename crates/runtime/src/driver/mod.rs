@@ -233,7 +233,7 @@ impl Driver {
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
-        let mut ran = self.stored;
+        let (mut ran, mut progress) = (self.stored, None);
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
@@ -286,6 +286,10 @@ impl Driver {
             if ran < self.replica.last_run() {
                 ran = self.replica.last_run();
                 self.shell.log.order.ran(ran);
+            }
+            let is_busy = self.replica.has_unfinished_epochs();
+            if progress.replace((ran, is_busy)) != Some((ran, is_busy)) {
+                self.shell.gateway.producers.note_progress(is_busy);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

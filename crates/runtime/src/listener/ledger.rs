@@ -61,6 +61,10 @@ impl Ledger for NodeLedger {
         self.records.produce(batches)
     }
 
+    fn stall(&self) -> Option<BoxFuture<'static, ()>> {
+        self.gateway.producers.stall().map(FutureExt::boxed)
+    }
+
     fn extent(&self, partition: PartitionId) -> Option<Extent> {
         self.records.extent(partition)
     }

@@ -103,6 +103,7 @@ fn describe_input(input: &Input) -> String {
         Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
         Input::Post { post, is_new } => format!("Post, new {is_new}, {:?}", post.request),
         Input::Produce(batches) => format!("{batches:?}"),
+        Input::WithdrawProduced(numbers) => format!("WithdrawProduced {numbers:?}"),
         Input::Withdraw(number) => format!("Withdraw {number}"),
         Input::Seal(seal) => format!("{seal:?}"),
         Input::Propose(proposal) => format!("{proposal:?}"),

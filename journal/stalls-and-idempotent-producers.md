@@ -1,0 +1,33 @@
+# Idempotent producers during a stall
+
+## The problem
+
+When one event passes its delivery timeout, librdkafka begins a new producer epoch, packs its other unanswered events
+into new batches, and numbers those from 0. If the old batches run too, the events run twice. With all defaults and a
+stall of 320 s, 14,250 of 18,649 acknowledged events did.
+
+## The options
+
+Only the chosen ones were built. The others were judged by reading librdkafka 2.16.
+
+| option | verdict |
+| --- | --- |
+| Withdraw a batch when its connection closes or its request times out. | Chosen, but not enough. A node that has no room reads no further, and so misses the close. And when the ledger resumes, the oldest requests are overdue, so the client may hang up between their logging and their answer. |
+| Take no idempotent batch during a stall, and ask for it again at the end. | Chosen. Such a request holds almost no memory, so the sockets are always read. Whatever runs after the stall was sent after it. |
+| Refuse at once during a stall. | Rejected. Sarama retries only three times, so a short stall would fail its events. |
+| Withdraw a batch when a later epoch of its producer arrives. | Not needed. A client begins an epoch only once its requests are answered or their connections closed. |
+| Recognise repeats by their bytes. | Not built. See below. |
+
+A stall is 2 s without a verdict while batches wait, or without a finished epoch while one is under way. A shorter time
+would leave less at risk. But clients wait up to 1.2 s before they retry, and with slow epochs they would never get a turn.
+
+## What is left
+
+A batch that is on its way into the order log cannot be withdrawn, as a log server may have it already. Those are the
+batches of the stall's first 2 s, at most a window of epochs. They are the producer's oldest, so they time out first, and
+in a longer stall they are reported as failed. They repeat only if the stall ends after the first event has timed out and
+before they have.
+
+Nothing in the protocol links the new epoch's records to the old. A producer that sends a second, identical event and one
+that repeats the first send the same bytes, so comparing them could drop an event. A new batch also mixes repeats with new
+events, and its answer has room for one base offset. The documented settings therefore turn librdkafka's timeout off.

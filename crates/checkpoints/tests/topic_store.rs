@@ -211,7 +211,8 @@ fn damage_to_any_byte_is_an_error_and_never_other_records() {
             block_on(log.read(batch.first, 0)).map(|read| assert_eq!(read[0], *batch))
         })
     };
-    // The newest segment has indexes too.
+    // The newest segment has indexes too, whose spares would stand in for them.
+    fs::remove_dir_all(replica.folder.path().join("topics/spare-indexes")).unwrap();
     let (path, bytes) = replica.segments().pop_last().unwrap();
     for place in (0..bytes.len()).step_by(7) {
         let mut damaged = bytes.clone();

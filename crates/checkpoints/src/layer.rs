@@ -61,8 +61,13 @@ impl LayerName {
     }
 
     pub fn file_path(&self, checksum: u64, extension: &str) -> String {
+        format!("{}/{self}.{checksum:016x}.{extension}", self.folder())
+    }
+
+    /// Where its files are.
+    pub fn folder(&self) -> String {
         let Range { start, end } = self.slots;
-        format!("{DATA}/{start:04}-{end:04}/{self}.{checksum:016x}.{extension}")
+        format!("{DATA}/{start:04}-{end:04}")
     }
 
     pub fn holds(&self, table: TableId) -> bool {

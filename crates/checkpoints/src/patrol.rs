@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
@@ -101,6 +102,30 @@ impl Patrol {
         self.check_results(step_bytes).await.and(checked).and(mended)
     }
 
+    /// For the rest between two passes. It only lists the files, this often.
+    pub async fn until_a_file_is_gone(&self, interval: Duration) {
+        let mut known = BTreeSet::new();
+        loop {
+            match self.inventory().await {
+                Ok(found) if found.is_superset(&known) => known = found,
+                Ok(_) => return,
+                Err(error) => tracing::debug!(%error, "cannot look for lost files"),
+            }
+            tokio::time::sleep(interval).await;
+        }
+    }
+
+    /// The paths of the files and indexes that the store has of these slots.
+    async fn inventory(&self) -> Result<BTreeSet<String>> {
+        let Patrol { store, slots, .. } = self;
+        let layers = store.objects.catalog(slots).await?.layers;
+        let mut paths = BTreeSet::from_iter(layers.iter().map(LayerName::index_path));
+        for folder in BTreeSet::from_iter(layers.iter().map(LayerName::folder)) {
+            paths.extend(store.objects.list(&folder).await?.into_iter().map(|file| file.path));
+        }
+        Ok(paths)
+    }
+
     /// Reads the results that answer remembered keys. Those that were lost are read at every step.
     async fn check_results(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
         let Patrol { store, slots, results, .. } = self;
@@ -141,7 +166,9 @@ impl Patrol {
 
     async fn check_rows(&mut self, step_bytes: impl Fn(u64) -> u64) -> Result<()> {
         let Patrol { store, slots, rows, .. } = self;
-        if store.damage().is_some() || store.record_damage(slots, "").await? {
+        if store.damage().is_some() && store.review_damage(slots).await?
+            || store.record_damage(slots, "").await?
+        {
             return Ok(());
         }
         let newest = store.newest_manifest().await?;

@@ -19,8 +19,8 @@ pub struct Settings {
     pub seed: u64,
     /// Who may log in. Without it, nobody has to.
     pub tokens: Option<Gatekeeper>,
-    /// What the listener may use. A quarter is for batches in flight, and no request is larger than
-    /// that, or than 100 MiB.
+    /// What the listener may use. A quarter is for batches in flight. A request that is larger than
+    /// that, up to 100 MiB, is taken alone.
     pub memory_bytes: usize,
     /// How large a batch may be. It must fit into one epoch.
     pub batch: ProducedLimits,

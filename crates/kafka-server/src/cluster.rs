@@ -22,6 +22,9 @@ pub struct Cluster {
     pub own: u16,
     /// The nodes that serve topics.
     pub nodes: Vec<Node>,
+    /// Further nodes to list as brokers, though they lead nothing. Clients forget every broker that is
+    /// not listed, and these may soon be the only ones.
+    pub fallbacks: Vec<Node>,
     /// Every topic.
     pub topics: Vec<Topic>,
     /// How often the ledger has lost its tail. Clients see it as every partition's leader epoch.
@@ -82,9 +85,9 @@ impl Cluster {
         self.nodes.iter().find(|node| node.number == number)
     }
 
-    /// Every node that is up, under each of its `ids`.
+    /// Every node that is up and every fallback, under each of its `ids`.
     pub(crate) fn brokers(&self, ids: u8) -> impl Iterator<Item = (BrokerId, &Node)> {
-        let nodes = self.nodes.iter().filter(|node| node.is_up);
+        let nodes = self.nodes.iter().filter(|node| node.is_up).chain(&self.fallbacks);
         nodes.flat_map(move |node| (0..ids).map(move |alias| (node.broker_id(alias), node)))
     }
 

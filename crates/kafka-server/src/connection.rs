@@ -117,7 +117,7 @@ impl Connection {
                 (_, memory) => (memory.requests.clone(), MOST_OTHER_BYTES),
             };
             let bytes = request_memory_bytes(is_produce, size_bytes);
-            if size_bytes > most_bytes.min(share.bytes()) {
+            if size_bytes > most_bytes || (!is_produce && size_bytes > share.bytes()) {
                 future::err(Close::TooLarge(size_bytes)).boxed()
             } else if !is_produce && let Some(room) = allowance.try_take(bytes, &broker.memory) {
                 future::ok(room).boxed()

@@ -39,6 +39,8 @@ const STRANGER_BYTES: usize = 256 << 10;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a request may take to arrive, or a response to leave, while it holds shared room.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
+/// How often a connection's waits and its token are checked.
+const LOOK_EVERY: Duration = Duration::from_millis(7500);
 /// Kafka's own, which clients expect.
 const IDLE_PATIENCE: Duration = Duration::from_secs(600);
 /// While newcomers wait, a connection that has been idle this long is closed.
@@ -214,8 +216,7 @@ async fn converse(
     let mut requests = pin!(stream::unfold(reader, next));
     let mut outbox = Outbox { writer, bytes: BytesMut::new(), rooms: Vec::new(), since: None };
     let mut used = Instant::now();
-    let (mut look, mut crowded) =
-        (pin!(sleep(TRANSFER_PATIENCE)), Box::pin(port.crowded.notified()));
+    let (mut look, mut crowded) = (pin!(sleep(LOOK_EVERY)), Box::pin(port.crowded.notified()));
     let mut is_open = port.broker.is_open.subscribe();
     let mut closed = pin!(is_open.wait_for(|&is_open| !is_open).map(drop));
     loop {
@@ -232,7 +233,7 @@ async fn converse(
                 if connection.grant().is_some_and(|rights| rights.are_revoked(tokens)) {
                     break;
                 }
-                look.as_mut().reset(Instant::now() + TRANSFER_PATIENCE / 4);
+                look.as_mut().reset(Instant::now() + LOOK_EVERY);
             }
             response = poll_fn(|it| connection.poll_response(it)), if outbox.bytes.len() < BUFFER_BYTES => {
                 used = Instant::now();

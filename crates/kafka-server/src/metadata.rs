@@ -1,5 +1,5 @@
-//! Metadata, DescribeCluster and FindCoordinator. None of them names a node that may be dead, as
-//! one stale answer costs some clients seconds.
+//! Metadata, DescribeCluster and FindCoordinator. None of them sends a client to a node that may be
+//! dead, as one stale answer costs some clients seconds.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

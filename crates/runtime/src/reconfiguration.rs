@@ -144,6 +144,7 @@ impl Watch<'_> {
     async fn end_configuration(&self, next: &Identity) -> Infallible {
         let Some(inputs) = &self.inputs else { return std::future::pending().await };
         tracing::info!("configuration {} is approved; ending this one", next.configuration.number);
+        self.gateway.note_successor(next);
         let mut members = self.identity.configuration.members.iter();
         let some_leave =
             members.any(|member| next.configuration.id_of(&member.name) != Some(member.id));

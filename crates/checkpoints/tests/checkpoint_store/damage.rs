@@ -1,10 +1,12 @@
 //! A damaged checkpoint store gives errors that name the object, and never wrong data.
 
 use std::fs;
+use std::time::Duration;
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{CheckpointStoreError, Result};
 use rand::RngExt;
+use tokio::time::timeout;
 
 use crate::ledger::*;
 
@@ -126,4 +128,41 @@ fn uploads_that_the_store_lists_unfinished_count_for_nothing() {
     wait(ledger.checkpoint_store.collect_garbage(ledgerline_protocol::ShardId(0), PATIENT))
         .unwrap();
     ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_patrol_forgets_damage_that_has_been_mended() {
+    let mut ledger = Ledger::in_folder(1, 5);
+    ledger.run(1);
+    let (store, data) = (&ledger.checkpoint_store, ledger.folder().join("data"));
+    let mut patrol = store.patrol(0..SLOTS);
+    let mut finds_damage = || {
+        wait(patrol.step(Default::default(), |_| 1)).unwrap();
+        store.damage().is_some()
+    };
+    fs::rename(&data, data.with_extension("hidden")).unwrap();
+    assert!(finds_damage());
+    fs::rename(data.with_extension("hidden"), &data).unwrap();
+    assert!(!finds_damage());
+}
+
+#[test]
+fn a_patrol_rests_only_until_a_file_is_gone() {
+    let mut ledger = Ledger::in_folder(1, 6);
+    ledger.run(40);
+    let (patrol, mut files) =
+        (ledger.checkpoint_store.patrol(0..SLOTS), files_under(&ledger.folder().join("data")));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async {
+        let mut rest = std::pin::pin!(patrol.until_a_file_is_gone(Duration::from_millis(10)));
+        let mut ends_soon = async || timeout(Duration::from_millis(500), &mut rest).await.is_ok();
+        assert!(!ends_soon().await);
+        // On a busy machine, the first files may go before the first listing.
+        loop {
+            fs::remove_file(files.pop().expect("no loss was noticed")).unwrap();
+            if ends_soon().await {
+                break;
+            }
+        }
+    });
 }

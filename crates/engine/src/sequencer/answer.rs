@@ -67,6 +67,8 @@ pub(crate) fn answer(
         if body.is_empty()
             && let Some(next) = later.next()
         {
+            // Long work on earlier bodies may have passed since it was opened.
+            next.check_again();
             *body = Reader(next);
         }
         body.bytes()

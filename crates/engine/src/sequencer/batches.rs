@@ -199,7 +199,11 @@ impl Batches {
             stay.stage = Stage::Answering;
             let pages = std::mem::take(&mut stay.pages);
             context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                let mut answers = answer::answer(setup, at, &declared, &first_results, &outcomes)?;
+                let mut answers = answer::answer(setup, at, &declared, &first_results, &outcomes)
+                    // A body that a bad disk has garbled must not pass for a peer's mistake.
+                    .inspect_err(|_| {
+                        outcomes.bodies.iter().flatten().for_each(|body| _ = body.open())
+                    })?;
                 pages.answer(setup, epoch, &mut answers)?;
                 Ok(Product::Answers(at.1, answers))
             });

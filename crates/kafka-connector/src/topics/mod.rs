@@ -155,11 +155,18 @@ impl Topics {
         let checks = some.iter().copied().map(|topic| async move {
             let (name, role) = (names.of(topic), Role::of(topic));
             let expected = identity.map(|identity| recorded_id(identity, name)).transpose()?;
-            if let Some(id) = expected
-                && is_lost(&*client.describe(&[name]).await.context(UNREACHABLE)?, name, id)
-            {
-                let checked = Checked { id, settings: None };
-                return anyhow::Ok(((name.to_owned(), checked), Vec::new()));
+            if let Some(id) = expected {
+                let metadata = client.describe(&[name]).await.context(UNREACHABLE)?;
+                if is_lost(&metadata, name, id) {
+                    let checked = Checked { id, settings: None };
+                    return anyhow::Ok(((name.to_owned(), checked), Vec::new()));
+                }
+                if let Err(error) = metadata.topic(name)
+                    && error.code() == Some(ErrorCode::TopicAuthorizationFailed)
+                {
+                    let checked = Checked { id, settings: Some(Settings::new()) };
+                    return Ok(((name.to_owned(), checked), vec![error.to_string()]));
+                }
             }
             let topic = find(client, name).await?;
             let actual = visible_settings(client, name).await?;

@@ -252,6 +252,15 @@ impl Group {
                 Err(error) => return refuse(answer, error),
             },
         };
+        // Nobody knew an inherited member's protocols, so newcomers were let in with any.
+        if earlier.as_ref().is_some_and(|id| self.members[id].is_inherited()) {
+            let is_misfit = |other: &Member| {
+                other.is_new && !member.protocols.iter().any(|(name, _)| other.supports(name))
+            };
+            for (_, mut misfit) in self.members.extract_if(.., |_, other| is_misfit(other)) {
+                misfit.turn_away(ResponseError::InconsistentGroupProtocol);
+            }
+        }
         let others = || self.members.iter().filter(|(id, _)| Some(*id) != earlier.as_ref());
         let is_shared = |name: &str| others().all(|(_, other)| other.supports(name));
         let is_same_kind = others().next().is_none() || protocol_type == self.protocol_type;

@@ -6,6 +6,9 @@
 //! lowest refused sequence has nothing earlier to send. If it does that for long, the missing batch
 //! will never come.
 //!
+//! A client that is not idempotent has more batches under way when it hears that one was put off.
+//! Those are refused until that one returns, which shows by its first record.
+//!
 //! A connection that ends with every batch taken leaves its numbering to a later one. So a partition
 //! knows only as many such producers as were connected at once, however often clients reconnect.
 
@@ -24,6 +27,9 @@ const MOST_UNANSWERED_BATCHES: u8 = 64;
 /// A gap is final once the same batch has met it this often, and for this long. A stall of the
 /// ledger alone is not enough.
 const GAP_PATIENCE: (u32, Duration) = (5, Duration::from_secs(30));
+
+/// Clients retry within 1.2 s by default. One that has not after this long has given its batch up.
+const RETRY_PATIENCE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Flows {
     broker: Arc<Broker>,
@@ -44,6 +50,15 @@ struct Flow {
     own_epoch: u16,
     unanswered: u8,
     gap: Option<Gap>,
+    put_off: Option<PutOff>,
+}
+
+/// A batch without a sequence that its client has been told to send again.
+struct PutOff {
+    /// A digest of its first record. The client may pack others behind that than before.
+    first_record: u64,
+    /// When the client last heard so. `None` while the next such answer is yet to be given.
+    refused_at: Option<Duration>,
 }
 
 /// The lowest batch that has been refused as early, since the last that was taken.
@@ -86,8 +101,9 @@ impl Flows {
     pub(super) fn is_put_off(
         &mut self,
         partition: PartitionId,
-        stamp: &Stamp,
+        (stamp, first_record): (&Stamp, u64),
         verdict: Verdict,
+        now: Duration,
     ) -> bool {
         let is_own = self.is_own(stamp);
         let flow = self.partitions.get_mut(&partition).filter(|_| is_own);
@@ -95,9 +111,48 @@ impl Flows {
         let can_rise = stamp.producer_epoch == flow.own_epoch && flow.own_epoch < i16::MAX as u16;
         if verdict == Verdict::PutOff && can_rise {
             (flow.own_epoch, self.is_own_broken) = (flow.own_epoch + 1, true);
+            flow.put_off = Some(PutOff { first_record, refused_at: Some(now) });
             self.own.iter_mut().for_each(|Numbering(_, next)| _ = next.remove(&partition));
         }
         stamp.producer_epoch < flow.own_epoch
+    }
+
+    /// Whether a batch without a sequence must be refused, so that it overtakes no earlier one. If so,
+    /// it counts as unanswered until it is [refused](Self::refused).
+    ///
+    /// The batch that was put off is refused too while the client has yet to hear of a later one, since
+    /// a new batch could follow before that.
+    pub(super) fn would_overtake(&mut self, partition: PartitionId, first_record: u64) -> bool {
+        let Some(flow) = self.partitions.get_mut(&partition) else { return false };
+        let Some(put_off) = &mut flow.put_off else { return false };
+        let is_its_turn = if put_off.first_record == first_record {
+            put_off.refused_at = None;
+            flow.unanswered == 0
+        } else {
+            put_off.refused_at.is_some_and(|at| at + RETRY_PATIENCE <= self.broker.clock.now())
+        };
+        if is_its_turn {
+            flow.put_off = None;
+        } else {
+            flow.unanswered += 1;
+            self.full += usize::from(flow.unanswered == MOST_UNANSWERED_BATCHES);
+        }
+        !is_its_turn
+    }
+
+    /// Notes that a batch which [would overtake](Self::would_overtake) another has its answer.
+    pub(super) fn refused(&mut self, partition: PartitionId, first_record: u64, now: Duration) {
+        let put_off = self.count_answer(partition).put_off.as_mut();
+        if let Some(put_off) = put_off.filter(|put_off| put_off.first_record == first_record) {
+            put_off.refused_at = Some(now);
+        }
+    }
+
+    fn count_answer(&mut self, partition: PartitionId) -> &mut Flow {
+        let flow = self.partitions.get_mut(&partition).expect("the batch was counted");
+        self.full -= usize::from(flow.unanswered == MOST_UNANSWERED_BATCHES);
+        flow.unanswered -= 1;
+        flow
     }
 
     /// Stamps a batch that is about to be handed to the ledger.
@@ -145,9 +200,7 @@ impl Flows {
         must_wait: bool,
         now: Duration,
     ) -> bool {
-        let flow = self.partitions.get_mut(&partition).expect("the batch was stamped");
-        self.full -= usize::from(flow.unanswered == MOST_UNANSWERED_BATCHES);
-        flow.unanswered -= 1;
+        let flow = self.count_answer(partition);
         match &mut flow.gap {
             _ if !must_wait => flow.gap = None,
             Some(gap) if gap.is_at(stamp) => {

@@ -11,6 +11,7 @@ mod flows;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -65,6 +66,8 @@ pub(crate) struct Producing {
     /// Each with its number of entries in `batches`.
     topics: Vec<(TopicName, usize)>,
     batches: Vec<(i32, Result<HandedOver, Failure>)>,
+    /// The partition and first record of each that is refused as it would overtake another.
+    overtakers: Vec<(PartitionId, u64)>,
     /// How many of the first batches need no more waiting.
     settled: usize,
     /// Ends when the idempotent client's batches have waited for long enough.
@@ -76,6 +79,7 @@ pub(crate) struct Producing {
 struct HandedOver {
     partition: PartitionId,
     stamp: Stamp,
+    first_record: u64,
     is_idempotent: bool,
     /// `None` once it is withdrawn.
     verdict: Option<MaybeDone<Reply<Verdict>>>,
@@ -85,6 +89,7 @@ impl Producing {
     pub fn begin(asker: &Asker, call: Call, request: ProduceRequest, flows: &mut Flows) -> Self {
         let (cluster, mut seen) = (asker.broker.ledger.cluster(), BTreeSet::new());
         let (mut sound, wants_answer) = (Vec::new(), request.acks != 0);
+        let mut overtakers = Vec::new();
         let mut check = |name: &TopicName, data: PartitionProduceData| {
             if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
                 return Err(NO_TRANSACTIONS);
@@ -96,12 +101,20 @@ impl Producing {
                 return Err((ResponseError::InvalidRequest, "the partition is listed twice"));
             }
             let (bytes, limits) = (data.records.unwrap_or_default(), asker.broker.settings.batch);
-            let mut schema_ids = Vec::new();
-            let see = |value: &[u8]| note_schema_id(value, &mut schema_ids);
+            let (mut schema_ids, mut first_record) = (Vec::new(), None);
+            let see = |value: &[u8]| {
+                first_record.get_or_insert_with(|| digest(value));
+                note_schema_id(value, &mut schema_ids);
+            };
             let checked =
                 SCRATCH.with_borrow_mut(|it| Produced::check_with(&bytes, limits, it, see));
             let checked = checked.map_err(explain)?;
             let Produced { newest_timestamp_ms, expanded_bytes, .. } = checked;
+            let first_record = first_record.unwrap_or_default();
+            if checked.sequence.is_none() && flows.would_overtake(partition, first_record) {
+                overtakers.push((partition, first_record));
+                return Err((ResponseError::NotEnoughReplicas, NO_SCHEMA));
+            }
             let stamp = flows.stamp(partition, &checked);
             sound.push(ProducedBatch {
                 partition,
@@ -111,7 +124,13 @@ impl Producing {
                 schema_ids,
                 bytes,
             });
-            Ok(HandedOver { partition, stamp, is_idempotent: !flows.is_own(&stamp), verdict: None })
+            Ok(HandedOver {
+                partition,
+                stamp,
+                first_record,
+                is_idempotent: !flows.is_own(&stamp),
+                verdict: None,
+            })
         };
         let (mut topics, mut batches) = (Vec::new(), Vec::new());
         for topic in request.topic_data {
@@ -134,7 +153,7 @@ impl Producing {
             let resumed = stall.unwrap_or_else(|| future::pending().boxed());
             async move { _ = clock.before(deadline, resumed).await }.boxed()
         });
-        Producing { call, wants_answer, topics, batches, settled: 0, patience, is_held }
+        Producing { call, wants_answer, topics, batches, overtakers, settled: 0, patience, is_held }
     }
 
     /// Lets go of the request's frame if the ledger has none of its batches. So a stall does not stop
@@ -182,6 +201,9 @@ impl Producing {
 
     /// Only once all verdicts are in.
     pub fn answer(&mut self, flows: &mut Flows, now: Duration) -> Result<Response, Close> {
+        self.overtakers
+            .drain(..)
+            .for_each(|(partition, first)| flows.refused(partition, first, now));
         let (mut batches, mut response) = (self.batches.drain(..), ProduceResponse::default());
         for (name, count) in self.topics.drain(..) {
             let mut topic = TopicProduceResponse::default().with_name(name);
@@ -221,7 +243,15 @@ impl HandedOver {
         let out_of_order = ResponseError::OutOfOrderSequenceNumber;
         Ok(Err(match verdict {
             Verdict::Taken(offset) | Verdict::Repeat(Some(offset)) => return Ok(Ok(offset)),
-            _ if flows.is_put_off(self.partition, &self.stamp, verdict) => (retry, NO_SCHEMA),
+            _ if flows.is_put_off(
+                self.partition,
+                (&self.stamp, self.first_record),
+                verdict,
+                now,
+            ) =>
+            {
+                (retry, NO_SCHEMA)
+            }
             // The connection's numbering is broken, and the client knows nothing of it.
             _ if flows.is_own(&self.stamp) => {
                 flows.break_own();
@@ -238,6 +268,13 @@ impl HandedOver {
             Verdict::Fenced => (ResponseError::InvalidProducerEpoch, "a later epoch has begun"),
         }))
     }
+}
+
+/// Tells one client's records apart by their lengths and both their ends.
+fn digest(value: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (value.len(), value.chunks(256).next(), value.rchunks(256).next()).hash(&mut hasher);
+    hasher.finish()
 }
 
 #[inline]

@@ -2,7 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_config::security::{Grant, Role};
@@ -123,4 +124,17 @@ fn a_stalled_ledger_leaves_batches_in_the_socket_and_then_takes_them_all() {
         // No error, and the offset.
         assert_eq!(receive(socket).unwrap()[26..36], [&[0, 0], &offset.to_be_bytes()[..]].concat());
     }
+}
+
+#[test]
+fn a_new_connection_gets_no_answer_once_its_token_is_removed() {
+    let is_valid = Arc::new(AtomicBool::new(true));
+    let stage = Stage::with(Acceptor::default(), |settings| {
+        let (is_valid, grant) = (is_valid.clone(), Grant { role: Role::Write, streams: None });
+        settings.tokens = Some(Arc::new(move |_| is_valid.load(Relaxed).then(|| grant.clone())));
+    });
+    let socket = log_in(&stage, "writer");
+    is_valid.store(false, Relaxed);
+    std::thread::sleep(Duration::from_secs(10));
+    assert!(exchange(&socket, API_VERSIONS).is_err());
 }

@@ -37,6 +37,8 @@ pub enum Mishap {
     Overtaken,
     /// It is logged, and its node cannot find out.
     InDoubt,
+    /// It needs a schema, and the registry does not answer.
+    PutOff,
 }
 
 type Step = Box<dyn FnOnce(&mut State) + Send>;
@@ -98,6 +100,7 @@ impl MemoryLedger {
         let cluster = Arc::new(Cluster {
             ledger: 77,
             own: 0,
+            fallbacks: Vec::new(),
             nodes: (0..).zip(ports).map(node).collect(),
             topics: (0..).zip(TOPICS).map(topic).collect(),
             history: 0,
@@ -182,8 +185,10 @@ impl State {
     fn produce(&mut self, batch: ProducedBatch) -> Result<Verdict, Unavailable> {
         let mishap = self.mishaps.remove(&self.batches);
         self.batches += 1;
-        if let Some(Mishap::Overtaken) = mishap {
-            return Ok(Verdict::Gap);
+        match mishap {
+            Some(Mishap::Overtaken) => return Ok(Verdict::Gap),
+            Some(Mishap::PutOff) => return Ok(Verdict::PutOff),
+            Some(Mishap::InDoubt) | None => {}
         }
         let table = self.sequences.entry(batch.partition).or_default();
         let verdict = table.admit(&batch.stamp, self.now, &self.limits);

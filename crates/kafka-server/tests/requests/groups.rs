@@ -352,3 +352,20 @@ fn a_joiner_that_does_not_fit_is_refused_and_disturbs_nobody() {
     }
     assert_eq!(first.heartbeat(), Ok(()));
 }
+
+#[test]
+fn a_new_coordinator_lets_no_joiner_with_another_assignor_evict_the_members() {
+    let rig = Rig::new();
+    let ((mut first, mut second), old) = (pair(&rig), coordinator(&rig));
+    rig.ledger.edit_cluster(|cluster| cluster.nodes[usize::from(old)].is_up = false);
+    [&mut first, &mut second]
+        .into_iter()
+        .for_each(|own| own.client = rig.connect(coordinator(&rig)));
+    let (mut newcomer, mut request) = (rig.connect(coordinator(&rig)), join(""));
+    request.protocols[0].name = text("sticky");
+    newcomer.send(9, &request);
+    [&mut first, &mut second].into_iter().for_each(Consumer::join);
+    let refusal = newcomer.receive::<JoinGroupResponse>().error_code;
+    assert_eq!(outcome(refusal), Err(InconsistentGroupProtocol));
+    assert_eq!(settle(&rig, &mut [&mut first, &mut second]), 2);
+}

@@ -98,3 +98,15 @@ fn what_a_ledger_does_not_do_gets_its_error_at_once() {
     client.send(1, &DeleteTopicsRequest::default());
     assert_eq!(client.next().unwrap_err(), Close::Unsupported(20, 1));
 }
+
+#[test]
+fn a_fallback_is_listed_as_a_broker_and_leads_nothing() {
+    let rig = Rig::new();
+    rig.ledger.edit_cluster(|cluster| {
+        cluster.nodes[1].is_up = false;
+        cluster.fallbacks.push(cluster.nodes[1].clone());
+    });
+    let metadata = rig.connect(0).ask(12, &MetadataRequest::default().with_topics(None));
+    assert!(metadata.brokers.iter().map(|broker| broker.node_id.0).eq([0, 20, 10]));
+    assert!(metadata.topics[0].partitions.iter().all(|partition| partition.leader_id.0 != 10));
+}

@@ -267,13 +267,42 @@ fn a_stalled_ledger_stops_the_reading_even_of_clients_that_reconnect() {
         closed.push(finishing);
     }
     assert!((2..=8).contains(&rig.ledger.uncommitted()));
+    assert!(admit(5 << 20, [0, 0]).now_or_never().is_none());
     assert_eq!(
-        admit(5 << 20, [0, 0]).now_or_never().unwrap().unwrap_err(),
-        Close::TooLarge(5 << 20)
+        admit(101 << 20, [0, 0]).now_or_never().unwrap().unwrap_err(),
+        Close::TooLarge(101 << 20)
     );
     // Other requests have room of their own.
     assert_eq!(rig.connect(0).ask(12, &MetadataRequest::default()).brokers.len(), 3);
     rig.commit();
     closed.into_iter().for_each(|finishing| finishing.now_or_never().unwrap());
     assert!(admit(large.len(), [0, 0]).now_or_never().is_some());
+}
+
+#[test]
+fn no_batch_overtakes_one_that_was_put_off_unless_its_client_has_given_that_up() {
+    let rig = Rig::new();
+    let mut client = rig.connect(0);
+    rig.ledger.state.lock().mishaps.extend([(0, Mishap::PutOff), (4, Mishap::PutOff)]);
+    assert_eq!(client.produce(SOURCE, 0, plain("a")), Err(NotEnoughReplicas));
+    // The client sends "a" again before it has heard of "b", which a fresh batch could then overtake.
+    ["b", "a"].into_iter().for_each(|value| client.send(9, &produce(SOURCE, 0, plain(value))));
+    (0..2).for_each(|_| assert_eq!(client.acknowledgement(), Err(NotEnoughReplicas)));
+    assert_eq!(client.produce(SOURCE, 1, plain("other")), Ok(0));
+    let mut send = |value| client.produce(SOURCE, 0, plain(value));
+    assert_eq!([send("a"), send("b")], [Ok(0), Ok(1)]);
+    assert_eq!([send("given up"), send("c")], [Err(NotEnoughReplicas); 2]);
+    rig.pass(3000);
+    assert_eq!(send("c"), Ok(2));
+    assert_eq!(rig.ledger.values(0), ["a", "b", "c"]);
+}
+
+#[test]
+fn a_request_that_is_larger_than_the_room_for_batches_is_taken_alone() {
+    let rig = Rig::with(|settings| settings.memory_bytes = 16 << 20);
+    let one = |index| produce(SOURCE, index, plain(&"x".repeat(1_000_000))).topic_data.remove(0);
+    let request =
+        ProduceRequest::default().with_acks(-1).with_topic_data((0..6).map(one).collect());
+    rig.connect(0).ask(9, &request);
+    assert!((0..6).all(|index| rig.ledger.values(index).len() == 1));
 }

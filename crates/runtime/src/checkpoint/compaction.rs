@@ -209,8 +209,9 @@ pub(super) async fn patrol(
     };
     let mut patrol = checkpoint_store.patrol(state_store.slots());
     let (mut poller, mut began) = (checkpoint_store.poller(), Instant::now());
+    let mut pause = interval;
     loop {
-        sleep(interval).await;
+        sleep(std::mem::replace(&mut pause, interval)).await;
         if poller.take_news() {
             patrol.begin_again();
             began = Instant::now();
@@ -221,7 +222,11 @@ pub(super) async fn patrol(
         } else if patrol.has_found_all_whole() {
             let pass = began.elapsed();
             let rest_of_day = Duration::from_secs(LONGEST_PATROL_SECONDS).saturating_sub(pass);
-            poller.until_news((pass * REST_PER_PASS).max(SHORTEST_REST).min(rest_of_day)).await;
+            tokio::select! {
+                biased;
+                () = poller.until_news((pass * REST_PER_PASS).max(SHORTEST_REST).min(rest_of_day)) => {}
+                () = patrol.until_a_file_is_gone(interval) => pause = Duration::ZERO,
+            }
             poller.repeat();
         }
     }

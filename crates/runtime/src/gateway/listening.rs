@@ -21,6 +21,8 @@ const HALT_PATIENCE: Duration = Duration::from_millis(120);
 /// Where the running replica stands.
 pub(crate) struct Standing {
     pub identity: Arc<Identity>,
+    /// That of the next configuration, once it is approved.
+    pub successor: Option<Arc<Identity>>,
     pub application: Arc<Application>,
     pub bulletins: Bulletins,
     pub has_caught_up: bool,
@@ -36,11 +38,20 @@ impl Gateway {
         };
         Some(Standing {
             identity: running.identity.clone(),
+            successor: self
+                .successor
+                .lock()
+                .clone()
+                .filter(|next| next.configuration.number > running.configuration),
             application: running.application.clone(),
             bulletins: running.bulletins.clone(),
             has_caught_up: *self.has_caught_up.borrow(),
             done: self.topics.shown_through(),
         })
+    }
+
+    pub(crate) fn note_successor(&self, next: &Identity) {
+        *self.successor.lock() = Some(Arc::new(next.clone()));
     }
 
     /// Whether the ledger answers a read.

@@ -149,6 +149,7 @@ pub struct Gateway {
     state: watch::Sender<State>,
     newest_complete: watch::Sender<Epoch>,
     preparation: Mutex<Option<Preparation>>,
+    successor: Mutex<Option<Arc<Identity>>>,
     checkpoint_store_error: Mutex<Option<String>>,
     prompt: Notify,
 }
@@ -186,6 +187,7 @@ impl Gateway {
             state: watch::Sender::new(State::Waiting(Phase::Starting)),
             newest_complete: watch::Sender::default(),
             preparation: Mutex::default(),
+            successor: Mutex::default(),
             checkpoint_store_error: Mutex::default(),
             prompt: Notify::new(),
         }

@@ -94,9 +94,16 @@ impl Listener {
             .context("could not start the threads for Kafka clients")?;
         let (stopping, handle) = (CancellationToken::new(), threads.handle().clone());
         let (config, name) = (config.clone(), name.into());
-        let view = View { config, name, gateway, ledger, broker: broker.clone() };
+        let view = View {
+            config,
+            name,
+            gateway,
+            ledger,
+            broker: broker.clone(),
+            stopping: stopping.clone(),
+        };
         // Beats share the mesh's threads, so busy clients do not make the node seem dead.
-        let _view = AbortOnDropHandle::new(tokio::spawn(view.keep(stopping.clone())));
+        let _view = AbortOnDropHandle::new(tokio::spawn(view.keep()));
         let listener = Listener { broker: broker.clone(), stopping, threads: Some(threads), _view };
         let _entered = handle.enter();
         let socket = TcpListener::from_std(socket.into_std()?)?;

@@ -30,7 +30,7 @@ const FORGIVEN_TICKS: u32 = 750;
 const RESTORING_TICKS: u32 = 50;
 /// How long the ledger may leave a read unanswered, at a node that hears under half of the nodes.
 const CUT_OFF_TICKS: u32 = 10;
-/// The same with exactly half. That may be the side which goes on once the log servers have voted.
+/// The same with half or more. That may be the side which goes on once the log servers have voted.
 const HALVED_TICKS: u32 = 40;
 
 /// The time between two ticks.
@@ -61,8 +61,10 @@ pub(super) struct Presence {
     done: Epoch,
     lags: bool,
     restoring_ticks: u32,
-    /// For how long it has heard no majority, and has had no other sign of a working ledger.
+    /// For how long it has missed nodes that can go on without it, with no sign of a working ledger.
     doubtful_ticks: u32,
+    /// Whether a peer has fallen silent since the last such sign.
+    has_lost_a_peer: bool,
     /// For how long it has had no reason to send clients away.
     well_ticks: u32,
     /// How many of those it needs to be named.
@@ -95,12 +97,17 @@ impl Presence {
     /// A peer's connection has ended. Its clients have learned that too, and will ask where to go
     /// before the next tick.
     pub fn handle_hang_up(&mut self, peer: NodeId) {
-        self.peers.remove(&peer);
+        self.has_lost_a_peer |= self.peers.remove(&peer).is_some();
     }
 
     /// The ledger has answered a read.
     pub fn handle_answer(&mut self) {
-        self.doubtful_ticks = 0;
+        (self.doubtful_ticks, self.has_lost_a_peer) = (0, false);
+    }
+
+    /// Whether the peers that it misses may be the ones that go on. Clients must not forget those.
+    pub fn may_be_cut_off(&self) -> bool {
+        self.has_lost_a_peer && self.doubtful_ticks > 0
     }
 
     /// Whether to send a read. An idle ledger gives no other sign that this node can reach it.
@@ -137,7 +144,10 @@ impl Presence {
             *silent_ticks = if heard.contains(peer) { 0 } else { *silent_ticks + 1 };
         }
         self.peers.extend(beats.into_iter().map(|(peer, beat)| (peer, (beat, 0))));
+        let known = self.peers.len();
         self.peers.retain(|_, (_, silent_ticks)| *silent_ticks < SILENT_TICKS);
+        self.has_lost_a_peer =
+            self.peers.len() < known || (self.has_lost_a_peer && done == self.done);
 
         let implied =
             self.peers.iter().filter(|(_, (beat, _))| beat.is_fit).map(|(peer, (beat, _))| {
@@ -156,13 +166,13 @@ impl Presence {
         shards.sort();
         // The nodes that it does not hear cannot go on without a whole shard.
         let has_whole_shard = shards.chunk_by(PartialEq::eq).any(|it| it.len() == replicas);
-        let is_sure = 2 * heard > nodes || has_whole_shard || done > self.done;
+        let is_sure = has_whole_shard || done > self.done;
         // Settling a doubt takes an epoch, so a node begins none while it has no client to send away.
         let rests = !has_clients && self.doubtful_ticks == 0;
         self.doubtful_ticks =
             if is_sure || rests { 0 } else { self.doubtful_ticks.saturating_add(1) };
         self.done = done;
-        self.doubtful_ticks > if 2 * heard == nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
+        self.doubtful_ticks > if 2 * heard >= nodes { HALVED_TICKS } else { CUT_OFF_TICKS }
     }
 }
 
@@ -213,6 +223,26 @@ mod tests {
         }
         pass(&mut presence, CUT_OFF_TICKS + 1, 4, 1, None);
         assert!(!presence.is_open() && !presence.beat().is_fit);
+    }
+
+    #[test]
+    fn a_node_that_hears_most_nodes_closes_if_the_others_can_go_on_and_the_ledger_is_silent() {
+        let mut presence = Presence::default();
+        for _ in 0..HALVED_TICKS + 2 {
+            presence.handle_tick(Some(Sight { replicas: 3, ..sight(3, 1, Some(1)) }));
+        }
+        assert!(!presence.is_open());
+    }
+
+    #[test]
+    fn a_node_that_has_lost_a_peer_may_be_cut_off_until_the_ledger_answers_it() {
+        let mut presence = Presence::default();
+        pass(&mut presence, 1, 2, 1, Some(1));
+        pass(&mut presence, SILENT_TICKS, 2, 1, None);
+        assert!(!presence.is_up(SIBLING) && presence.may_be_cut_off());
+        presence.handle_answer();
+        pass(&mut presence, SILENT_TICKS, 2, 1, None);
+        assert!(!presence.may_be_cut_off());
     }
 
     #[test]

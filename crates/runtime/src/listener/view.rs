@@ -1,9 +1,11 @@
 //! Keeps the metadata that clients get, and the listener's being open, in step with the ledger.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_kafka_server::{Broker, Cluster, Ledger, Node, Topic};
 use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{LaneId, Partition, StreamTopic};
@@ -26,6 +28,7 @@ pub(super) struct View {
     pub gateway: Arc<Gateway>,
     pub ledger: Arc<NodeLedger>,
     pub broker: Arc<Broker>,
+    pub stopping: CancellationToken,
 }
 
 #[derive(PartialEq)]
@@ -34,14 +37,18 @@ struct Facts {
     history: u32,
     /// For each node, in the order of their ids.
     are_up: Vec<bool>,
+    /// Whether those that seem to be down are listed too.
+    lists_all: bool,
+    /// The approved configuration that follows, if this node has no part in it.
+    successor: Option<u32>,
 }
 
 impl View {
-    pub async fn keep(self, stopping: CancellationToken) {
+    pub async fn keep(self) {
         let (mut presence, mut reads) = (Presence::default(), JoinSet::new());
         let (mut shown, mut stopping_ticks) = (None, 0);
         loop {
-            stopping_ticks += u32::from(stopping.is_cancelled());
+            stopping_ticks += u32::from(self.stopping.is_cancelled());
             if let Some(Ok(true)) = reads.try_join_next() {
                 presence.handle_answer();
             }
@@ -85,7 +92,12 @@ impl View {
         let configuration = &standing.identity.configuration;
         let names_itself = is_open && !presence.is_on_probation();
         let is_up = |id| presence.is_up(id) || (id == standing.bulletins.own && names_itself);
+        let others = || configuration.members.iter().filter(|member| member.name != self.name);
+        let is_last = (self.stopping.is_cancelled() || !names_itself)
+            && !others().any(|member| presence.is_up(member.id));
         let facts = Facts {
+            lists_all: is_last || presence.may_be_cut_off(),
+            successor: self.successor(standing).map(|next| next.configuration.number),
             configuration: configuration.number,
             history: self.ledger.records.history(),
             are_up: configuration.members.iter().map(|member| is_up(member.id)).collect(),
@@ -95,26 +107,31 @@ impl View {
         }
     }
 
+    fn successor<'a>(&self, standing: &'a Standing) -> Option<&'a Identity> {
+        standing.successor.as_deref().filter(|next| next.configuration.id_of(&self.name).is_none())
+    }
+
     fn cluster(&self, standing @ Standing { identity, .. }: &Standing, facts: &Facts) -> Cluster {
         let number_of =
             |name: &str| identity.configuration.number_of(name).expect("it is a member");
         let members = identity.configure(&self.config).nodes;
-        let nodes = members.iter().zip(&facts.are_up).filter_map(|(member, &is_up)| {
-            let (host, port) = member.kafka.as_ref()?.rsplit_once(':')?;
-            let (host, port) = (host.trim_matches(['[', ']']).into(), port.parse().ok()?);
-            Some(Node {
-                number: number_of(&member.name),
-                host,
-                port,
-                zone: member.zone.clone(),
-                is_up,
-            })
+        let nodes = members.iter().zip(&facts.are_up);
+        let nodes =
+            Vec::from_iter(nodes.filter_map(|(member, &is_up)| node(identity, member, is_up)));
+        let next = self.successor(standing).into_iter().flat_map(|next| {
+            let members = next.configure(&self.config).nodes.into_iter();
+            members.filter_map(move |member| node(next, &member, false))
         });
+        let mut listed =
+            BTreeSet::from_iter(nodes.iter().filter(|node| node.is_up).map(|node| node.number));
+        let fallbacks = next.chain(nodes.iter().filter(|_| facts.lists_all).cloned());
+        let fallbacks = fallbacks.filter(|node| listed.insert(node.number)).collect();
         let numbers = Vec::from_iter(members.iter().map(|member| number_of(&member.name)));
         Cluster {
             ledger: identity.founder(),
             own: number_of(&self.name),
-            nodes: nodes.collect(),
+            nodes,
+            fallbacks,
             topics: self.topics(standing, &numbers),
             history: facts.history,
             retention: self.config.topic_retention().0,
@@ -175,6 +192,13 @@ impl View {
         }
         topics
     }
+}
+
+fn node(identity: &Identity, member: &NodeConfig, is_up: bool) -> Option<Node> {
+    let (host, port) = member.kafka.as_ref()?.rsplit_once(':')?;
+    let (host, port) = (host.trim_matches(['[', ']']).into(), port.parse().ok()?);
+    let number = identity.configuration.number_of(&member.name)?;
+    Some(Node { number, host, port, zone: member.zone.clone(), is_up })
 }
 
 fn sight(

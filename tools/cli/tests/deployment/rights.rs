@@ -141,3 +141,19 @@ fn nodes_name_a_slow_broker_with_their_listed_rights_and_change_nothing() {
     assert_eq!(ledger.settings(), before);
     log_servers.into_iter().chain([node]).for_each(end);
 }
+
+#[test]
+fn a_node_that_starts_reads_its_other_sources_though_kafka_denies_it_some_topics() {
+    let ledger = Ledger::create();
+    let (kafka, site) = (&ledger.kafka, &ledger.site);
+    for (on, operation) in OF_NODES {
+        kafka.grant(if matches!(on, Topics(_)) { Topics(SOURCE) } else { on }, operation);
+    }
+    let log_servers = [0, 1, 2].map(|number| {
+        site.serve(&mut site.command(&format!("log-server --name log-{number}")), 3 + number)
+    });
+    let node = site.serve(&mut site.command("node --name a"), 7);
+    wait_until(|| ledger.status()["events"].as_u64() > Some(0));
+    ledger.await_alert("unsafe_topic", "ours.transfers");
+    log_servers.into_iter().chain([node]).for_each(end);
+}

@@ -21,6 +21,9 @@ Only the chosen ones were built. The others were judged by reading librdkafka 2.
 A stall is 2 s without a verdict while batches wait, or without a finished epoch while one is under way. A shorter time
 would leave less at risk. But clients wait up to 1.2 s before they retry, and with slow epochs they would never get a turn.
 
+The answer is `REQUEST_TIMED_OUT`, because an earlier copy of the batch may have been logged. After `NOT_ENOUGH_REPLICAS`,
+franz-go believes that the batch was not written, and may cancel it and reuse its sequence.
+
 ## What is left
 
 A batch that is on its way into the order log cannot be withdrawn, as a log server may have it already. Those are the

@@ -221,9 +221,13 @@ pub fn an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected() {
     site.post(&waiting_for(&gate)).join().unwrap().unwrap();
     assert_eq!(site.exported_rows(), ["1,2"]);
     site.kill();
-    // This leaves the checkpoint as a crash between its part and its manifest would.
-    let manifests = fs::read_dir(site.path("ledger/checkpoints/manifests")).unwrap();
-    fs::remove_file(manifests.map(|it| it.unwrap().path()).max().unwrap()).unwrap();
+    // This leaves a part without a manifest. From a readable part, the start would make one.
+    let newest = |folder: &str| {
+        let files = fs::read_dir(site.path("ledger/checkpoints").join(folder)).unwrap();
+        files.map(|file| file.unwrap().path()).max().unwrap()
+    };
+    fs::remove_file(newest("manifests")).unwrap();
+    fs::write(newest("parts"), "garbled").unwrap();
     fs::remove_file(&gate).unwrap();
     site.restart();
     let reject = ["poison", "reject", &site.suspect(), "--wait", "15"];

@@ -77,8 +77,10 @@ async fn produce(partition: Partition, batches: &[&[usize]]) -> u64 {
     while acknowledged < batches.len() {
         for answer in ask(7, &requests[acknowledged..]).await {
             let answer = &answer.responses[0].partition_responses[0];
-            // A node may not have the stream's version yet. No other refusal has a cause here.
-            if !is_success(answer.error_code, &[ResponseError::UnknownTopicOrPartition]) {
+            // A node may not have the stream's version yet, or may ask for a batch again after a
+            // stall. No other refusal has a cause here.
+            let pass = [ResponseError::UnknownTopicOrPartition, ResponseError::RequestTimedOut];
+            if !is_success(answer.error_code, &pass) {
                 break;
             }
             let (events, first) = (batches[acknowledged], answer.base_offset.cast_unsigned());

@@ -125,14 +125,14 @@ impl Shared {
             Some(client) => client.clone(),
             none => none.insert(Arc::new(Registry::new(config)?)).clone(),
         };
-        let resolution = client.look_up(id).await?;
+        let found = client.look_up(id).await?;
         anyhow::ensure!(
-            resolution.is_ok() || !self.is_disputed,
+            matches!(found, Found::Settled(Ok(_))) || !self.is_disputed,
             "{} does not give it, and the nodes' files name different registries; run `settings \
              apply` with the right file",
             config.url
         );
-        Ok(resolution)
+        Ok(found)
     }
 }
 
@@ -174,7 +174,7 @@ mod tests {
         tokio::spawn(deny_every_id(listener));
         let config = serde_json::from_value(serde_json::json!({"url": url})).unwrap();
         let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
-        let finder = SchemaFinder::new(Some(config), inputs, &troubles);
+        let finder = SchemaFinder::new((Some(config), false), inputs, &troubles);
         let mut denied_since = None;
         assert!(!finder.0.take_turn(LaneId(0), 7, &mut denied_since).await);
         assert!(troubles.alert("node").unwrap().message.contains("has no schema 7"));

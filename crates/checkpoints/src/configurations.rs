@@ -42,6 +42,18 @@ pub struct Proposal {
     /// The indexes that it adds to tables which may have rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub indexes: Vec<TableId>,
+    /// How its version was checked, if it activates one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked: Option<Checked>,
+}
+
+/// What a command has checked and been told before it proposed a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    /// The build that has passed the checks.
+    pub build: u64,
+    /// Whether added streams start after the records that their topics held, if the operator said.
+    pub skips_records: Option<bool>,
 }
 
 impl Proposal {
@@ -87,9 +99,21 @@ impl CheckpointStore {
         }
     }
 
+    /// How the version was checked that a configuration has activated, if it has activated one.
+    pub async fn checked_for(&self, configuration: u32) -> Result<Option<Checked>> {
+        let proposal = self.objects.find::<Proposal>(&proposal_path(configuration)).await?;
+        Ok(proposal.and_then(|proposal| proposal.checked))
+    }
+
     /// The ledger's identity after its newest complete checkpoint.
     pub async fn current_identity(&self) -> Result<Identity> {
         self.identity_in(self.newest_manifest().await?.configuration).await
+    }
+
+    /// As [`Self::current_identity`], once the manifests are [mended](Self::mend_manifests). No replica
+    /// can run in a configuration whose successor has batches in the order log.
+    pub async fn identity_to_run(&self) -> Result<Identity> {
+        self.identity_in(self.mend_manifests().await?.configuration).await
     }
 
     /// Keeps earlier releases away from the ledger, for good. They read the first identity or the
@@ -199,14 +223,14 @@ impl CheckpointStore {
             proposal = self.propose_again(&last, number + 1).await?;
         }
         let number = proposal.configuration();
-        let Proposal { identity, tables, expiring, starts, replacements, indexes } = proposal;
+        let Proposal { identity, tables, expiring, starts, replacements, indexes, .. } = proposal;
         let (mut checkpoint, mut indexed) = (last.checkpoint, last.indexed);
         for table in (0..=u8::MAX).take(tables.len()).skip(last.tables.len()).map(TableId) {
-            match indexes.contains(&table) {
-                true => indexed.push((table, checkpoint.epoch)),
-                false => self.write_empty_base(table, checkpoint.epoch).await?,
+            if !indexes.contains(&table) {
+                self.write_empty_base(table, checkpoint.epoch).await?;
             }
         }
+        indexed.extend(indexes.iter().map(|&table| (table, checkpoint.epoch)));
         checkpoint.deal_lanes(&last.layout, &identity.layout, number);
         checkpoint.add_sources(&identity.layout, starts);
         replacements.iter().for_each(|it| checkpoint.replace_topic(&identity.layout, it));
@@ -228,8 +252,9 @@ impl CheckpointStore {
         let mut identity = self.identity_in(last.configuration).await?;
         (identity.configuration.number, identity.configuration.rows_compared) = (number, None);
         let (tables, expiring) = (last.tables.clone(), last.expiring.clone());
-        let (starts, replacements, indexes) = Default::default();
-        let proposal = Proposal { identity, tables, expiring, starts, replacements, indexes };
+        let (starts, replacements, indexes, checked) = Default::default();
+        let proposal =
+            Proposal { identity, tables, expiring, starts, replacements, indexes, checked };
         self.objects.create(&proposal_path(number), document::encode_identity(&proposal)).await?;
         self.decide(number, Verdict::Approved).await?;
         Ok(proposal)

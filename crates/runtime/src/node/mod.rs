@@ -9,6 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
+mod array_keys;
 mod expiring;
 mod placements;
 mod start;
@@ -24,7 +25,7 @@ use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, NodeConfig};
+use ledgerline_config::{Config, NodeConfig, SettingsRecord};
 use ledgerline_engine::Stop;
 use ledgerline_mesh as mesh;
 use ledgerline_protocol::NodeId;
@@ -41,9 +42,10 @@ use crate::gateway::Gateway;
 use crate::log::cluster::Replay;
 use crate::log::order::{check_log_holds_newest, stand_down};
 use crate::reconfiguration::Watch;
+use crate::settings::SettingsWatch;
 use crate::state_stores::StateStores;
 use crate::status::Phase;
-use crate::{MemoryGauge, checkpoint};
+use crate::{MemoryGauge, checkpoint, defaults};
 
 /// Where an embedded ledger keeps its order log, within the node's folder.
 pub const ORDER_LOG_FOLDER: &str = "order-log";
@@ -66,6 +68,8 @@ pub struct Node {
     replay: Replay,
     /// For the next replica's [`Issuer`](ledgerline_engine::Issuer).
     has_regrouped: AtomicBool,
+    /// A rebuild of indexes that has failed would fail again, so a process asks for only one.
+    has_asked_for_rebuild: AtomicBool,
     /// Whether all of the file's change feeds have been on since the process started.
     has_had_feeds: AtomicBool,
 }
@@ -99,6 +103,7 @@ impl Node {
             only_replays: false,
             replay: Replay::default(),
             has_regrouped: AtomicBool::new(false),
+            has_asked_for_rebuild: AtomicBool::new(false),
             has_had_feeds: AtomicBool::new(false),
         })
     }
@@ -106,6 +111,12 @@ impl Node {
     /// Makes it a node that reads no source, and whose peers are all in this process.
     pub fn only_replaying(self, replay: Replay) -> Node {
         Node { only_replays: true, replay, ..self }
+    }
+
+    /// Takes its file again before it runs, after a new ledger has added what it inherits.
+    pub fn reread(&mut self, mut config: Config) {
+        config.tuning.memory_mib = self.config.tuning.memory_mib;
+        self.config = config;
     }
 
     /// Where clients' requests go.
@@ -233,7 +244,7 @@ impl Node {
         let mut before: Option<(u32, Option<NodeId>)> = None;
         let mut is_mending = false;
         loop {
-            let find = patiently(|| ledger.checkpoint_store.current_identity());
+            let find = patiently(|| ledger.checkpoint_store.identity_to_run());
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
@@ -336,25 +347,46 @@ impl Node {
         is_cold: bool,
         stopping: &CancellationToken,
     ) -> Result<()> {
+        let settings = SettingsWatch {
+            name: &self.own.name,
+            file: self.config.ledger_settings(),
+            configuration: &identity.configuration,
+            store: &ledger.checkpoint_store,
+            gateway: &self.gateway,
+        };
         let start = async {
             let application = identity.version_in(&self.application)?;
             self.gateway.close(Phase::Restoring);
             self.stand_down(ledger).await;
             let store = &ledger.checkpoint_store;
             patiently(|| store.check_forms(identity, application)).await?;
+            array_keys::check_widths(application, identity, store).await?;
             let slots = identity.layout.slots_of(id.shard);
             upgrade::check((identity, application), slots, store).await?;
             patiently(|| store.raise_format(identity.configuration.number)).await?;
+            defaults::adopt(store, application).await?;
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
             let state_store = ledger.state_stores.of(identity, id.shard).await?;
-            let role = Role { identity, id, application, state_store };
+            if !self.only_replays && !self.has_asked_for_rebuild.load(Relaxed) {
+                let has_asked = array_keys::rebuild_indexes(&self.application, identity, store);
+                self.has_asked_for_rebuild.store(has_asked.await?, Relaxed);
+            }
+            // A replay only borrows this node's name, and its file may be anybody's.
+            let record = match self.only_replays {
+                true => patiently(|| store.settings()).await?,
+                false => Some(settings.join().await?),
+            };
+            let record =
+                record.unwrap_or_else(|| SettingsRecord::provisional(settings.file.clone()));
+            let role = Role { identity, id, application, state_store, settings: &record };
             let started = self.start_replica(&role, &ledger.checkpoint_store).await?;
-            anyhow::Ok(started.map(|started| (started, role.state_store)))
+            let Role { state_store, .. } = role;
+            anyhow::Ok(started.map(|started| (started, state_store, record)))
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some(((driver, inputs, sentry), state_store)) = started.flatten() else {
+        let Some(((driver, inputs, sentry), state_store, record)) = started.flatten() else {
             return Ok(());
         };
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
@@ -363,6 +395,9 @@ impl Node {
                 // A backup's log says by itself where a configuration ends.
                 () = watch.until_configuration_ends(), if self.replay.backup.is_none() => {}
                 () = self.gateway.quarantine.until_outdated(&sentry) => {}
+                () = settings.until_outdated(&record), if !self.only_replays => {
+                    let _ = timeout(SHUTDOWN_STEP, self.gateway.drain()).await;
+                }
             }
         };
         let ending = tokio::select! {

@@ -83,7 +83,8 @@ impl Replica {
     }
 
     fn retain(&mut self, retention: TopicRetention, needed: Epoch) -> Epoch {
-        let cut = block_on(self.shelf.find_cut(retention, 1000 * self.epoch, needed)).unwrap();
+        let now = (1000 * self.epoch, self.epoch.checked_sub(retention.age.as_secs()).map(Epoch));
+        let cut = block_on(self.shelf.find_cut(retention, now, needed)).unwrap();
         for (log, model) in self.logs.iter_mut().zip(&mut self.model) {
             let (catalog, _) = log.unsaved(Epoch(0));
             log.adopt(block_on(self.shelf.trim(&catalog, cut)).unwrap());
@@ -211,7 +212,8 @@ fn damage_to_any_byte_is_an_error_and_never_other_records() {
             block_on(log.read(batch.first, 0)).map(|read| assert_eq!(read[0], *batch))
         })
     };
-    // The newest segment has indexes too.
+    // The newest segment has indexes too, whose spares would stand in for them.
+    fs::remove_dir_all(replica.folder.path().join("topics/spare-indexes")).unwrap();
     let (path, bytes) = replica.segments().pop_last().unwrap();
     for place in (0..bytes.len()).step_by(7) {
         let mut damaged = bytes.clone();

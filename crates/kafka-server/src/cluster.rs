@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kafka_protocol::messages::BrokerId;
-use ledgerline_protocol::topics::PartitionId;
+use ledgerline_protocol::topics::{EarlierProducers, PartitionId};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,13 +18,18 @@ pub(crate) const ID_STRIDE: u8 = 10;
 pub struct Cluster {
     /// The ledger's identity.
     pub ledger: u64,
+    /// The producers of the ledgers before it.
+    pub earlier_producers: EarlierProducers,
     /// This node's [number](Node::number).
     pub own: u16,
     /// The nodes that serve topics.
     pub nodes: Vec<Node>,
+    /// Further nodes to list as brokers, though they lead nothing. Clients forget every broker that is
+    /// not listed, and these may soon be the only ones.
+    pub fallbacks: Vec<Node>,
     /// Every topic.
     pub topics: Vec<Topic>,
-    /// How often the ledger has lost its tail. Clients see it as every partition's leader epoch.
+    /// The name of the ledger's history. Clients see it as every partition's leader epoch.
     pub history: u32,
     /// How long records are kept.
     pub retention: Duration,
@@ -82,9 +87,9 @@ impl Cluster {
         self.nodes.iter().find(|node| node.number == number)
     }
 
-    /// Every node that is up, under each of its `ids`.
+    /// Every node that is up and every fallback, under each of its `ids`.
     pub(crate) fn brokers(&self, ids: u8) -> impl Iterator<Item = (BrokerId, &Node)> {
-        let nodes = self.nodes.iter().filter(|node| node.is_up);
+        let nodes = self.nodes.iter().filter(|node| node.is_up).chain(&self.fallbacks);
         nodes.flat_map(move |node| (0..ids).map(move |alias| (node.broker_id(alias), node)))
     }
 

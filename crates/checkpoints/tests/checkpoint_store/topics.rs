@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_checkpoints::topics::TopicRetention;
-use ledgerline_checkpoints::{CheckpointStore, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Files, Verdict};
 use ledgerline_engine::TopicsPart;
 use ledgerline_protocol::topics::{PartitionId, Sequences, TopicBatch};
 use ledgerline_protocol::{Epoch, LaneId, LaneState, ShardId};
@@ -81,6 +81,40 @@ fn a_partition_takes_its_records_and_producers_to_the_shard_that_a_new_layout_gi
     assert_eq!(held, [None, Some(0..195)]);
 }
 
+/// As if the ledger had run for a year since its newest checkpoint.
+fn outlive_every_checkpoint(ledger: &Ledger) {
+    let ages = Files::encode(&[(ledger.newest(), 365 * 24 * HOUR_MS)]);
+    wait(ledger.checkpoint_store.files().put("ages.json", ages)).unwrap();
+}
+
+#[test]
+fn a_leap_of_the_calendar_deletes_no_record_and_keeps_none_for_ever() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    let (store, leapt_ms) = (ledger.checkpoint_store.clone(), 100_000 * HOUR_MS);
+    for time_ms in [HOUR_MS, 2 * HOUR_MS, leapt_ms, leapt_ms, leapt_ms] {
+        checkpoint_at(&mut ledger, time_ms);
+        wait(store.retain_topics(TopicRetention::default())).unwrap();
+    }
+    assert_eq!(offsets_at(&store, ledger.newest(), ShardId(0)), Some(0..25));
+    outlive_every_checkpoint(&ledger);
+    wait(store.retain_topics(TopicRetention::default())).unwrap();
+    checkpoint_at(&mut ledger, leapt_ms);
+    assert_eq!(offsets_at(&store, ledger.newest(), ShardId(0)), Some(20..30));
+}
+
+#[test]
+fn a_leap_of_the_stores_clock_makes_no_source_due_for_trimming() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    checkpoint_at(&mut ledger, HOUR_MS);
+    let due = || wait(ledger.checkpoint_store.ordered_for(Duration::from_millis(HOUR_MS))).unwrap();
+    assert!(due().is_empty());
+    let note = std::fs::File::open(&files_under(&ledger.folder().join("ordered"))[0]).unwrap();
+    note.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(due().is_empty());
+    outlive_every_checkpoint(&ledger);
+    assert!(due().contains_key(&PARTITION));
+}
+
 #[test]
 fn retention_goes_by_the_ledgers_calendar_and_deletes_nothing_that_a_kept_checkpoint_has() {
     let mut ledger = Ledger::in_folder(2, 1);
@@ -90,6 +124,7 @@ fn retention_goes_by_the_ledgers_calendar_and_deletes_nothing_that_a_kept_checkp
     for hour in (1..=38).chain([0, 40]) {
         checkpoint_at(&mut ledger, hour * HOUR_MS);
         ledger.compact_and_collect(IMPATIENT);
+        outlive_every_checkpoint(&ledger);
         wait(store.retain_topics(retention)).unwrap();
         for kept in wait(store.checkpoints()).unwrap() {
             offsets_at(&store, kept, ShardId(0));
@@ -144,4 +179,47 @@ fn a_lost_segment_is_reported_from_when_a_sample_meets_it_until_it_is_back() {
     assert_eq!((0..10).filter_map(sample).count(), 10);
     std::fs::write(&file, content).unwrap();
     assert_eq!(sample(0), None);
+}
+
+#[test]
+fn a_lost_segment_hides_none_of_the_records_before_it() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    (1..35).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));
+    let store = &ledger.checkpoint_store;
+    let manifest = wait(store.newest_manifest()).unwrap();
+    let catalog = wait(store.catalogs_at(&manifest, ShardId(0))).unwrap().remove(0);
+    let mut segments = files_under(&ledger.folder().join("topics"));
+    segments.retain(|file| file.extension().is_some_and(|extension| extension == "segment"));
+    for (lost, file) in (0..).zip(segments) {
+        let content = std::fs::read(&file).unwrap();
+        std::fs::remove_file(&file).unwrap();
+        let read_on = |mut offset| {
+            while let Ok(read) = wait(store.topics_shelf(0).read(&catalog, offset, 1 << 20))
+                && let Some(last) = read.last()
+            {
+                assert_eq!(read[0].first, offset);
+                assert!(read.is_sorted_by(|earlier, later| earlier.end() == later.first));
+                offset = last.end();
+            }
+            offset
+        };
+        assert_eq!([read_on(0), read_on(5 * lost + 5)], [5 * lost, 5 * 34], "segment {lost}");
+        std::fs::write(&file, content).unwrap();
+    }
+}
+
+#[test]
+fn a_part_that_was_set_aside_is_saved_though_an_old_segment_is_lost() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    (1..20).for_each(|time_ms| checkpoint_at(&mut ledger, time_ms));
+    // The sixteenth holds the index of the first sixteen blocks.
+    std::fs::remove_file(&files_under(&ledger.folder().join("topics"))[15]).unwrap();
+    let (shard, mut part) = ledger.parts(&Changes::new()).remove(0);
+    part.topics = Some(Arc::default());
+    let (store, disk) = (&ledger.checkpoint_store, tempfile::tempdir().unwrap());
+    let catalogs = || wait(store.catalogs_at(&wait(store.newest_manifest()).unwrap(), shard));
+    let (before, slots) = (catalogs().unwrap(), ledger.layout.slots_of(shard));
+    let part = wait(store.set_aside(&part, slots, before.clone(), disk.path().into())).unwrap();
+    assert!(wait(store.upload_part(shard, &part)).unwrap());
+    assert_eq!(catalogs().unwrap(), before);
 }

@@ -5,7 +5,7 @@
 //! epochs the earliest candidate wins. So the node that declares an event and the node that applies
 //! it choose alike, without talking.
 //!
-//! Beside those, the first event of each [kind](kinds) is kept, however rare that is.
+//! Beside those, the first event of each kind is kept, however rare that is.
 
 mod kinds;
 

@@ -168,6 +168,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn no_id_counts_as_missing_while_the_nodes_files_name_different_registries() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(deny_every_id(listener));
+        let config = SchemaRegistryConfig { url, ..SchemaRegistryConfig::default() };
+        let (troubles, (inputs, _queue)) = (SchemaTroubles::default(), Inputs::new());
+        let finder = SchemaFinder::new((Some(config), true), inputs, &troubles);
+        assert!(!finder.0.take_turn(LaneId(0), 1 << 30, &mut None).await);
+        assert!(troubles.alert("node").unwrap().message.contains("different registries"));
+    }
+
+    #[tokio::test]
     async fn an_id_counts_as_missing_only_once_the_registry_has_denied_it_for_long() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());

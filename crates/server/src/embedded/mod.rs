@@ -290,13 +290,11 @@ async fn import(
         let tables = tables::import(&application, &layout, from.as_deref(), &target)?;
         let mut genesis = Checkpoint::genesis(&layout, []);
         let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
-        let origin = export.and_then(|export| export.origin);
-        let settings = own.settings_after(origin.as_ref().and_then(|old| old.settings.as_ref()));
-        if let Some(origin) = origin {
-            origin.refuse_retries_in(&mut genesis);
-            if origin.is_final {
-                origin.wait_out_retries(settings.idempotency_window());
-            }
+        let origin = export.and_then(|export| export.origin).unwrap_or_default();
+        let settings = own.settings_after(origin.settings.as_ref());
+        origin.refuse_retries_in(&mut genesis);
+        if origin.is_final {
+            origin.wait_out_retries(settings.idempotency_window());
         }
         anyhow::Ok((tables, genesis, settings))
     };

@@ -53,6 +53,7 @@ pub struct KafkaLog {
     client: Client,
     config: KafkaConfig,
     producer_id: i64,
+    outputs: read_back::Outputs,
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
     publishing: Publishing,
@@ -82,7 +83,7 @@ impl KafkaLog {
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
         let landmarks = Arc::new(Landmarks::new(&client, config, topics.clone(), checkpoint_store));
-        let trimmer = Trimmer::new(&client, config, ids, (&topics, &landmarks), checkpoint_store);
+        let trimmer = Trimmer::new(&client, ids, (&topics, &landmarks), checkpoint_store);
         let trimmer = Arc::new(trimmer);
         let audit = Arc::new(Audit::new(&client, config, topics.clone()).await);
         let destinations = Destinations { withheld: audit.withheld(), ..Destinations::of(&names) };
@@ -130,6 +131,7 @@ impl KafkaLog {
             client,
             config,
             producer_id: ids.producer_id,
+            outputs: read_back::Outputs::new(identity, shard, checkpoint),
             topics,
             wishes,
             publishing,

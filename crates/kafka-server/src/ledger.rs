@@ -99,6 +99,8 @@ pub struct ProducedBatch {
     pub expanded_bytes: u64,
     /// The first distinct schema ids that its records begin with.
     pub schema_ids: Vec<u32>,
+    /// Whether it was sent with `acks=0`, so that its client would never send it again.
+    pub is_sent_once: bool,
     /// The batch as it was sent. It shares its request's buffer, so whoever keeps it beyond the
     /// reply should copy it.
     pub bytes: Bytes,

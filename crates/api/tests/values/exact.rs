@@ -191,3 +191,11 @@ fn a_decoded_event_has_one_digest_whether_or_not_it_can_be_declared() {
     let members = repeat.outcome().read().unwrap().members();
     assert!(members.contains("repeat") && !members.contains("body_differs"), "{members}");
 }
+
+#[test]
+fn a_byte_order_mark_does_not_let_a_record_pose_as_decoded() {
+    let mut record = ["\u{feff}".as_bytes(), FIELDS_MAGIC].concat();
+    Token::Null.write(&mut record);
+    let mut ledger = Harness::new(builder::<u8, One<u8>>(1).build().unwrap());
+    assert_eq!(ledger.send("idle", record)["reason"], "malformed");
+}

@@ -52,6 +52,11 @@ impl SchemaGate {
         self.remembers(id) || self.answers.get(&id).is_some_and(holds)
     }
 
+    /// Whether it has the schema itself.
+    pub fn has(&self, id: u32) -> bool {
+        self.remembers(id) || self.answers.get(&id).is_some_and(|answer| answer.0.is_ok())
+    }
+
     /// A schema that an earlier release has compiled serves only the batches of that release.
     fn remembers(&self, id: u32) -> bool {
         self.remembered.get(id).is_some_and(|schema| !schema.is_outdated())

@@ -163,6 +163,7 @@ impl Sequencer {
         if ours.is_none() {
             self.under_way.clear();
             self.intakes.gate.follow(&head.state);
+            self.intakes.produced.review_put_off(batch.produced(), &mut self.intakes.gate, context);
             self.intakes.all_mut().into_iter().for_each(|it| it.give_up_under_way(context.now));
             self.last_turn = context.complete;
             self.clock.set(batch.header.time, context.now);

@@ -1,7 +1,8 @@
 //! The produced batches that wait for the schema registry.
 //!
 //! They take room that their lane's other partitions need, at their gateways too. So a batch waits
-//! only briefly, and is then logged without its records, which tells its producer to retry.
+//! only briefly, and is then logged without its records, which tells its producer to retry. A producer
+//! with `acks=0` never would, so its batch waits for as long as that leaves room for the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +16,8 @@ use crate::context::Context;
 use crate::schemas::gate::SchemaGate;
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Half of one gateway's window, as a share of the lane's buffer.
+const SPARE_SHARE: usize = 8;
 const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub(super) struct Held {
     flows: BTreeSet<(Partition, ProducerId)>,
     /// When to look at them all again, if no answer comes before.
     pub until: Option<Duration>,
+    /// What they took when they were last looked at.
+    released_bytes: usize,
     /// When each batch that was put off first came, by the hash of its bytes. If a retry counted as
     /// new, a slow registry's word that it lacks an id would always be too old for it.
     first_arrivals: BTreeMap<u64, Duration>,
@@ -57,6 +62,11 @@ impl Held {
                     give_up_at = earlier(give_up_at, since + PATIENCE);
                 }
             }
+            if copy.is_sent_once
+                && self.released_bytes < context.settings().post_buffer_bytes / SPARE_SHARE
+            {
+                give_up_at = give_up_at.and(Some(context.now + PATIENCE));
+            }
             match give_up_at {
                 None if gate.admit(&copy.schema_ids) => return Some(queued),
                 Some(at) if at <= context.now => {
@@ -77,6 +87,7 @@ impl Held {
 
     /// Puts them all back among those that wait for a batch.
     pub fn release(&mut self, queues: &mut Queues, now: Duration) {
+        self.released_bytes = self.queues.size.bytes;
         (self.flows, self.until) = Default::default();
         while let Some(queued) = self.queues.pop() {
             queues.push(queued, now);

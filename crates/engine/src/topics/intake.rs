@@ -14,6 +14,7 @@ use ledgerline_protocol::{Epoch, LaneState, NodeId, Partition, Position, Ticket}
 use super::held::Held;
 use super::queues::{Queued, Queues};
 use crate::context::Context;
+use crate::schemas::gate::SchemaGate;
 use crate::sequencer::head::Head;
 use crate::sequencer::intake::{Draft, Intake, Ordered, Room, Turn};
 
@@ -36,6 +37,8 @@ pub(crate) struct ProducedIntake {
     pub replies: BTreeMap<NodeId, Vec<ProduceReply>>,
     queues: Queues,
     held: Held,
+    /// Whether a sibling has put off a batch whose schemas this replica has, since this one last cut.
+    can_serve_better: bool,
     /// The copies in each batch under way, oldest first.
     under_way: VecDeque<Vec<Queued>>,
     /// The batches that are judged and not yet final, oldest first.
@@ -72,6 +75,26 @@ impl ProducedIntake {
         }
         for batch in &mut self.under_way {
             batch.retain(|queued| !tickets.contains(&queued.copy.ticket));
+        }
+    }
+
+    /// Looks up the schemas of the batches that a sibling has put off. That sibling may be cut off from
+    /// the registry, so this replica takes the lane once it has them.
+    pub fn review_put_off(
+        &mut self,
+        logged: &[Produced],
+        gate: &mut SchemaGate,
+        context: &mut Context,
+    ) {
+        let put_off = logged.iter().filter(|batch| batch.is_put_off());
+        for Queued { copy, arrived_at } in put_off.filter_map(|batch| self.queues.get(batch.ticket))
+        {
+            self.can_serve_better |= copy.schema_ids.iter().all(|&id| gate.has(id));
+            for &id in &copy.schema_ids {
+                if gate.may_ask() {
+                    gate.ask(id, *arrived_at, context);
+                }
+            }
         }
     }
 
@@ -237,11 +260,12 @@ impl ProducedIntake {
 
 impl Intake for ProducedIntake {
     fn is_due(&self, turn: &Turn, _: &Context) -> bool {
-        turn.takes_sources && self.queues.size.bytes > 0
+        turn.takes_sources && (self.queues.size.bytes > 0 || self.can_serve_better)
     }
 
     /// A producer's batch is never split, so the last may take more than the room that is left.
     fn cut(&mut self, draft: &mut Draft, turn: &Turn, context: &mut Context) {
+        self.can_serve_better = false;
         let (mut taken, room) = (Vec::new(), &mut draft.room);
         let (mut places, mut retries) = (BTreeSet::new(), Vec::new());
         while turn.takes_sources
@@ -315,6 +339,6 @@ impl Intake for ProducedIntake {
                 || passed_over > settings.epochs_in_flight
                     && waited >= settings.takeover_after * LEFT_OUT_AFTER
         };
-        turn.takes_sources && self.queues.waits().any(is_left_out)
+        turn.takes_sources && (self.can_serve_better || self.queues.waits().any(is_left_out))
     }
 }

@@ -51,8 +51,11 @@ impl Queues {
 
     /// Whether it holds this attempt, or a later one.
     pub fn has(&self, ticket: Ticket, attempt: u32) -> bool {
-        let queued = self.gateways.get(&ticket.node).and_then(|it| it.copies.get(&ticket.number));
-        queued.is_some_and(|it| it.copy.attempt >= attempt)
+        self.get(ticket).is_some_and(|it| it.copy.attempt >= attempt)
+    }
+
+    pub fn get(&self, ticket: Ticket) -> Option<&Queued> {
+        self.gateways.get(&ticket.node)?.copies.get(&ticket.number)
     }
 
     /// The oldest copy of the gateway whose turn it is.

@@ -14,7 +14,7 @@ use crate::Bench;
 
 const PRODUCED_EVENTS: u32 = 128;
 
-fn produced(number: u32) -> Produced {
+pub fn produced(number: u32) -> Produced {
     Produced {
         ticket: Ticket { number: number.into(), ..Ticket::FIRST },
         attempt: 0,
@@ -30,6 +30,7 @@ fn produced(number: u32) -> Produced {
         newest_timestamp_ms: 0,
         expanded_bytes: 0,
         schema_ids: Vec::new(),
+        is_sent_once: false,
         bytes: "records".into(),
     }
 }

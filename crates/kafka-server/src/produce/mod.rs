@@ -122,6 +122,7 @@ impl Producing {
                 newest_timestamp_ms,
                 expanded_bytes,
                 schema_ids,
+                is_sent_once: !wants_answer,
                 bytes,
             });
             Ok(HandedOver {

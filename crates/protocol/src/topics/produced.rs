@@ -30,6 +30,9 @@ pub struct Produced {
     pub expanded_bytes: u32,
     /// The schema ids that its records begin with. The order log leaves them out.
     pub schema_ids: Vec<u32>,
+    /// Whether it was sent with `acks=0`, so that its client would never send it again. The order log
+    /// leaves that out too.
+    pub is_sent_once: bool,
     /// One Kafka batch, as the producer sent it.
     #[serde(with = "sliced")]
     pub bytes: Bytes,
@@ -83,6 +86,7 @@ impl Produced {
             newest_timestamp_ms: reader.fixed()?.cast_signed(),
             expanded_bytes: reader.number()?,
             schema_ids: Vec::new(),
+            is_sent_once: false,
             bytes: record.slice_ref(reader.bytes()?),
         })
     }

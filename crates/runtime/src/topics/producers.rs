@@ -225,6 +225,7 @@ mod tests {
             newest_timestamp_ms: 0,
             expanded_bytes: 0,
             schema_ids: Vec::new(),
+            is_sent_once: false,
             bytes: "records".into(),
         }
     }

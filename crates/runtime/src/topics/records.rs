@@ -77,6 +77,7 @@ impl Records {
             stamp: batch.stamp,
             newest_timestamp_ms: batch.newest_timestamp_ms,
             schema_ids: batch.schema_ids,
+            is_sent_once: batch.is_sent_once,
             expanded_bytes: batch.expanded_bytes.try_into().unwrap_or(u32::MAX),
             bytes: batch.bytes,
         };

@@ -202,6 +202,7 @@ impl World<'_> {
                     newest_timestamp_ms: 0,
                     expanded_bytes: 0,
                     schema_ids: Vec::new(),
+                    is_sent_once: false,
                     bytes,
                 });
             }

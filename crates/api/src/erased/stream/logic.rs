@@ -64,7 +64,9 @@ impl<E: Event, C: Codec<E>> TypedLogic<E, C> {
 
     #[inline]
     fn give_to_codec<'v>(&self, value: &'v [u8]) -> Result<(E, Cow<'v, [u8]>), Rejection> {
-        let unmarked = value.strip_prefix(BYTE_ORDER_MARK).filter(|_| !Rules::are_first());
+        // A mark must not hide a record that poses as decoded.
+        let unmarked = value.strip_prefix(BYTE_ORDER_MARK);
+        let unmarked = unmarked.filter(|rest| !Rules::are_first() && Fields::of(rest).is_none());
         let given = match (Fields::of(value), unmarked) {
             (Some(fields), _) if !self.codec.reads_fields() => Cow::Owned(fields.to_json()?),
             (_, Some(json)) if TypeId::of::<C>() == TypeId::of::<Json>() => Cow::Borrowed(json),

@@ -213,3 +213,21 @@ async fn each_restore_of_one_backup_begins_a_history_of_its_own() {
     let second = run((site, "b"), version::<1>(1, None), moment, history).await.unwrap();
     assert!(0 < first && first < second, "{first}, {second}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_starts_from_an_export_keeps_its_version() {
+    use ledgerline::snapshot::{Format, export_running};
+    let folder = tempfile::tempdir().unwrap();
+    let (site, out) = (folder.path(), folder.path().join("export"));
+    let history = async |config: &Config| {
+        add(config, r#"{"amount":3}"#).await;
+        export_running(both_versions().into(), config, &out, Format::Csv).await.unwrap();
+    };
+    run((site, "old"), version::<1>(1, None), None, history).await.unwrap();
+
+    let (dir, listen, from) = (site.join("new"), Some("127.0.0.1:0".into()), Some(out));
+    let options = Options { dir, listen, from, memory_mib: Some(1024), ..Options::default() };
+    drop(EmbeddedLedger::open(both_versions().into(), &options).await.unwrap());
+    let add_one = async |config: &Config| add(config, r#"{"amount":1}"#).await.0;
+    assert_eq!(run((site, "new"), both_versions(), None, add_one).await, Ok(4));
+}

@@ -1,8 +1,10 @@
 //! What an export or a copy says of its ledger, so that a new one can go on from it.
 
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
+use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
 use ledgerline_config::LedgerSettings;
 use ledgerline_protocol::topics::EarlierProducers;
@@ -14,6 +16,9 @@ use serde::{Deserialize, Serialize};
 pub struct Origin {
     /// Its id, in hexadecimal.
     pub ledger: String,
+    /// The version of the application that it ran. Exports of earlier releases do not say.
+    #[serde(default)]
+    pub version: Option<u32>,
     /// Whether it is a cluster whose nodes have run.
     pub has_log_servers: bool,
     /// Whether it has ended with these tables, so that no event comes after them.
@@ -39,8 +44,10 @@ impl Origin {
         let left = lanes.iter().map(|lane| lane.keys.time_left(lane.time)).max();
         let is_final = checkpoint_store.is_final(manifest.epoch()).await?;
         let record = if is_final { checkpoint_store.settings().await? } else { None };
+        let identity = checkpoint_store.identity_in(manifest.configuration).await?;
         Ok(Origin {
-            ledger: format!("{:016x}", checkpoint_store.identity_in(0).await?.ledger),
+            version: Some(identity.configuration.version),
+            ledger: format!("{:016x}", identity.ledger),
             has_log_servers: checkpoint_store.has_used_log_servers().await?,
             is_final,
             settings: record.map(|record| record.current),
@@ -49,6 +56,18 @@ impl Origin {
             taken_ms: now_ms(),
             key_window_left_ms: left.unwrap_or_default().as_millis() as u64,
         })
+    }
+
+    /// The version that a new ledger begins with. A later one has not passed the checks of an activation,
+    /// so it is taken only if the binary lacks the old ledger's.
+    pub fn version_in<'a>(&self, application: &'a Arc<Application>) -> &'a Arc<Application> {
+        let same = application.versions().find(|held| Some(held.version()) == self.version);
+        let first = same.unwrap_or(application);
+        if application.earlier().is_some() {
+            let (first, newest) = (first.version(), application.version());
+            tracing::info!("the new ledger runs version {first}; this binary's newest is {newest}");
+        }
+        first
     }
 
     /// Has a new ledger refuse the retries that name their time or their producer, however late they come.
@@ -62,14 +81,15 @@ impl Origin {
 
     /// Returns once clients must have given up their other retries. A new ledger, whose window is
     /// `key_window`, knows none of their keys and would run them again. It blocks.
+    ///
+    /// Two machines' clocks need not agree on the export's age. So that does not shorten the wait.
     pub fn wait_out_retries(&self, key_window: Duration) {
-        let since = Duration::from_millis(now_ms().saturating_sub(self.taken_ms));
         let left = key_window.min(Duration::from_millis(self.key_window_left_ms));
-        let left = left.saturating_sub(since);
         if !left.is_zero() {
             tracing::info!(
                 "waiting {} s for the idempotency window of the old ledger's last requests to end, \
-                 so that no retry runs again",
+                 so that no retry runs again. If they are long past, you may create the ledger with a \
+                 shorter `idempotency_window_s`, and raise that afterwards",
                 left.as_secs() + 1
             );
             std::thread::sleep(left);
@@ -79,4 +99,17 @@ impl Origin {
 
 pub(crate) fn now_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_whose_clock_was_behind_does_not_shorten_the_wait_for_retries() {
+        let origin = Origin { taken_ms: 0, key_window_left_ms: 200, ..Origin::default() };
+        let began = std::time::Instant::now();
+        origin.wait_out_retries(Duration::from_secs(120));
+        assert!(began.elapsed() >= Duration::from_millis(200));
+    }
 }

@@ -130,7 +130,7 @@ impl Init {
         config: &Config,
         checkpoint_store: &CheckpointStore,
     ) -> anyhow::Result<()> {
-        let layout = derive_layout(config, (application, application), Derivation::New).await?;
+        config.change_feed.check_tables(application)?;
         checkpoint_store.claim().await?;
         let origin = match &self.from_store {
             Some(named) => {
@@ -149,6 +149,8 @@ impl Init {
             None => Origin::Folder(self.from.clone()),
         };
         let exported = origin.past(application).await?;
+        let (newest, application) = (application, exported.ledger.version_in(application));
+        let layout = derive_layout(config, (newest, application), Derivation::New).await?;
         let Some(brokers) = &config.kafka else {
             self.check_nothing_is_missing(&exported, None)?;
             let identity = Identity { layout, ..Identity::draw(application, config, None) };

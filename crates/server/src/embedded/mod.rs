@@ -241,9 +241,12 @@ async fn create(
             folder.display(),
         ),
     }
-    let mut identity = Identity::draw(&application, config, None);
+    let export = from.as_deref().map(Snapshot::of_folder).transpose()?.flatten();
+    let origin = export.and_then(|export| export.origin);
+    let version = origin.map_or(&application, |old| old.version_in(&application)).clone();
+    let mut identity = Identity::draw(&version, config, None);
     if backup.is_none() {
-        let versions = (&*application, &*application);
+        let versions = (&*application, &*version);
         identity.layout = derive_layout(config, versions, Derivation::New).await?;
     }
     remove(&order_log)?;
@@ -253,7 +256,7 @@ async fn create(
             let place = (home, config, &checkpoint_store);
             Box::pin(restore(application, place, identity.ledger, backup)).await?
         }
-        None => import(application, (home, config), &checkpoint_store, &identity, from).await?,
+        None => import(version, (home, config), &checkpoint_store, &identity, from).await?,
     }
     // Once the ledger exists, nothing looks at this file.
     let _ = fs::remove_file(loading);

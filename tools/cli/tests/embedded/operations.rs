@@ -5,6 +5,7 @@ use std::io::Write;
 use std::process::Stdio;
 
 use reqwest::StatusCode;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::support::{Site, TRANSFERS, eventually, fails, json, ledgerline, succeeds, transfer};
 
@@ -43,14 +44,17 @@ fn status_names_a_failing_checkpoint_store_while_the_ledger_still_serves() {
         server.client.post("/v1/changes/look", "");
         succeeds(ledgerline().args(["status", "--config"]).arg(site.config()))
     };
-    let obstacle = site.dir().join("checkpoints/configurations");
+    let [folder, obstacle] =
+        ["checkpoints/configurations", "file"].map(|name| site.dir().join(name));
     fs::write(&obstacle, "a file where a folder belongs").unwrap();
+    let exchange = || renameat_with(CWD, &folder, CWD, &obstacle, RenameFlags::EXCHANGE).unwrap();
+    exchange();
     let said = eventually("the checkpoint store is named", || {
         Some(status()).filter(|said| said.contains("embedded: cannot use the checkpoint store"))
     });
     assert!(said.ends_with("Every node is ready.\n"), "{said}");
 
-    fs::remove_file(obstacle).unwrap();
+    exchange();
     eventually("that is over", || (!status().contains("checkpoint store")).then_some(()));
 }
 

@@ -8,6 +8,8 @@
 | `unique_index_stops_the_sink` | Two rows traded a unique value, and the sink ended at every start. | PostgreSQL checks after each row. | After such a collision, it deletes the changed rows and inserts them. |
 | `sink_cannot_follow_a_table_named_excluded` | The first change ended the sink. | The upsert's target had no alias. | It has one. A table named like another's primary key works too. |
 | `publication_stops_the_sink` | The sink ended in a database that publishes all tables. | The table of progress had no replica identity. | It has one. |
+| `sink_cannot_copy_a_column_named_xmin` | The sink could not create that table. | PostgreSQL reserves six names of columns. | Those get a `$` at their end. |
+| `sinks_reload_deadlocks_a_reader` | A reload blocked every query, and aborted one. | It altered every table. | It alters only one that lacks a column. |
 
 A table's oid would not outlast a dump and a restore, and its comment is the user's to change. Always deleting before inserting would empty columns that the user has added, and fire cascades.
 

@@ -15,7 +15,7 @@ use tokio_postgres::{Client, Transaction};
 use super::failures::Passing;
 use super::feed::Cursor;
 use super::session::keeping_alive;
-use super::statements::{Statements, array_of};
+use super::statements::{LIST_COLUMNS, Statements, array_of};
 use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
 use crate::{Application, snapshot};
 
@@ -47,14 +47,16 @@ impl PostgresSink {
         for table in version.tables() {
             let Some(fed) = manifest.layout.feed_of(table.id()) else { continue };
             let (name, statements) = (table.name(), Statements::new(&self.schema, table)?);
-            let is_new = self.count_tables(&transaction, &[name]).await?.0 == 0;
+            let found = transaction.query_one(LIST_COLUMNS, &[&self.qualified(name)]).await?;
+            let existing: Option<Vec<String>> = found.get(0);
             ensure!(
-                is_new || self.lock_own(&transaction, &[name]).await?,
+                existing.is_none() || self.lock_own(&transaction, &[name]).await?,
                 "table {name} already exists in schema {}, and the sink cannot tell that it created \
                  it. Drop or rename that table, or name another --schema",
                 self.schema
             );
-            let prepared = transaction.batch_execute(&statements.prepare(is_new)).await;
+            let prepared =
+                transaction.batch_execute(&statements.prepare(existing.as_deref())).await;
             prepared
                 .with_context(|| format!("cannot make table {name} in schema {}", self.schema))?;
             inserts.insert(table.id(), statements.insert());

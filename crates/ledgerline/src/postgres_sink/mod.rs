@@ -186,20 +186,16 @@ impl PostgresSink {
         format!("{}.{}", quoted(&self.schema), quoted(table))
     }
 
-    /// How many of these tables exist, and how many of those the sink has created.
-    async fn count_tables(
-        &self,
-        client: &impl GenericClient,
-        tables: &[&str],
-    ) -> Result<(usize, usize)> {
+    /// Whether all these tables exist, and the sink has created them.
+    async fn are_own(&self, client: &impl GenericClient, tables: &[&str]) -> Result<bool> {
         let marks = Vec::from_iter(tables.iter().copied().map(mark_of));
         let row = client.query_one(COUNT_TABLES, &[&self.schema, &tables, &marks]).await?;
-        Ok((row.get::<_, i64>(0) as usize, row.get::<_, i64>(1) as usize))
+        Ok(row.get::<_, i64>(0) as usize == tables.len())
     }
 
     async fn has_tables_of(&self, client: &Client, progress: &Progress) -> Result<bool> {
         let names = Vec::from_iter(progress.tables.iter().map(|table| table.name.as_str()));
-        Ok(self.count_tables(client, &names).await?.1 == names.len())
+        self.are_own(client, &names).await
     }
 
     /// Keeps these tables from being dropped or renamed, and says whether the sink has created all.
@@ -213,7 +209,7 @@ impl PostgresSink {
             }
             locked => locked?,
         }
-        Ok(self.count_tables(transaction, tables).await?.1 == tables.len())
+        self.are_own(transaction, tables).await
     }
 
     /// The tables as of a marker, unless the changes up to there are not enough to bring them up to date.

@@ -6,15 +6,20 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// PostgreSQL silently cuts longer names short.
 const MAX_NAME_BYTES: usize = 63;
+/// No table may have a column of these names.
+const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"];
 
-/// Counts those of the tables `$2` in the schema `$1` that exist, and those that the sink has created.
+/// The names of the columns of the table `$1`, or null if there is no such table.
+pub(super) const LIST_COLUMNS: &str =
+    "SELECT array_agg(attname::text) FROM pg_catalog.pg_attribute WHERE attrelid = to_regclass($1)";
+
+/// Counts those of the tables `$2` in the schema `$1` that the sink has created.
 /// It knows its own by the names of their primary keys, which begin with `$3`. Those outlast a dump
 /// and a restore, and a copy that is made with `LIKE` does not get them.
-pub(super) const COUNT_TABLES: &str = "SELECT count(class.oid), count(own.oid)
+pub(super) const COUNT_TABLES: &str = "SELECT count(*)
     FROM unnest($2::text[], $3::text[]) AS wanted (name, mark)
-    JOIN pg_catalog.pg_class AS class ON class.oid = to_regclass(format('%I.%I', $1::text, name))
-    LEFT JOIN pg_catalog.pg_constraint AS own
-        ON conrelid = class.oid AND contype = 'p' AND conname LIKE mark || '%'";
+    JOIN pg_catalog.pg_constraint ON conrelid = to_regclass(format('%I.%I', $1::text, name))
+        AND contype = 'p' AND conname LIKE mark || '%'";
 
 /// How the name of the primary key of one of the sink's tables begins.
 pub(super) fn mark_of(table: &str) -> String {
@@ -39,24 +44,28 @@ impl<'a> Statements<'a> {
         Ok(Statements { name: format!("{}.{}", quoted(schema), quoted(table.name())), table })
     }
 
-    /// Leaves the table empty, with all its columns. One that is not new keeps its indexes, views and grants.
-    pub fn prepare(&self, is_new: bool) -> String {
+    /// Leaves the table empty, with all its columns, given those that it has if it exists. It then keeps
+    /// its indexes, views and grants.
+    pub fn prepare(&self, existing: Option<&[String]>) -> String {
         let (name, columns) = (&self.name, self.table.columns());
         let define = |it: &Column| {
             let constraint = if it.nullable { "" } else { " NOT NULL" };
-            format!("{} {}{constraint}", quoted(it.name), sql_type(it))
+            format!("{} {}{constraint}", target(it), sql_type(it))
         };
-        if is_new {
+        let Some(existing) = existing else {
             return format!(
                 "CREATE TABLE {name} ({}, CONSTRAINT {} PRIMARY KEY ({}))",
                 list(columns, define),
                 key_name(self.table.name()),
                 self.key()
             );
-        }
-        let additions = list(columns, |it| format!("ADD COLUMN IF NOT EXISTS {}", define(it)));
+        };
+        // ALTER TABLE shuts out every query until the load is committed, even if it adds nothing.
+        let lacking = columns.iter().filter(|column| !existing.contains(&name_in_copy(column)));
+        let additions =
+            lacking.map(|column| format!("; ALTER TABLE {name} ADD COLUMN {}", define(column)));
         // After TRUNCATE, a reader with an older snapshot would find the table empty.
-        format!("DELETE FROM {name}; ALTER TABLE {name} {additions}")
+        format!("DELETE FROM {name}{}", String::from_iter(additions))
     }
 
     pub fn insert(&self) -> String {
@@ -65,14 +74,14 @@ impl<'a> Statements<'a> {
         format!(
             "INSERT INTO {} AS target ({}) {}",
             self.name,
-            list(columns, |it| quoted(it.name)),
+            list(columns, target),
             select(columns)
         )
     }
 
     pub fn upsert(&self) -> String {
         let others = &self.table.columns()[self.table.key_columns().len()..];
-        let updates = list(others, |it| format!("{0} = excluded.{0}", quoted(it.name)));
+        let updates = list(others, |it| format!("{0} = excluded.{0}", target(it)));
         let action = if others.is_empty() { "NOTHING" } else { "UPDATE SET" };
         format!("{} ON CONFLICT ({}) DO {action} {updates}", self.insert(), self.key())
     }
@@ -87,8 +96,17 @@ impl<'a> Statements<'a> {
     }
 
     fn key(&self) -> String {
-        list(self.table.key_columns(), |it| quoted(it.name))
+        list(self.table.key_columns(), target)
     }
+}
+
+fn name_in_copy(column: &Column) -> String {
+    let suffix = if SYSTEM_COLUMNS.contains(&column.name) { "$" } else { "" };
+    format!("{}{suffix}", column.name)
+}
+
+fn target(column: &Column) -> String {
+    quoted(&name_in_copy(column))
 }
 
 /// Selects these columns of the parameter's rows.

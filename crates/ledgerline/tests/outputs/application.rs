@@ -33,7 +33,7 @@ const MEMOS: Table<(u64, String), Memo> = Table::new("memos", &["account", "text
 const SESSIONS: Table<u64, Account> =
     Table::new("sessions", &["id"]).expires_after(Duration::from_secs(2));
 /// PostgreSQL has its own uses for these names.
-const EXCLUDED: Table<u64, Account> = Table::new("excluded", &["id"]);
+const EXCLUDED: Table<u64, Account> = Table::new("excluded", &["xmin"]);
 const EXCLUDED_KEY: Table<u64, Account> = Table::new("excluded_pkey", &["id"]);
 const NOTICES: Output<u64> = Output::new("notices");
 const BLOBS: Output<usize> = Output::encoded_by("blobs", |&bytes, out| out.resize(bytes, 0xff));

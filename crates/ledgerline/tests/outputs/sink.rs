@@ -25,7 +25,7 @@ pub fn touch_only_its_own_tables(site: &Site) {
     site.sql("CREATE UNIQUE INDEX ON bank.accounts (balance) WHERE id < 2").unwrap();
     pay(site, 2, json!({ "from": 1, "to": 0, "amount": 4 }));
     await_equal_copy(site);
-    assert_eq!(site.sql("SELECT balance FROM bank.excluded").unwrap(), "4");
+    assert_eq!(site.sql("SELECT balance FROM bank.excluded WHERE xmin$ = 0").unwrap(), "4");
 
     // An earlier release's schema is taken up without a load, which would empty this column.
     drop(sink);
@@ -35,6 +35,8 @@ pub fn touch_only_its_own_tables(site: &Site) {
     await_equal_copy(site);
     assert_eq!(site.sql("SELECT DISTINCT note FROM bank.accounts").unwrap(), "kept");
 
+    // A reload must not alter a table that has all its columns, as that would shut out all queries.
+    site.sql(FORBID_ALTERING).unwrap();
     for (id, statement) in (4..).zip(["DROP TABLE bank.accounts", "DROP SCHEMA bank CASCADE"]) {
         eventually(statement, || site.sql(statement).ok());
         pay(site, id, json!({}));
@@ -51,6 +53,10 @@ pub fn touch_only_its_own_tables(site: &Site) {
     check_headers_of_a_dead_letter(site);
     site.control_postgres("stop");
 }
+
+const FORBID_ALTERING: &str = "
+    CREATE FUNCTION bank.forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'altered'; END $$;
+    CREATE EVENT TRIGGER forbid ON ddl_command_start WHEN tag IN ('ALTER TABLE') EXECUTE FUNCTION bank.forbid()";
 
 const AS_AN_EARLIER_RELEASE: &str = r#"
     ALTER TABLE bank.accounts ADD note text; UPDATE bank.accounts SET note = 'kept';

@@ -175,7 +175,11 @@ pub async fn end_ledger(
         true => replay(application, config, &checkpoint_store, goal).await?,
         false => replay_here(application, config, &checkpoint_store, goal).await?,
     }
-    Ok(checkpoint_store.mark_final(checkpoint_store.newest_manifest().await?.epoch()).await?)
+    let end = checkpoint_store.newest_manifest().await?.epoch();
+    if config.kafka.is_some() && !accepts_missing_results {
+        checkpoint_store.mark_all_published(end).await?;
+    }
+    Ok(checkpoint_store.mark_final(end).await?)
 }
 
 /// A node that is out of reach, or starts later, is missed. Only speed may depend on the answer.

@@ -8,6 +8,7 @@ mod assembler;
 mod checkpoints;
 mod epochs;
 mod fenced;
+mod published;
 mod settings;
 mod totals;
 
@@ -288,6 +289,7 @@ impl Session {
         tokio::select! {
             ending = AbortOnDropHandle::new(epochs) => ending?,
             never = self.follower.keep_settings(checkpoints.clone()) => match never {},
+            never = self.follower.note_published_end(checkpoints.clone()) => match never {},
             ending = checkpoints::copy(self, checkpoints) => Ok(ending),
             never = self.watch_checkpoints(newest) => match never {},
             never = self.keep_noting(|| self.note_reach()) => match never {},

@@ -81,9 +81,16 @@ async fn holds_the_end(
         let last = backup.spans().await?.pop().map(|span| Moment::Epoch(*span.epochs.end()));
         let restore =
             Restore::find(application, backup.clone(), last.unwrap_or(Moment::Latest)).await?;
-        let has_ended = restore.identity().await?.configuration.has_ended;
+        let identity = restore.identity().await?;
+        let has_ended = identity.configuration.has_ended;
         let patience = if has_ended { CHECKPOINT_PATIENCE } else { END_PATIENCE };
-        if !waits || (has_ended && !restore.needs_replay()) || began.elapsed() >= patience {
+        // The follower notes that a moment after the end, unless missing results were accepted.
+        let awaits_note = identity.kafka.is_some()
+            && !identity.layout.outputs.is_empty()
+            && began.elapsed() < END_PATIENCE
+            && !backup.were_outputs_published_at(restore.epoch()).await?;
+        let is_whole = has_ended && !restore.needs_replay() && !awaits_note;
+        if !waits || is_whole || began.elapsed() >= patience {
             return Ok(has_ended);
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -86,7 +86,11 @@ impl Restore {
         start_afresh(&mut manifest.checkpoint, (&old.layout, &layout));
         (manifest.configuration, manifest.layout) = (CONFIGURATION, layout.clone());
         if let Some(starts) = starts {
-            let oldest = if republishes { store.oldest_results().await? } else { BTreeMap::new() };
+            let mut oldest =
+                if republishes { store.oldest_results().await? } else { BTreeMap::new() };
+            if self.backup.were_outputs_published_at(self.epoch()).await? {
+                oldest.retain(|partition, _| partition.output_id().is_none());
+            }
             move_to_kafka(manifest, starts, &oldest)?;
         }
         for withdrawal in withdrawals(version, &old.layout, &layout) {

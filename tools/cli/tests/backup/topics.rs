@@ -10,7 +10,7 @@ use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
 use crate::site::{PATIENCE, SMALL, Site, assert_holds, eventually, files_in, json};
-use crate::traffic::event;
+use crate::traffic::{Traffic, event};
 
 pub const RESULTS: &str = "transfers.results";
 
@@ -158,4 +158,39 @@ fn a_ledger_on_an_outside_kafka_goes_on_with_new_topics_from_a_backup_in_a_bucke
     assert_eq!(again[..10], results);
     assert_eq!(json(&again[10].1)["reason"], "duplicate");
     assert_eq!(json(&again[11].1)["id"], "t-10");
+}
+
+#[test]
+fn a_planned_move_to_another_kafka_repeats_no_record_of_an_output() {
+    let site = Site::new();
+    let shape = format!(
+        "--brokers 1 --no-s3 --shards 1 --replicas 1 --log-servers 1 --change-feed entries {SMALL}"
+    );
+    site.up("old", &format!("{shape} --from tables"));
+    let brokers = |ledger| site.config(ledger).kafka.unwrap().brokers.join(",");
+    let _follower = site.follow("old", "backup");
+    produce(&producer(&brokers("old")), 0..3);
+    consume(&brokers("old"), RESULTS, 3);
+    site.succeeds("snapshot export --config old/ledgerline.toml --final");
+    eventually("the follower knows", || {
+        site.path("backup/all-published.json").exists().then_some(())
+    });
+    eventually("the backup is fenced", || site.run("backup fence --from backup").ok());
+    site.destroy("old");
+
+    site.up("new", &format!("{shape} --from-backup backup"));
+    produce(&producer(&brokers("new")), 3..20);
+    let get =
+        |path: &str| json(&Traffic::new().get(&format!("{}/v1/outputs{path}", site.url("new"))));
+    let outputs = get("")["outputs"].as_array().unwrap().clone();
+    let feed = outputs.iter().find(|output| output["name"] == "entries.changes").unwrap();
+    let ids = eventually("the new changes are published", || {
+        let pages = (0..feed["partitions"].as_u64()?)
+            .map(|index| get(&format!("/entries.changes/partitions/{index}/records")));
+        let records =
+            pages.flat_map(|page| page["records"].as_array().cloned().unwrap_or_default());
+        let ids = Vec::from_iter(records.map(|record| record["key"]["id"].clone()));
+        (3..20).all(|number| ids.contains(&format!("t-{number}").into())).then_some(ids)
+    });
+    assert_eq!(ids.len(), 17, "{ids:?}");
 }

@@ -1,0 +1,56 @@
+//! Noting that a ledger has ended with all its outputs in Kafka, so that its heir does not repeat them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::Result;
+use ledgerline_checkpoints::{Files, Manifest};
+use ledgerline_protocol::Epoch;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::{Follower, NOTE_EVERY};
+use crate::{Backup, of_backup};
+
+const ALL_PUBLISHED: &str = "all-published.json";
+
+impl Backup {
+    /// Whether its ledger ended at this epoch, and an outside Kafka then held every record of its outputs.
+    pub async fn were_outputs_published_at(&self, epoch: Epoch) -> Result<bool> {
+        match self.files.find(ALL_PUBLISHED).await {
+            Err(error) if error.is_damage() => Ok(false),
+            found => Ok(found.map_err(of_backup)? == Some(epoch)),
+        }
+    }
+}
+
+impl Follower {
+    /// A ledger ends at a checkpoint, and publishes its last records some time later.
+    pub(super) async fn note_published_end(
+        &self,
+        mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
+    ) -> Infallible {
+        let has_outputs = |newest: &Arc<Manifest>| !newest.layout.outputs.is_empty();
+        while self.publishes && checkpoints.changed().await.is_ok() {
+            while checkpoints.borrow().as_ref().is_some_and(has_outputs)
+                && let Err(error) = self.await_published_end().await
+            {
+                tracing::warn!("cannot tell whether the ledger has ended: {error:#}");
+                sleep(NOTE_EVERY).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Returns at once unless the ledger has ended.
+    async fn await_published_end(&self) -> Result<()> {
+        while self.store.current_identity().await?.configuration.has_ended {
+            if let Some(epoch) = self.store.all_published().await? {
+                self.clearance().await;
+                return Ok(self.backup.files.put(ALL_PUBLISHED, Files::encode(&epoch)).await?);
+            }
+            sleep(NOTE_EVERY).await;
+        }
+        Ok(())
+    }
+}

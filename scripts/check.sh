@@ -47,6 +47,8 @@ suite() {
     random_programs) tools/fuzz/run.sh "$built/ledgerline-fuzz" ;;
     # These would take every core, and no clock matters to them.
     simulation | real_nodes) nice -n 19 "${test[@]}" --test "$1" ;;
+    # Each of their tests is a cluster under load, which needs two or three cores.
+    cluster | native) RUST_TEST_THREADS=$(((RUST_TEST_THREADS + 1) / 2)) "${test[@]}" --test "$1" ;;
     *) "${test[@]}" --test "$1" ;;
   esac >"$log" 2>&1 </dev/null || status=1
   if ((status)); then cat "$log"; else grep -E '^skipped: |NOT checked' "$log" || true; fi

@@ -10,6 +10,8 @@
 
 Watching serde's calls would name variants exactly, but sees nothing of a codec with its own parser. A binary format of the application's own is still told apart only by its first byte and its length.
 
+An independent test of this fix, by a model, broke its first form (`rare_event_after_larger_ones_is_in_no_sample`). With events of 8 KiB, the first 64 values of a text id used up the room. Samples of the members with the most values are now dropped first.
+
 **What it costs.** This is on every event's path: one pass over its bytes where it is declared, and one where it is applied unless its codec packs it. A node holds up to 4 MiB more of samples, and 260 KiB for each stream.
 
-**The test.** `a_rare_kind_of_event_is_tried_even_after_a_kill_at_its_checkpoint`, and the tests of `samples/kinds.rs`.
+**The test.** `a_rare_kind_of_event_is_tried_even_after_a_kill_at_its_checkpoint`, and the tests in `runtime/src/samples`. The script leaves timers that now refuse the version by themselves, so it proves less than these.

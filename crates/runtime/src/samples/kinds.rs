@@ -17,6 +17,9 @@ const MOST_VALUES: usize = 64;
 const LONGEST_VARIANT_BYTES: usize = 64;
 const VACANT: u32 = 0;
 
+/// The place of a member's name in [`Kinds`].
+pub(super) struct Member(usize);
+
 /// The features that one stream's events have had, as hashes. Any thread may read it, while one adds.
 pub(super) struct Kinds {
     names: Box<[AtomicU32]>,
@@ -36,25 +39,34 @@ impl Kinds {
     #[inline]
     pub fn is_new(&self, event: &[u8]) -> bool {
         let mut is_new = false;
-        for_each_feature(event, |name, value| is_new |= self.vacancies_for(name, value).is_some());
+        for_each_feature(event, |name, value| is_new |= self.vacancy_for(name, value).is_some());
         is_new
     }
 
-    /// Adds the event's features, and says whether one was new. Callers must take turns.
-    pub fn learn(&self, event: &[u8]) -> bool {
-        let mut is_new = false;
+    /// Adds the event's features, and returns the members that had a new one. Callers must take turns.
+    pub fn learn(&self, event: &[u8]) -> Vec<Member> {
+        let mut members = Vec::new();
         for_each_feature(event, |name, value| {
-            for (cell, hash) in self.vacancies_for(name, value).into_iter().flatten() {
-                cell.store(hash, Relaxed);
-                is_new = true;
+            if let Some((member, vacancy)) = self.vacancy_for(name, value) {
+                self.names[member.0].store(hash(name), Relaxed);
+                vacancy.store(hash(value), Relaxed);
+                members.push(member);
             }
         });
-        is_new
+        members
     }
 
-    /// Where to store which hashes for a feature, if it is new and there is room.
+    /// How many values the least varied of these members has had. The more, the likelier it is text.
+    pub fn fewest_values(&self, members: &[Member]) -> Option<usize> {
+        let count = |member: &Member| {
+            self.values[member.0].partition_point(|cell| cell.load(Relaxed) != VACANT)
+        };
+        members.iter().map(count).min()
+    }
+
+    /// The member of a feature, and the cell for its value, if it is new and there is room.
     #[inline]
-    fn vacancies_for(&self, name: &[u8], value: &[u8]) -> Option<[(&AtomicU32, u32); 2]> {
+    fn vacancy_for(&self, name: &[u8], value: &[u8]) -> Option<(Member, &AtomicU32)> {
         let admits = |cell: &AtomicU32, hash| [hash, VACANT].contains(&cell.load(Relaxed));
         let name = hash(name);
         let mut places = (0..PLACES_OF_A_NAME).map(|step| (name as usize / 2 + step) % MOST_NAMES);
@@ -63,7 +75,7 @@ impl Kinds {
             Some(&self.values[place]).filter(|all| admits(&all[MOST_VALUES - 1], VACANT))?;
         let value = hash(value);
         let cell = values.iter().find(|cell| admits(cell, value))?;
-        (cell.load(Relaxed) == VACANT).then_some([(&self.names[place], name), (cell, value)])
+        (cell.load(Relaxed) == VACANT).then_some((Member(place), cell))
     }
 }
 
@@ -156,11 +168,14 @@ mod tests {
         let kinds = Kinds::new();
         let event = |id: u32, rest: &str| format!(r#"{{"id":"t{id}","memo":"a\":\\",{rest}}}"#);
         let common = |id| event(id, &format!(r#""kind":"hold","amount":{id}"#));
-        assert_eq!((0..1000).filter(|&id| kinds.learn(common(id).as_bytes())).count(), MOST_VALUES);
+        assert_eq!(
+            (0..1000).filter(|&id| !kinds.learn(common(id).as_bytes()).is_empty()).count(),
+            MOST_VALUES
+        );
         let rare = [r#""kind":"free""#, r#""kind":{"hold":1}"#, r#""amount":-1"#, r#""fee" : 1"#];
         for rest in rare {
             let [first, second] = [2000, 2001].map(|id| event(id, rest).into_bytes());
-            assert!(kinds.is_new(&first) && kinds.learn(&first), "{rest}");
+            assert!(kinds.is_new(&first) && !kinds.learn(&first).is_empty(), "{rest}");
             assert!(!kinds.is_new(&second), "{rest}");
         }
     }

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use self::kinds::Kinds;
+use self::kinds::{Kinds, Member};
 
 const BY_PLACE: usize = 32;
 const BY_LENGTH: usize = 128;
@@ -67,7 +67,8 @@ struct OfStream {
 struct Kept {
     samples: BTreeMap<usize, Sample>,
     bytes: usize,
-    by_kind: Vec<Sample>,
+    /// Each with the members for whose values it is kept.
+    by_kind: Vec<(Sample, Vec<Member>)>,
     bytes_by_kind: usize,
 }
 
@@ -188,22 +189,33 @@ impl Samples {
         }
     }
 
+    /// If room is short, the samples go first that differ from others only in what looks like text.
     fn keep_by_kind(&self, stream: &OfStream, sample: Sample) {
-        let mut kept = stream.kept.lock();
-        let is_new = stream.kinds[usize::from(sample.rows.is_some())].learn(&sample.event.0);
-        let bytes = kept.bytes_by_kind + bytes_of(&sample);
-        if is_new && bytes <= self.share() {
-            kept.bytes_by_kind = bytes;
-            kept.by_kind.push(sample);
-            self.is_unsaved.store(true, Relaxed);
-            self.has_novelty.store(true, Relaxed);
+        let kinds_of = |sample: &Sample| &stream.kinds[usize::from(sample.rows.is_some())];
+        let Kept { by_kind, bytes_by_kind, .. } = &mut *stream.kept.lock();
+        let members = kinds_of(&sample).learn(&sample.event.0);
+        if members.is_empty() || bytes_of(&sample) > self.share() {
+            return;
         }
+        *bytes_by_kind += bytes_of(&sample);
+        by_kind.push((sample, members));
+        if *bytes_by_kind > self.share() {
+            by_kind.sort_by_cached_key(|(sample, members)| kinds_of(sample).fewest_values(members));
+        }
+        while let Some((dropped, _)) = by_kind.pop_if(|_| *bytes_by_kind > self.share()) {
+            *bytes_by_kind -= bytes_of(&dropped);
+        }
+        self.is_unsaved.store(true, Relaxed);
+        self.has_novelty.store(true, Relaxed);
     }
 
     fn all(&self) -> Vec<Sample> {
+        let copy = |Kept { samples, by_kind, .. }: &Kept| {
+            Vec::from_iter(
+                samples.values().chain(by_kind.iter().map(|(sample, _)| sample)).cloned(),
+            )
+        };
         let streams = self.streams.iter().filter_map(OnceLock::get);
-        let copy =
-            |kept: &Kept| Vec::from_iter(kept.samples.values().chain(&kept.by_kind).cloned());
         streams.flat_map(|stream| copy(&stream.kept.lock())).collect()
     }
 
@@ -277,5 +289,31 @@ impl<'a> Attempt<'a> {
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         self.0.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_variant_is_kept_though_large_events_with_new_ids_have_filled_the_room() {
+        let (samples, padding) = (Samples::new("node", 1), " ".repeat(MAX_BYTES / 20));
+        for position in 0..100 {
+            let kind = if position == 40 { "rare" } else { "usual" };
+            let event = format!(r#"{{"kind":"{kind}","id":"t{position}"}}{padding}"#);
+            samples.keep(Sample {
+                stream: StreamId(0),
+                number: BY_KIND,
+                epoch: Epoch(1),
+                position,
+                event: SampleBytes(event.into()),
+                metadata: None,
+                rows: None,
+            });
+        }
+        let kept = samples.all();
+        assert!(kept.iter().any(|sample| sample.position == 40));
+        assert!(kept.iter().map(bytes_of).sum::<usize>() <= MAX_BYTES);
     }
 }

@@ -31,6 +31,11 @@ batches of the stall's first 2 s, at most a window of epochs. They are the produ
 in a longer stall they are reported as failed. They repeat only if the stall ends after the first event has timed out and
 before they have.
 
+After the stall, a large backlog goes on timing out while it is worked off, and the client can give up on a batch between
+its logging and its answer. With a timeout of 10 s, stalls of 12 to 17 s and a busy machine, nine runs with small events
+repeated none. They killed or paused the log servers, or killed a shard. With events of 200 KB, one run of three repeated
+32 of 691, and the two that it printed had first run after the stall.
+
 Nothing in the protocol links the new epoch's records to the old. A producer that sends a second, identical event and one
 that repeats the first send the same bytes, so comparing them could drop an event. A new batch also mixes repeats with new
 events, and its answer has room for one base offset. The documented settings therefore turn librdkafka's timeout off.

@@ -56,11 +56,24 @@ pub struct Broker {
     pub(crate) settings: Settings,
     pub(crate) memory: Memory,
     pub(crate) groups: Groups,
-    pub(crate) is_open: watch::Sender<bool>,
+    pub(crate) openness: watch::Sender<Openness>,
     pub(crate) connections: AtomicU64,
     /// What connections have left. The last to end is the first to be used again.
     pub(crate) spare_numberings: Mutex<Vec<Numbering>>,
     next_serial: AtomicU64,
+}
+
+/// Which clients a broker serves. It sends the others to other nodes: it reads no more of their requests,
+/// and ends each connection once the batches that it has taken from it are answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Openness {
+    /// All.
+    Open,
+    /// Only the connected producers without idempotence. The whole ledger may be stalled, and their
+    /// unanswered batches would run twice if they were sent away.
+    Doubtful,
+    /// None.
+    Closed,
 }
 
 /// How busy a broker is at one moment.
@@ -83,24 +96,23 @@ impl Broker {
     pub fn new(ledger: Arc<dyn Ledger>, clock: Arc<dyn Clock>, settings: Settings) -> Arc<Broker> {
         let memory = Memory::new(settings.memory_bytes);
         let (groups, next_serial) = (Groups::new(memory.groups_bytes), settings.seed.into());
-        let (is_open, connections) = (watch::Sender::new(true), AtomicU64::new(0));
+        let (openness, connections) = (watch::Sender::new(Openness::Open), AtomicU64::new(0));
         Arc::new(Broker {
             ledger,
             clock,
             settings,
             memory,
             groups,
-            is_open,
+            openness,
             connections,
             spare_numberings: Mutex::default(),
             next_serial,
         })
     }
 
-    /// A broker that is not open sends its clients to other nodes. It reads no more requests, and
-    /// ends each connection once the batches that it has taken from it are answered.
-    pub fn set_open(&self, is_open: bool) {
-        self.is_open.send_if_modified(|was_open| std::mem::replace(was_open, is_open) != is_open);
+    /// Says which clients it serves from now on.
+    pub fn set_openness(&self, openness: Openness) {
+        self.openness.send_if_modified(|before| std::mem::replace(before, openness) != openness);
     }
 
     /// The ledger whose topics it serves.
@@ -111,7 +123,7 @@ impl Broker {
     /// How busy it is.
     pub fn usage(&self) -> Usage {
         Usage {
-            is_open: *self.is_open.borrow(),
+            is_open: *self.openness.borrow() == Openness::Open,
             connections: self.connections.load(Relaxed),
             produce_bytes: self.memory.produce.used_bytes() as u64,
             most_produce_bytes: self.memory.produce.bytes() as u64,

@@ -101,6 +101,11 @@ impl Connection {
         self.unanswered.iter().any(|(pending, _)| matches!(pending, Pending::Produce(_)))
     }
 
+    /// Whether the client has sent a batch without a sequence.
+    pub(crate) fn lacks_idempotence(&self) -> bool {
+        self.flows.has_own_numbering()
+    }
+
     /// Gives a function that waits for room for a request, from its size and its first two bytes.
     /// The rest of a request is read only then. It holds until the client's login next changes.
     pub fn admission(

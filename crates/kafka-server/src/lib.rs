@@ -34,7 +34,7 @@ mod produce;
 mod wire;
 
 pub use access::Gatekeeper;
-pub use broker::{Broker, Settings, Usage};
+pub use broker::{Broker, Openness, Settings, Usage};
 pub use cluster::{Cluster, Node, Topic};
 pub use connection::Connection;
 pub use ledger::{Clock, Ledger, ProducedBatch, Reply, Unavailable};

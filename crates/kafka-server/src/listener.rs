@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::memory::LEAST_ALLOWANCE_BYTES;
-use crate::{Broker, Clock, Close, Connection, Room};
+use crate::{Broker, Clock, Close, Connection, Openness, Room};
 
 const BUFFER_BYTES: usize = 4 << 10;
 /// A connection's two buffers, and its first allowance.
@@ -138,9 +138,9 @@ pub async fn serve(
 
 /// A stranger's errors are its own business, so they are not reported.
 async fn greet(port: Arc<Port>, socket: TcpStream, from: IpAddr, pauses: u64) -> io::Result<()> {
-    let mut is_open = port.broker.is_open.subscribe();
+    let mut openness = port.broker.openness.subscribe();
     let patience = if port.broker.settings.is_alone { STRANGER_PATIENCE } else { OPENING_PATIENCE };
-    drop(timeout(patience, is_open.wait_for(|&is_open| is_open)).await?);
+    drop(timeout(patience, openness.wait_for(|&now| now == Openness::Open)).await?);
     socket.set_nodelay(true)?;
     let reached = socket.local_addr()?.ip().to_canonical();
     let (reader, mut writer) = split(port.acceptor.secure(socket).await?);
@@ -217,13 +217,20 @@ async fn converse(
     let mut outbox = Outbox { writer, bytes: BytesMut::new(), rooms: Vec::new(), since: None };
     let mut used = Instant::now();
     let (mut look, mut crowded) = (pin!(sleep(LOOK_EVERY)), Box::pin(port.crowded.notified()));
-    let mut is_open = port.broker.is_open.subscribe();
-    let mut closed = pin!(is_open.wait_for(|&is_open| !is_open).map(drop));
+    let change_from = async |known: Openness| {
+        let mut openness = port.broker.openness.subscribe();
+        openness.wait_for(|&now| now != known).await.map_or(Openness::Closed, |now| *now)
+    };
+    let mut changed = pin!(change_from(Openness::Open));
     loop {
         let is_idle = connection.is_idle() && outbox.since.is_none();
         tokio::select! {
             biased;
-            () = &mut closed => break,
+            openness = &mut changed => match openness {
+                Openness::Closed => break,
+                Openness::Doubtful if !connection.lacks_idempotence() => break,
+                Openness::Doubtful | Openness::Open => changed.set(change_from(openness)),
+            },
             () = &mut look => {
                 let is_stuck = outbox.since.is_some_and(|it| it.elapsed() >= TRANSFER_PATIENCE);
                 if is_stuck || (is_idle && used.elapsed() >= IDLE_PATIENCE) {

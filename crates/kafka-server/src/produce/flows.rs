@@ -87,6 +87,10 @@ impl Flows {
         self.full == 0
     }
 
+    pub fn has_own_numbering(&self) -> bool {
+        self.own.is_some()
+    }
+
     pub(super) fn is_own(&self, stamp: &Stamp) -> bool {
         self.own.as_ref().is_some_and(|Numbering(own, _)| stamp.producer == *own)
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ledgerline_config::security::{Grant, Role};
 use ledgerline_kafka::{BatchWriter, Compression};
+use ledgerline_kafka_server::Openness;
 use ledgerline_security::Acceptor;
 
 use crate::stage::{PATIENCE, Stage, wait_until};
@@ -15,6 +16,9 @@ use crate::stage::{PATIENCE, Stage, wait_until};
 /// With this much a listener has 8 seats for strangers, and 128 places.
 const MEMORY_BYTES: usize = 16 << 20;
 const API_VERSIONS: &[u8] = b"\0\x12\0\0\0\0\0\x01\0\0";
+/// Produce in version 3, with acks=all, to partition 0 of `payments`.
+const HEAD: &[u8] =
+    b"\0\0\0\x03\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0";
 
 pub fn connect(stage: &Stage) -> TcpStream {
     let socket = TcpStream::connect(stage.address()).unwrap();
@@ -103,8 +107,6 @@ fn a_request_past_the_limit_ends_its_connection_before_it_is_sent() {
 
 #[test]
 fn a_stalled_ledger_leaves_batches_in_the_socket_and_then_takes_them_all() {
-    /// Produce in version 3, with acks=all, to partition 0 of `payments`.
-    const HEAD: &[u8] = b"\0\0\0\x03\0\0\0\x01\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\x01\0\x08payments\0\0\0\x01\0\0\0\0";
     const BATCHES: usize = 200;
     let (stage, mut writer) = (small_stage(), BatchWriter::default());
     writer.push(None, Some(&[b'x'; 500_000]), &[]);
@@ -137,4 +139,18 @@ fn a_new_connection_gets_no_answer_once_its_token_is_removed() {
     is_valid.store(false, Relaxed);
     std::thread::sleep(Duration::from_secs(10));
     assert!(exchange(&socket, API_VERSIONS).is_err());
+}
+
+#[test]
+fn a_doubtful_node_keeps_only_the_producers_whose_retries_would_run_twice() {
+    let (stage, mut writer) = (small_stage(), BatchWriter::default());
+    writer.push(None, Some(b"event"), &[]);
+    let request = [HEAD, &sized(&writer.finish(None, Compression::None))].concat();
+    let (producer, consumer) = (log_in(&stage, "writer"), log_in(&stage, "reader"));
+    exchange(&producer, &request).unwrap();
+    stage.brokers[0].set_openness(Openness::Doubtful);
+    assert_eq!((&consumer).read(&mut [0]).unwrap(), 0);
+    exchange(&producer, &request).unwrap();
+    stage.brokers[0].set_openness(Openness::Closed);
+    assert_eq!((&producer).read(&mut [0]).unwrap(), 0);
 }

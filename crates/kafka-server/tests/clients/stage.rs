@@ -22,6 +22,7 @@ pub struct Stage {
     pub ledger: Arc<MemoryLedger>,
     /// Whether the ledger has stopped committing.
     pub is_stalled: Arc<AtomicBool>,
+    pub brokers: Vec<Arc<Broker>>,
     closings: Vec<CancellationToken>,
     _runtime: Runtime,
     /// Held to the end, so that a stopped node's port goes to no other test.
@@ -44,10 +45,16 @@ impl Stage {
                 (Settings::new(u64::from(node) << 32), CancellationToken::new());
             edit(&mut settings);
             let broker = Broker::new(ledger.node(node), Arc::new(TokioClock::default()), settings);
-            runtime.spawn(serve(listener.unwrap(), acceptor.clone(), broker, closing.clone()));
-            closing
+            runtime.spawn(serve(
+                listener.unwrap(),
+                acceptor.clone(),
+                broker.clone(),
+                closing.clone(),
+            ));
+            (broker, closing)
         };
-        let (closings, committing) = ((0..NODES).map(start_node).collect(), ledger.clone());
+        let ((brokers, closings), committing) =
+            ((0..NODES).map(start_node).unzip(), ledger.clone());
         let is_stalled = Arc::<AtomicBool>::default();
         let stalls = is_stalled.clone();
         runtime.spawn(async move {
@@ -58,7 +65,7 @@ impl Stage {
                 }
             }
         });
-        Stage { ledger, is_stalled, closings, _runtime: runtime, ports }
+        Stage { ledger, is_stalled, brokers, closings, _runtime: runtime, ports }
     }
 
     /// The first node that is up.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ledgerline_config::Config;
 use ledgerline_config::security::Tokens;
-use ledgerline_kafka_server::{Broker, Gatekeeper, Settings, TokioClock, Usage, serve};
+use ledgerline_kafka_server::{Broker, Gatekeeper, Openness, Settings, TokioClock, Usage, serve};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -83,7 +83,7 @@ impl Listener {
         };
         let ledger = Arc::new(NodeLedger::new(gateway.clone()));
         let broker = Broker::new(ledger.clone(), Arc::new(TokioClock::default()), settings);
-        broker.set_open(false);
+        broker.set_openness(Openness::Closed);
         let _ = gateway.broker.set(Arc::downgrade(&broker));
 
         let threads = tokio::runtime::Builder::new_multi_thread()

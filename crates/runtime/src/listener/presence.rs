@@ -72,6 +72,7 @@ pub(super) struct Presence {
     has_fit_sibling: bool,
     is_fit: bool,
     is_open: bool,
+    may_be_a_stall: bool,
 }
 
 impl Presence {
@@ -80,7 +81,9 @@ impl Presence {
         let has_caught_up = sight.as_ref().is_some_and(|it| it.has_caught_up);
         self.restoring_ticks =
             if has_caught_up { 0 } else { self.restoring_ticks.saturating_add(1) };
+        let nodes = sight.as_ref().map_or(0, |sight| sight.nodes);
         let is_cut_off = sight.is_some_and(|sight| self.take_in(sight));
+        self.may_be_a_stall = is_cut_off && !self.lags && 2 * (self.peers.len() + 1) > nodes;
         let must_close = is_cut_off || self.lags || self.restoring_ticks > RESTORING_TICKS;
         if is_cut_off || self.lags {
             let doubled = self.probation_ticks << u32::from(self.is_fit);
@@ -122,6 +125,11 @@ impl Presence {
     /// Whether this node should take clients.
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// Whether it is closed only for want of an answer, though it hears most nodes.
+    pub fn may_be_a_stall(&self) -> bool {
+        self.may_be_a_stall
     }
 
     /// Whether this node should leave its clients with a sibling for now, even if it is open.
@@ -231,7 +239,7 @@ mod tests {
         for _ in 0..HALVED_TICKS + 2 {
             presence.handle_tick(Some(Sight { replicas: 3, ..sight(3, 1, Some(1)) }));
         }
-        assert!(!presence.is_open());
+        assert!(!presence.is_open() && presence.may_be_a_stall());
     }
 
     #[test]

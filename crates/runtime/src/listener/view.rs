@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_kafka_server::{Broker, Cluster, Ledger, Node, Topic};
+use ledgerline_kafka_server::{Broker, Cluster, Ledger, Node, Openness, Topic};
 use ledgerline_protocol::topics::PartitionId;
 use ledgerline_protocol::{LaneId, Partition, StreamTopic};
 use ledgerline_support::Beat;
@@ -68,8 +68,12 @@ impl View {
             }
             if is_open != self.broker.usage().is_open {
                 tracing::info!("the Kafka port is {}", if is_open { "open" } else { "closed" });
-                self.broker.set_open(is_open);
             }
+            self.broker.set_openness(match is_open {
+                true => Openness::Open,
+                false if presence.may_be_a_stall() && stopping_ticks == 0 => Openness::Doubtful,
+                false => Openness::Closed,
+            });
             let next_tick = Instant::now() + tick(self.ledger.cluster().nodes.len());
             while let Some(standing) = &standing
                 && let Ok(peers) = timeout_at(next_tick, standing.bulletins.take_hang_ups()).await

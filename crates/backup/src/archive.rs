@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use ledgerline_checkpoints::Files;
+use ledgerline_checkpoints::{CheckpointStore, Files};
 use ledgerline_order_log::{ReadError, Records};
 use ledgerline_protocol::LaneId;
 use ledgerline_protocol::codec::{Malformed, Put, Reader};
@@ -69,6 +69,24 @@ pub async fn shed(files: &Files, reports: &[Report], lane: LaneId) -> Result<boo
         pieces(files, lane).await?.into_iter().partition(|piece| piece.offsets.end >= needed);
     files.delete(spent.into_iter().map(|piece| piece.path).collect()).await?;
     Ok(!kept.is_empty())
+}
+
+/// Releases the checkpoints at which the build changed, unless a backup that is awaited lacks them and
+/// has room for them. It says whether any is left.
+pub async fn shed_handovers(
+    store: &CheckpointStore,
+    (reports, now_ms): (&[Report], u64),
+) -> Result<bool> {
+    let mut is_any_left = false;
+    for epoch in store.handovers().await? {
+        let lacking = are_awaited(reports, now_ms).filter(|report| report.checkpoint < Some(epoch));
+        let room_bytes = lacking.map(|report| report.archive_bytes).max();
+        match room_bytes {
+            Some(room_bytes) if store.bytes_since(epoch).await? <= room_bytes => is_any_left = true,
+            _ => store.release_handover(epoch).await?,
+        }
+    }
+    Ok(is_any_left)
 }
 
 /// Archives the records before `end` that a backup lacks, within one of `lanes` shares of the room.

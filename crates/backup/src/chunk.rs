@@ -31,6 +31,9 @@ pub(crate) struct Cursor {
     pub time_ms: u64,
     /// How many verdicts on poison events its receipts name.
     pub verdicts: u64,
+    /// How many losses of the order log operators had accepted when the epoch was copied, if known.
+    #[serde(default)]
+    pub losses: Option<u64>,
 }
 
 impl Cursor {
@@ -41,7 +44,13 @@ impl Cursor {
             LaneState { lane, dealt_in, log_offset, digest, claim, retired, ..LaneState::default() }
         });
         let checkpoint = Checkpoint { epoch: manifest.epoch(), lanes: lanes.collect() };
-        Cursor { checkpoint, configuration: manifest.configuration, time_ms, verdicts: 0 }
+        Cursor {
+            checkpoint,
+            configuration: manifest.configuration,
+            time_ms,
+            verdicts: 0,
+            losses: None,
+        }
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::Cursor;
 use crate::points::PointName;
-use crate::stretches::Reach;
-use crate::{Backup, now_ms, of_backup};
+use crate::stretches::{REACHES, Reach, reach_path};
+use crate::{Backup, ROOT, Root, millis, now_ms, of_backup};
 
 const BEGUN: &str = "fence-begun.json";
 pub(crate) const FENCE: &str = "fence.json";
@@ -26,6 +26,13 @@ const LEASE_ENDED: &str = "lease-ended.json";
 pub(crate) const CLEARANCE: Duration = Duration::from_secs(5);
 /// No two clocks are compared, but one may run faster than another.
 const CLOCK_MARGIN: f64 = 1.1;
+/// A bucket dates its objects in whole seconds, and its clock may be a little behind.
+const STORE_CLOCK_SLACK_MS: u64 = 2_000;
+
+/// The backup's location answers, but not with the backup.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} no longer shows this backup; check its mount, or the route to its bucket")]
+pub(crate) struct Absent(String);
 
 /// A document whose existence is its whole meaning.
 #[derive(Serialize, Deserialize)]
@@ -67,8 +74,20 @@ impl Backup {
     }
 
     /// Whether anybody has begun to fence it by now.
+    ///
+    /// A missing file proves nothing, as a gateway without a route or a folder without its mount lacks
+    /// every file. So `false` takes one listing that shows the root and no fence, and the root must
+    /// still be this backup's.
     pub async fn is_fence_begun(&self) -> Result<bool> {
-        Ok(self.files.find::<Marker>(BEGUN).await.map_err(of_backup)?.is_some())
+        let (listed, root) = tokio::join!(self.files.list_top(), self.files.find::<Root>(ROOT));
+        let listed = listed?;
+        let has = |name: &str| listed.iter().any(|path| path == name);
+        if has(BEGUN) || has(FENCE) {
+            return Ok(true);
+        }
+        let is_same = root.map_err(of_backup)?.as_ref() == Some(&self.root);
+        ensure!(has(ROOT) && is_same, Absent(self.url().into()));
+        Ok(false)
     }
 
     /// Refuses a backup whose fence is half made. Its end may yet move, and its ledger yet answer.
@@ -98,6 +117,12 @@ impl Backup {
             tracing::warn!("the backup's last epochs cannot be read, and are left out: {damage}");
         }
         reach.point = Some(point);
+        // A time beyond that at which it was stored came from a wrong clock.
+        let (noted, path) = (self.files.list(REACHES).await?, reach_path(point.stretch));
+        let noted_ms = noted.iter().find(|file| file.path == path).map(|file| millis(file.written));
+        if reach.current_to_ms > noted_ms.unwrap_or(0) + STORE_CLOCK_SLACK_MS {
+            reach.current_to_ms = reach.cursor.time_ms;
+        }
         let after = match reach.cursor.epoch() < point.epoch {
             true => Cursor::at(&self.point(point).await?.contents.manifest, point.time_ms),
             false => reach.cursor.clone(),

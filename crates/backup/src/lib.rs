@@ -42,6 +42,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use ledgerline_api::Timestamp;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
@@ -73,15 +74,22 @@ pub trait LogSource: Send + Sync {
     /// error is a [`ReadError`](ledgerline_order_log::ReadError) if the records are gone.
     fn read(&self, lane: LaneId, offset: i64) -> BoxStream<'static, anyhow::Result<Records>>;
 
-    /// Whether a new record of the lane would be seen.
-    fn is_in_reach(&self, lane: LaneId) -> bool;
+    /// An offset beyond every record of the lane that was durable before this call. It asks anew each
+    /// time, and waits through outages.
+    fn end(&self, lane: LaneId) -> BoxFuture<'static, anyhow::Result<i64>>;
+
+    /// The time by the clocks that date the ledger's batches, in milliseconds since 1970, unless
+    /// they are out of reach.
+    fn now_ms(&self) -> Option<u64>;
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Root {
     format: u32,
     ledger: u64,
     application: String,
+    #[serde(default)]
+    token: Option<u64>,
 }
 
 /// One ledger's backup. Cloning is cheap.
@@ -125,7 +133,8 @@ impl Backup {
             (None, None) => {
                 store.check_servers().await?;
                 let Identity { ledger, application, .. } = identity.clone();
-                let own = Files::encode(&Root { format: FORMAT, ledger, application });
+                let token = Some(rand::random());
+                let own = Files::encode(&Root { format: FORMAT, ledger, application, token });
                 files.decode(ROOT, &files.create(ROOT, own).await?)?
             }
         };
@@ -159,6 +168,12 @@ impl Backup {
     /// The id of its ledger.
     pub fn ledger(&self) -> u64 {
         self.root.ledger
+    }
+
+    /// Tells it from any other backup of that ledger at the same URL. Backups of earlier releases
+    /// have none.
+    pub fn token(&self) -> Option<u64> {
+        self.root.token
     }
 
     /// The name of that ledger's application.

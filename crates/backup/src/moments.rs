@@ -1,18 +1,19 @@
 //! Which moments a backup has, and the way to one of them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_api::Timestamp;
+use ledgerline_checkpoints::{DataFile, Manifest};
 use ledgerline_protocol::Epoch;
 
 use crate::points::PointName;
 use crate::{Backup, LogReader, Point, of_backup, shown};
 
 /// Following the links of topics shows a lost segment, where a listing does not. With more segments
-/// than this it would delay a restore by minutes, and is left to `backup verify`.
+/// than this it can take minutes, so only a restore that copies them does it, meanwhile.
 const MOST_SEGMENTS_TRACED: usize = 500;
 
 /// What to restore.
@@ -96,7 +97,6 @@ pub struct Route {
     pub log: LogReader,
     /// Those from which it can be reached. The last is the nearest.
     points: Vec<PointName>,
-    documents: u64,
 }
 
 impl Route {
@@ -169,30 +169,26 @@ impl Backup {
         points.retain(|point| point.epoch <= epoch);
         let nearest = *points.last().expect("a span begins at a point");
         if nearest.epoch == epoch {
-            let point = self.point(nearest).await?;
-            let (documents, configuration) =
-                (point.documents, point.contents.manifest.configuration);
-            return Ok(Route {
-                epoch,
-                time_ms: nearest.time_ms,
-                configuration,
-                log,
-                points,
-                documents,
-            });
+            let configuration = self.point(nearest).await?.contents.manifest.configuration;
+            return Ok(Route { epoch, time_ms: nearest.time_ms, configuration, log, points });
         }
         let chunk = log.chunk_with(epoch, epoch).await?;
         let (head, time_ms) = (&chunk.head, chunk.get(epoch).map_or(0, |it| it.time_ms));
         let is_last = head.after.epoch() == epoch;
         let configuration = if is_last { head.after.configuration } else { head.configuration };
-        Ok(Route { epoch, time_ms, configuration, log, points, documents: head.documents })
+        Ok(Route { epoch, time_ms, configuration, log, points })
     }
 
     /// The point at which a route starts.
     pub async fn start_of(&self, route: &Route) -> Result<Point> {
         let name = *route.points.last().expect("a route has a point");
-        let (point, documents) =
-            tokio::try_join!(self.point(name), self.documents(route.documents))?;
+        let point = self.point(name).await?;
+        // Only a chunk's bundle is sure to have the verdicts that a replay needs.
+        let bundle = match route.needs_replay() {
+            true => route.log.chunk_with(route.epoch, route.epoch).await?.head.documents,
+            false => point.documents,
+        };
+        let documents = self.documents(bundle).await?;
         let mut contents = point.contents;
         self.read_indexes(&mut contents, &mut HashMap::new()).await?;
         let mut files = contents.files(&self.files).map_err(of_backup)?;
@@ -204,6 +200,16 @@ impl Backup {
         }
         files.extend(segments);
         Ok(Point { contents, documents, files })
+    }
+
+    /// Fails as for a missing file unless a point's `files` hold every segment that it links to.
+    pub async fn check_segments(&self, manifest: &Manifest, files: &[DataFile]) -> Result<()> {
+        let held = HashSet::<&str>::from_iter(files.iter().map(|file| file.path.as_str()));
+        let linked = self.store.linked_segments(manifest, &mut Default::default()).await?;
+        match linked.iter().find(|segment| !held.contains(segment.path.as_str())) {
+            Some(lost) => Err(self.files.missing(&lost.path).into()),
+            None => Ok(()),
+        }
     }
 }
 

@@ -14,11 +14,14 @@ pub struct Report {
     pub url: String,
     /// Its last epoch.
     pub epoch: Epoch,
+    /// The epoch of its newest checkpoint, if it has one.
+    #[serde(default)]
+    pub checkpoint: Option<Epoch>,
     /// For each lane that there has been, the offset from which it lacks the records.
     pub offsets: Vec<i64>,
     /// It holds all that the ledger had answered by this time.
     pub current_to_ms: u64,
-    /// When the follower wrote this, by its own clock.
+    /// When the follower wrote this, by the same clocks.
     pub written_ms: u64,
     /// Why that epoch cannot be restored, or not quickly, if that is so.
     pub problem: Option<String>,

@@ -34,7 +34,9 @@ pub(crate) fn kept(points: &[PointName], now_ms: u64, keep: Duration) -> Vec<Poi
         let age_ms = now_ms.saturating_sub(point.time_ms);
         let period = PERIODS_MS.iter().find(|(from_ms, _)| age_ms >= *from_ms);
         let Some(((_, period_ms), next)) = period.zip(points.get(index + 1)) else { return true };
-        index == oldest || point.is_first || point.time_ms / period_ms != next.time_ms / period_ms
+        // No build may be able to replay across the checkpoint from which a hotfix started.
+        let is_at_change = point.is_first || next.is_first;
+        index == oldest || is_at_change || point.time_ms / period_ms != next.time_ms / period_ms
     };
     points.iter().enumerate().skip(oldest).filter(stays).map(|(_, point)| *point).collect()
 }
@@ -65,10 +67,8 @@ impl Backup {
         let mut doomed = Vec::from_iter(listed.into_iter().map(|object| object.path));
         let segments = self.store.segments_of(Epoch(0)..segments_from).await?;
         doomed.extend(segments.into_iter().map(|file| file.path));
-        let log_from =
-            chunk_path(oldest.stretch, Epoch(oldest.epoch.0.saturating_sub(MOST_EPOCHS)));
-        let chunks = self.files.list_between("log", "log/0".into()..log_from).await?;
-        doomed.extend(chunks.into_iter().map(|object| object.path));
+        let log_from = Epoch(oldest.epoch.0.saturating_sub(MOST_EPOCHS));
+        doomed.extend(self.chunks_before(&chunk_path(oldest.stretch, log_from)).await?);
         let folders = doomed.iter().filter_map(|path| Some(path.rsplit_once('/')?.0.to_owned()));
         let folders = BTreeSet::from_iter(folders);
         for number in self.stretches().await?.into_iter().filter(|&it| it < oldest.stretch) {
@@ -80,12 +80,26 @@ impl Backup {
         }
         Ok(())
     }
+
+    /// The chunks whose paths sort before `end`. It lists none of the many later folders.
+    async fn chunks_before(&self, end: &str) -> Result<Vec<String>> {
+        let (mut chunks, is_early) = (Vec::new(), |path: &String| path.as_str() < end);
+        for stretch in self.files.list_folders("log").await?.into_iter().filter(is_early) {
+            for folder in self.files.list_folders(&stretch).await?.into_iter().filter(is_early) {
+                let listed = self.files.list(&folder).await?;
+                chunks.extend(listed.into_iter().map(|object| object.path).filter(is_early));
+            }
+        }
+        Ok(chunks)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Each keeps the last point of the build before it too.
+    const BUILDS: usize = 5;
     const KEEP: Duration = Duration::from_millis(35 * DAY_MS);
 
     #[test]
@@ -96,11 +110,12 @@ mod tests {
             points.push(PointName { stretch: 0, epoch: Epoch(minute), time_ms, is_first });
             points = kept(&points, time_ms, KEEP);
             assert!(points[0].time_ms <= start_ms.max(time_ms - 35 * DAY_MS), "minute {minute}");
-            assert!(points[0].time_ms + 36 * DAY_MS >= time_ms && points.len() < 95);
+            assert!(points[0].time_ms + 36 * DAY_MS >= time_ms && points.len() < 95 + BUILDS);
             assert_eq!(points.last().unwrap().time_ms, time_ms);
         }
         let minutes = Vec::from_iter(points.iter().map(|point| point.epoch.0));
         assert!((1..=5).all(|build| minutes.contains(&(build * 10_007))), "{minutes:?}");
+        assert!((1..=5).all(|build| minutes.contains(&(build * 10_007 - 1))), "{minutes:?}");
         assert!((6..=40).all(|day| minutes.contains(&(day * 24 * 60 - 1))), "{minutes:?}");
     }
 }

@@ -1,8 +1,8 @@
 //! A *stretch* is a run of epochs that the backup holds without a break. It begins at a checkpoint.
 //!
 //! The next one begins when the ledger has dropped records that the backup lacks, which leaves a
-//! gap, or when the ledger's log has itself lost its end. The two stretches then share some numbers
-//! of epochs, and the later one holds what the ledger went on with.
+//! gap, or when an operator has accepted that the ledger's log lost its end. The two stretches then
+//! share some numbers of epochs, and the later one holds what the ledger went on with.
 
 use anyhow::Result;
 use ledgerline_checkpoints::{CheckpointStoreError, Files};
@@ -15,6 +15,7 @@ use crate::points::PointName;
 use crate::{Backup, of_backup};
 
 const STRETCHES: &str = "stretches";
+pub(crate) const REACHES: &str = "reach";
 /// Far more than a follower has under way, so the chain has no hole before that many from its end.
 const CHUNKS_IN_DOUBT: usize = 128;
 
@@ -41,7 +42,7 @@ pub(crate) fn stretch_path(number: u32) -> String {
 }
 
 pub(crate) fn reach_path(stretch: u32) -> String {
-    format!("reach/{stretch:06}.json")
+    format!("{REACHES}/{stretch:06}.json")
 }
 
 impl Backup {

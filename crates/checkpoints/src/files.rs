@@ -1,6 +1,5 @@
 //! A store's objects as plain files, for a backup, which has folders and documents of its own.
 
-use std::ops::Range;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -67,9 +66,14 @@ impl Files {
         self.0.list(folder).await
     }
 
-    /// Those of them whose paths lie in this range. A bucket lists no others.
-    pub async fn list_between(&self, folder: &str, paths: Range<String>) -> Result<Vec<Listed>> {
-        self.0.list_between(folder, paths).await
+    /// The paths of the folders directly under `folder`, in order.
+    pub async fn list_folders(&self, folder: &str) -> Result<Vec<String>> {
+        self.0.list_folders(folder).await
+    }
+
+    /// The paths of the files that lie in no folder.
+    pub async fn list_top(&self) -> Result<Vec<String>> {
+        self.0.list_top().await
     }
 
     /// The path of some file, unless the store is empty.

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::TableId;
 use ledgerline_protocol::{Epoch, ShardId};
 
+use super::handovers::{self, MOST_CHECKPOINTS_AFTER};
 use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
@@ -138,12 +139,15 @@ impl CheckpointStore {
         let stale_before = now.checked_sub(retention.grace).unwrap_or(SystemTime::UNIX_EPOCH);
         let epochs: Vec<_> =
             listed.iter().filter_map(|it| it.stem().parse().ok()).map(Epoch).collect();
-        let pins = self.objects.list(PINS).await?.into_iter();
-        let pins = pins.filter(|pin| Pin::epoch_of(pin).is_some());
+        let pins = self.objects.list(PINS).await?;
+        let recent = &epochs[epochs.len().saturating_sub(MOST_CHECKPOINTS_AFTER)..];
+        let handover = pins.iter().filter_map(handovers::epoch_of).find(|at| recent.contains(at));
+        let pins = pins.into_iter().filter(|pin| Pin::epoch_of(pin).is_some());
         let (lapsed, pins): (Vec<_>, Vec<_>) = pins.partition(|pin| pin.written < stale_before);
         let by_count = epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1)));
         let by_count = *by_count.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
-        let horizon = pins.iter().filter_map(Pin::epoch_of).fold(by_count, Epoch::min);
+        let horizon =
+            pins.iter().filter_map(Pin::epoch_of).chain(handover).fold(by_count, Epoch::min);
         let (retired, kept) = epochs.split_at(epochs.partition_point(|&epoch| epoch < horizon));
         let oldest = self.manifest(kept[0]).await?;
         let retired = retired.iter().map(|&epoch| manifest_path(epoch));

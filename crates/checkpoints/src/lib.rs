@@ -72,6 +72,7 @@ mod folder;
 mod forms;
 mod garbage;
 mod genesis;
+mod handovers;
 mod indexes;
 mod joining;
 mod keys;

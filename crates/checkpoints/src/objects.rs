@@ -256,17 +256,23 @@ impl Objects {
 
     /// Those of them whose paths lie in this range, whose start is no object's path.
     pub async fn list_between(&self, prefix: &str, paths: Range<String>) -> Result<Vec<Listed>> {
-        let Range { start, end } = paths.clone();
-        // A bucket lists in order, and a folder does not.
-        let is_sorted = self.locations.iter().all(|location| location.folder.is_none());
+        let wanted = paths.clone();
         let lists = self.ask_all(prefix, move |store, prefix| {
-            let is_early = move |it: &ObjectMeta| !is_sorted || it.location.as_ref() < end.as_str();
-            let listed = store.list_with_offset(Some(&prefix), &start.into());
-            listed.try_take_while(move |it| future::ok(is_early(it))).try_collect()
+            // Folders and some buckets list in no order, so a path beyond the range ends nothing.
+            let listed = store.list_with_offset(Some(&prefix), &paths.start.as_str().into());
+            let is_within = move |object: &ObjectMeta| paths.contains(&object.location.to_string());
+            listed.try_filter(move |object| future::ready(is_within(object))).try_collect()
         });
         let mut listed = self.join_lists(prefix, lists.await?).await?;
-        listed.retain(|object| paths.contains(&object.path));
+        listed.retain(|object| wanted.contains(&object.path));
         Ok(listed)
+    }
+
+    /// The paths of the objects in the first location that lie in no folder.
+    pub async fn list_top(&self) -> Result<Vec<String>> {
+        let top = self.request("", |store, _| async move { store.list_with_delimiter(None).await });
+        let top = top.await.map_err(|error| self.unavailable("list", "", error))?;
+        Ok(top.objects.into_iter().map(|object| object.location.into()).collect())
     }
 
     async fn join_lists(&self, prefix: &str, lists: Vec<Vec<ObjectMeta>>) -> Result<Vec<Listed>> {

@@ -34,8 +34,6 @@ struct Lane {
     receipts: BTreeMap<Epoch, (Receipt, Build)>,
     /// Every receipt up to this epoch has been read.
     settled: Epoch,
-    /// The checkpoint that was known before its reader began.
-    read_anew_after: Epoch,
 }
 
 struct Waiting {
@@ -51,8 +49,8 @@ struct Waiting {
 impl Assembler {
     pub fn new(ledger: u64, cursor: Cursor) -> Assembler {
         let lanes = cursor.checkpoint.lanes.iter().cloned().map(|state| {
-            let (batches, receipts, settled, read_anew_after) = Default::default();
-            Lane { state, batches, receipts, settled, read_anew_after }
+            let (batches, receipts, settled) = Default::default();
+            Lane { state, batches, receipts, settled }
         });
         Assembler { ledger, lanes: lanes.collect(), cursor, checkpoint: Epoch(0) }
     }
@@ -108,16 +106,15 @@ impl Assembler {
         strays.map_or(Ok(()), |(_, saved)| Err(saved.lane))
     }
 
-    /// Says that a lane seems to have no more records. Its reader may only have lost its server, so
-    /// before a receipt is given up, this returns an offset from which to read the lane anew.
-    pub fn note_quiet(&mut self, lane: LaneId) -> Option<i64> {
-        let (epoch, lane) = (self.cursor.epoch().next(), &mut self.lanes[usize::from(lane.0)]);
-        lane.settled = lane.read_anew_after;
-        let is_in_doubt = (lane.settled.next()..=self.checkpoint).contains(&epoch);
-        (is_in_doubt && !lane.batches.is_empty()).then(|| {
-            lane.read_anew_after = self.checkpoint;
-            lane.state.log_offset
-        })
+    /// The offset after the last record of a lane that was taken.
+    pub fn read_to(&self, lane: LaneId) -> i64 {
+        self.lanes[usize::from(lane.0)].state.log_offset
+    }
+
+    /// Says that a lane had no more records at some time after the last checkpoint was noted. So a
+    /// receipt that is missing before that checkpoint will never come.
+    pub fn note_end(&mut self, lane: LaneId) {
+        self.lanes[usize::from(lane.0)].settled = self.checkpoint;
     }
 
     /// The lanes that must be read further before the next epoch is whole.
@@ -134,9 +131,10 @@ impl Assembler {
         self.lanes.iter().filter(move |lane| !is_ready(lane)).map(|lane| lane.state.lane)
     }
 
-    /// Whether a lane has no batch beyond the cursor.
-    pub fn is_drained(&self, lane: LaneId) -> bool {
-        self.lanes[usize::from(lane.0)].batches.is_empty()
+    /// Whether no lane has a batch beyond the cursor. A producer may be acknowledged for a batch whose
+    /// epoch the other lanes never fill.
+    pub fn is_drained(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.batches.is_empty())
     }
 
     /// After a verdict an epoch runs again, and all its lanes get new receipts.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use ledgerline_checkpoints::{Contents, DataFile, Files, KnownIndexes, Manifest};
+use ledgerline_checkpoints::{
+    CheckpointStoreError, Contents, DataFile, Files, KnownIndexes, Manifest,
+};
 use ledgerline_protocol::Epoch;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -39,12 +41,16 @@ pub(super) async fn copy(
     session: &Session,
     mut checkpoints: watch::Receiver<Option<Arc<Manifest>>>,
 ) -> Ending {
+    // A checkpoint of another history must not join the epochs that the stretch has.
+    if session.reach.borrow().cursor != session.start {
+        session.confirmed.cancelled().await;
+    }
     let (held, indexes, documents, swept_at) = Default::default();
     let (mut copier, mut failures) = (Copier { session, held, indexes, documents, swept_at }, 0);
     loop {
         let (newest, began) = (checkpoints.borrow_and_update().clone(), Instant::now());
         if let Some(manifest) = newest {
-            match copier.add(Manifest::clone(&manifest)).await {
+            match copier.add_up_to(Manifest::clone(&manifest)).await {
                 Ok(true) => (failures, *session.problem.lock()) = (0, None),
                 Ok(false) => return Ending::Overtaken,
                 Err(error) => {
@@ -65,6 +71,23 @@ pub(super) async fn copy(
 }
 
 impl Copier<'_> {
+    /// As [`Self::add`], after the earlier checkpoints from which a new build has started.
+    async fn add_up_to(&mut self, newest: Manifest) -> Result<bool> {
+        let store = &self.session.follower.store;
+        let copied = self.session.reach.borrow().point.map(|point| point.epoch);
+        let mut handovers = store.handovers().await?;
+        handovers.retain(|&epoch| copied < Some(epoch) && epoch < newest.epoch());
+        for epoch in handovers {
+            match async { self.add(store.manifest(epoch).await?).await }.await {
+                Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_damage) => {
+                    tracing::warn!("checkpoint {epoch}, where the build changed, is gone: {error}");
+                }
+                added => _ = added?,
+            }
+        }
+        self.add(newest).await
+    }
+
     /// Makes a point of a checkpoint. `false` if the stretch is no longer the newest.
     async fn add(&mut self, manifest: Manifest) -> Result<bool> {
         let Session { follower, stretch, start, .. } = self.session;
@@ -152,6 +175,8 @@ impl Copier<'_> {
     async fn copy_files(&mut self, contents: &Contents, segments_from: Epoch) -> Result<()> {
         let follower = &self.session.follower;
         let (backup, from) = (&follower.backup, &follower.store.files());
+        // Whenever the backup's files are listed anew, so are all segments. That mends any hole.
+        let segments_from = if self.held.is_some() { segments_from } else { Epoch(0) };
         if self.held.is_none() {
             let (data, indexes) =
                 tokio::try_join!(backup.files.list(DATA), backup.files.list(INDEXES))?;

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::select_all;
+use futures::future::{select_all, try_join_all};
 use futures::stream::{BoxStream, FuturesOrdered};
 use ledgerline_checkpoints::Manifest;
 use ledgerline_order_log::{ReadError, Records};
@@ -18,10 +18,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::assembler::Assembler;
-use super::{Ending, Follower, RETRY_AFTER, Session};
+use super::{Cause, Ending, Follower, RETRY_AFTER, Session};
 use crate::chunk::{Chunk, Cursor, Head, MOST_EPOCHS};
 use crate::log::chunk_path;
-use crate::{LoggedEpoch, archive, now_ms};
+use crate::{LogSource, LoggedEpoch, archive};
 
 const INDEX_POLL: Duration = Duration::from_millis(200);
 /// An epoch waits this long for others to share its request.
@@ -29,14 +29,19 @@ const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 /// One connection carries this much across a continent in a few round trips.
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNKS_AT_ONCE: usize = 24;
-/// A lane that has been at its end for this long had no more records when that time began.
+/// After this long without a record, the log is asked where its lanes end.
 const QUIET: Duration = Duration::from_millis(150);
+/// The records that it lost may all lie beyond the backup's end, which the next session finds out.
+const WENT_BACK: &str = "the order log has lost records that were read; comparing it anew";
 
 struct Lane {
     records: BoxStream<'static, Result<Records>>,
     /// Whether the first record must be the last batch that the backup has.
     is_unchecked: bool,
-    is_at_end: bool,
+    /// Whether it was seen to go on from that batch.
+    is_confirmed: bool,
+    /// That of the last record.
+    timeline: u64,
 }
 
 struct Copier<'a> {
@@ -49,6 +54,8 @@ struct Copier<'a> {
     draft_bytes: usize,
     /// The most that a receipt has had since the documents were first copied.
     waivers: u64,
+    /// Whether an operator may have accepted a loss since the cursor's count of those was read.
+    has_new_timeline: bool,
     sent_at: Instant,
     /// Each gives the cursor after its chunk, or `None` if another follower has taken its name.
     under_way: FuturesOrdered<AbortOnDropHandle<Option<Cursor>>>,
@@ -73,6 +80,7 @@ pub(super) async fn copy(
         },
         draft_bytes: 0,
         waivers: 0,
+        has_new_timeline: true,
         sent_at: Instant::now(),
         under_way: FuturesOrdered::new(),
     };
@@ -80,10 +88,13 @@ pub(super) async fn copy(
         copier.gather().await?;
         let newest = checkpoints.borrow_and_update().clone();
         if let Some(Err(lane)) = newest.map(|it| copier.assembler.note_checkpoint(&it.checkpoint)) {
-            break other_history(lane);
+            break Cause::OtherHistory(lane);
+        }
+        if copier.lanes.iter().all(|lane| lane.is_confirmed) {
+            session.confirm();
         }
         let wanted = Vec::from_iter(copier.assembler.wanted());
-        let (reads, began_ms) = (!copier.is_full(), now_ms());
+        let reads = !copier.is_full();
         let may_send = !copier.draft.epochs.is_empty() && copier.under_way.len() < CHUNKS_AT_ONCE;
         let send_at = if reads { copier.sent_at + CHUNK_INTERVAL } else { copier.sent_at };
         tokio::select! {
@@ -98,7 +109,7 @@ pub(super) async fn copy(
                     break cause;
                 }
             }
-            () = sleep(QUIET), if reads => copier.note_quiet(&wanted, began_ms),
+            ends = ask_ends(&*follower.log, &wanted), if reads => copier.note_ends(&wanted, ends?)?,
         }
     };
     copier.send();
@@ -109,8 +120,18 @@ pub(super) async fn copy(
     Ok(Ending::Broken(cause))
 }
 
-fn other_history(lane: LaneId) -> String {
-    format!("lane {lane} of the ledger's order log had lost records that the backup holds")
+/// Where some lanes ended at a time, or later.
+struct Ends {
+    time_ms: Option<u64>,
+    offsets: Vec<i64>,
+}
+
+/// A reader is just as silent when it is cut off as when the ledger is idle. Only this tells which.
+async fn ask_ends(log: &dyn LogSource, lanes: &[LaneId]) -> Result<Ends> {
+    sleep(QUIET).await;
+    let time_ms = log.now_ms();
+    let asks = Vec::from_iter(lanes.iter().map(|&lane| log.end(lane)));
+    Ok(Ends { time_ms, offsets: try_join_all(asks).await? })
 }
 
 fn open_lanes(follower: &Follower, cursor: &Cursor) -> Vec<Lane> {
@@ -121,7 +142,7 @@ fn open_lanes(follower: &Follower, cursor: &Cursor) -> Vec<Lane> {
 fn open_lane(follower: &Follower, lane: LaneId, offset: i64, is_unchecked: bool) -> Lane {
     let source = (follower.log.clone(), follower.store.files());
     let records = archive::read(source, lane, offset - i64::from(is_unchecked));
-    Lane { records, is_unchecked, is_at_end: false }
+    Lane { records, is_unchecked, is_confirmed: false, timeline: 0 }
 }
 
 async fn read_any(lanes: &mut [Lane], wanted: &[LaneId]) -> (LaneId, Result<Records>) {
@@ -141,6 +162,10 @@ impl Copier<'_> {
 
     /// Moves whole epochs into the draft, each after the documents that it needs.
     async fn gather(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.has_new_timeline) {
+            let losses = self.session.follower.store.log_losses().await?;
+            self.assembler.cursor.losses = Some(losses.accepted);
+        }
         let mut verdicts = self.assembler.cursor.verdicts;
         while !self.is_full()
             && let Some(epoch) = self.assembler.next_epoch()
@@ -182,9 +207,9 @@ impl Copier<'_> {
     }
 
     /// Returns why the stretch ends here, if it does.
-    fn take(&mut self, id: LaneId, read: Result<Records>) -> Result<Option<String>> {
+    fn take(&mut self, id: LaneId, read: Result<Records>) -> Result<Option<Cause>> {
         let (follower, lane) = (&self.session.follower, &mut self.lanes[usize::from(id.0)]);
-        let Records { records, at_end, .. } = match read.map_err(anyhow::Error::downcast) {
+        let Records { records, origin, .. } = match read.map_err(anyhow::Error::downcast) {
             Ok(read) => read,
             // The log may have been trimmed just after the backup's last batch.
             Err(Ok(ReadError::Trimmed { .. })) if lane.is_unchecked => {
@@ -192,46 +217,48 @@ impl Copier<'_> {
                 *lane = open_lane(follower, id, offset, false);
                 return Ok(None);
             }
-            Err(Ok(ReadError::Trimmed { .. })) => {
-                return Ok(Some(
-                    "the ledger dropped them before a follower had copied them".into(),
-                ));
-            }
-            Err(Ok(ReadError::Lost { .. })) => return Ok(Some(other_history(id))),
+            Err(Ok(ReadError::Trimmed { .. })) => return Ok(Some(Cause::Dropped)),
+            Err(Ok(ReadError::Lost { .. })) if lane.is_confirmed => bail!(WENT_BACK),
+            Err(Ok(ReadError::Lost { .. })) => return Ok(Some(Cause::OtherHistory(id))),
             Err(Err(error)) => return Err(error),
         };
-        lane.is_at_end = at_end;
+        if !records.is_empty() {
+            let before = std::mem::replace(&mut lane.timeline, origin.timeline);
+            self.has_new_timeline |= before != origin.timeline;
+        }
         for (offset, stored) in records {
             let unpacked = self.unpacker.unpack(stored.clone());
             if std::mem::take(&mut lane.is_unchecked) {
                 let chain =
                     Chain::after(follower.backup.ledger(), &self.assembler.cursor.checkpoint, id);
                 if !chain.ends_with(&unpacked) {
-                    return Ok(Some(other_history(id)));
+                    return Ok(Some(Cause::OtherHistory(id)));
                 }
             }
             self.assembler.take((id, offset), stored, &unpacked).with_context(|| {
                 format!("cannot read offset {offset} of lane {id}; run the ledger's own release")
             })?;
         }
+        lane.is_confirmed = !lane.is_unchecked;
         Ok(None)
     }
 
-    /// These lanes have given nothing since `since_ms`.
-    fn note_quiet(&mut self, wanted: &[LaneId], since_ms: u64) {
-        for &id in wanted {
-            if self.lanes[usize::from(id.0)].is_at_end && self.session.follower.log.is_in_reach(id)
-            {
-                if let Some(offset) = self.assembler.note_quiet(id) {
-                    let lane = open_lane(&self.session.follower, id, offset, false);
-                    self.lanes[usize::from(id.0)] = lane;
-                }
-                let is_saved = self.draft.epochs.is_empty() && self.under_way.is_empty();
-                if is_saved && self.assembler.is_drained(id) {
-                    self.session.note_current(since_ms);
-                }
+    /// Takes ends that were asked for after the last record was read.
+    fn note_ends(&mut self, lanes: &[LaneId], ends: Ends) -> Result<()> {
+        let mut has_all = self.draft.epochs.is_empty()
+            && self.under_way.is_empty()
+            && self.assembler.is_drained();
+        for (&lane, end) in lanes.iter().zip(ends.offsets) {
+            ensure!(end >= self.assembler.read_to(lane), WENT_BACK);
+            match end == self.assembler.read_to(lane) {
+                true => self.assembler.note_end(lane),
+                false => has_all = false,
             }
         }
+        if let Some(time_ms) = ends.time_ms.filter(|_| has_all) {
+            self.session.note_current(time_ms);
+        }
+        Ok(())
     }
 
     fn send(&mut self) {

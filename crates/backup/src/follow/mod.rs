@@ -3,6 +3,9 @@
 //! A follower has no state but the backup. It finds the end of the newest stretch, and copies epochs
 //! and checkpoints side by side. The ledger never waits for it. Of two followers, the one that loses
 //! the name of a chunk stands by for as long as the other makes progress.
+//!
+//! The backup is a witness of the order log. If that log lacks epochs which the backup holds, the
+//! follower adds nothing until they are back, or an operator has accepted their loss.
 
 mod assembler;
 mod checkpoints;
@@ -15,13 +18,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files, Manifest};
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_protocol::{Epoch, Malformed};
+use ledgerline_protocol::{Epoch, LaneId, Malformed};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -40,6 +43,7 @@ const LAG_SAMPLE_EVERY: Duration = Duration::from_millis(37);
 const TAKE_OVER_AFTER: Duration = Duration::from_millis(2500);
 /// How long a follower that is asked to stop tries to copy what the ledger had by then.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const PINNED_PATIENCE: Duration = Duration::from_secs(10);
 const NO_POINT: &str = "its first checkpoint is still being copied";
 
 /// What an operator chooses.
@@ -65,6 +69,10 @@ pub struct Follower {
     has_reported: CancellationToken,
     /// When the last look began that found no fence.
     unfenced_at: watch::Sender<Option<Instant>>,
+    /// Told when the location does not show the backup, so that the last writes may have gone astray.
+    found_absent: Notify,
+    /// Why it does not follow the ledger's order log, if it refuses to.
+    objection: Mutex<Option<String>>,
 }
 
 /// Why a follower stops adding to a stretch.
@@ -72,13 +80,21 @@ enum Ending {
     /// Another follower is at work.
     Overtaken,
     /// Its next epoch is not to be had, for this reason.
-    Broken(String),
+    Broken(Cause),
     /// It was asked to.
     Stopped,
 }
 
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Cause {
+    #[error("the ledger dropped them before a follower had copied them")]
+    Dropped,
+    #[error("lane {0} of the ledger's order log had lost records that the backup holds")]
+    OtherHistory(LaneId),
+}
+
 /// The stretch, and the epoch after which it is broken, with the reason.
-type Break = ((u32, Epoch), String);
+type Break = ((u32, Epoch), Cause);
 
 /// A follower's work on one stretch.
 struct Session {
@@ -88,6 +104,8 @@ struct Session {
     /// What is durable in the backup.
     reach: watch::Sender<Reach>,
     problem: Mutex<Option<String>>,
+    /// Cancelled once the ledger's order log was seen to go on from the backup's end.
+    confirmed: CancellationToken,
 }
 
 impl Follower {
@@ -111,6 +129,8 @@ impl Follower {
             totals,
             has_reported,
             unfenced_at,
+            found_absent: Notify::new(),
+            objection: Mutex::default(),
         }))
     }
 
@@ -150,7 +170,11 @@ impl Follower {
                 let session = self.resume(broken.as_ref()).await?;
                 anyhow::Ok((session.run(stopping).await?, session))
             };
-            match attempt.await {
+            let ended = tokio::select! {
+                ended = attempt => ended,
+                () = self.found_absent.notified() => continue,
+            };
+            match ended {
                 Ok((Ending::Stopped, _)) => return Ok(()),
                 Ok((Ending::Broken(cause), session)) => {
                     broken =
@@ -175,6 +199,7 @@ impl Follower {
 
     /// Goes on where the backup ends, or else begins a stretch at the ledger's newest checkpoint.
     async fn resume(self: &Arc<Self>, broken: Option<&Break>) -> Result<Arc<Session>> {
+        self.clearance().await;
         let (mut number, mut cause, mut end) = (0, None, None);
         let (stretches, points) = tokio::try_join!(self.backup.stretches(), self.backup.points())?;
         if let Some(newest) = stretches.last().copied().max(points.last().map(|it| it.stretch)) {
@@ -187,8 +212,9 @@ impl Follower {
                         reach.point = points.last().copied().filter(|it| it.stretch == newest);
                         return self.session(stretch, reach).await;
                     };
+                    self.check_may_leave(&reach, *cause).await?;
                     end = Some(reach.cursor);
-                    cause.clone()
+                    cause.to_string()
                 }
                 Ok((_, (_, Some(damage)))) | Err(damage) => {
                     damage.downcast::<Damage>()?.to_string()
@@ -198,8 +224,9 @@ impl Follower {
         }
         // The halt is no lasting error of the backup's.
         self.store.check_not_halted().await.map_err(|halt| anyhow!("{halt}"))?;
+        let losses = Some(self.store.log_losses().await?.accepted);
         let manifest = self.store.newest_manifest().await?;
-        let start = Cursor::at(&manifest, self.time_of(&manifest).await?);
+        let start = Cursor { losses, ..Cursor::at(&manifest, self.time_of(&manifest).await?) };
         if let Some(cause) = &cause {
             ensure!(end.is_none_or(|end| end.checkpoint != start.checkpoint), "{cause}");
             let (epoch, time) = (start.epoch(), shown(start.time_ms));
@@ -211,6 +238,32 @@ impl Follower {
         let stretch = self.backup.begin_stretch(&Stretch { number, start, cause }).await?;
         let cursor = stretch.start.clone();
         self.session(stretch, Reach { current_to_ms: cursor.time_ms, cursor, point: None }).await
+    }
+
+    /// A later stretch outranks an earlier one in a restore. So this refuses to begin one on a log that
+    /// has gone back, unless an operator has accepted a loss since the backup's last epoch.
+    async fn check_may_leave(&self, reach: &Reach, cause: Cause) -> Result<()> {
+        let (end, accepted) = (reach.cursor.epoch(), self.store.log_losses().await?.accepted);
+        let has_gone_back = match cause {
+            Cause::OtherHistory(_) => true,
+            Cause::Dropped => self.store.newest_manifest().await?.epoch() < end,
+        };
+        if !has_gone_back || reach.cursor.losses.is_some_and(|before| accepted > before) {
+            return Ok(());
+        }
+        let objection = format!(
+            "the ledger has lost epochs that its backup holds, so the backup stays at epoch {end}. \
+             Put the ledger's newer disks back, or fail over to the backup. To go on without those \
+             epochs, give `backup follow` an empty location"
+        );
+        *self.objection.lock() = Some(objection.clone());
+        self.report(reach.clone(), None).await?;
+        bail!(objection)
+    }
+
+    /// The time by the ledger's clocks, or else by this machine's.
+    fn now_ms(&self) -> u64 {
+        self.log.now_ms().unwrap_or_else(now_ms)
     }
 
     /// A ledger that has had no epoch has no calendar time yet.
@@ -236,6 +289,7 @@ impl Follower {
             start: stretch.start,
             reach: watch::Sender::new(reach),
             problem: Mutex::default(),
+            confirmed: CancellationToken::new(),
         }))
     }
 
@@ -266,10 +320,39 @@ impl Follower {
         Ok(checksum)
     }
 
+    /// The caller has pinned a checkpoint in the ledger's store, so this waits out no outage.
     async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
         self.totals.lock().checkpoints.add(bytes.len());
-        self.clearance().await;
+        let cleared = timeout(PINNED_PATIENCE, self.clearance()).await;
+        ensure!(cleared.is_ok(), "the backup's store does not answer in time");
         Ok(self.backup.files.upload(path, bytes).await?)
+    }
+
+    async fn report(&self, reach: Reach, problem: Option<String>) -> Result<()> {
+        let Reach { cursor, current_to_ms, point } = reach;
+        let mut offsets = Vec::new();
+        for state in &cursor.checkpoint.lanes {
+            offsets.push((state.lane, state.log_offset));
+            offsets.extend(state.retired.iter().map(|lane| (lane.lane, lane.log_offset)));
+        }
+        offsets.sort();
+        let problem = self.objection.lock().clone().or(problem);
+        let report = Report {
+            url: self.backup.url().into(),
+            epoch: cursor.epoch(),
+            checkpoint: point.map(|point| point.epoch),
+            offsets: offsets.into_iter().map(|(_, offset)| offset).collect(),
+            current_to_ms,
+            written_ms: self.now_ms(),
+            problem: problem.or(point.is_none().then(|| NO_POINT.into())),
+            archive_seconds: self.settings.archive_for.as_secs(),
+            archive_bytes: self.settings.archive_bytes,
+        };
+        // The ledger must go on archiving whatever lies beyond a fence.
+        self.clearance().await;
+        self.store.files().put(&report.path(), Files::encode(&report)).await?;
+        self.has_reported.cancel();
+        Ok(())
     }
 }
 
@@ -297,22 +380,28 @@ impl Session {
 
     async fn finish(&self, stopping: &CancellationToken) -> Result<()> {
         stopping.cancelled().await;
-        let asked_ms = now_ms();
+        let asked_ms = self.follower.now_ms();
         let is_current = |reach: &Reach| reach.point.is_some() && reach.current_to_ms >= asked_ms;
         self.reach.subscribe().wait_for(is_current).await?;
         _ = tokio::join!(self.note_reach(), self.report());
         Ok(())
     }
 
-    fn advance(&self, cursor: Cursor) {
-        self.reach.send_modify(|reach| {
-            reach.current_to_ms = reach.current_to_ms.max(cursor.time_ms);
-            reach.cursor = cursor;
-        });
+    fn confirm(&self) {
+        if !self.confirmed.is_cancelled() {
+            *self.follower.objection.lock() = None;
+            self.confirmed.cancel();
+        }
     }
 
+    fn advance(&self, cursor: Cursor) {
+        self.reach
+            .send_modify(|reach| (reach.current_to_ms, reach.cursor) = (cursor.time_ms, cursor));
+    }
+
+    /// It replaces the earlier time, so that a wrong clock counts only while it is wrong.
     fn note_current(&self, time_ms: u64) {
-        self.reach.send_modify(|reach| reach.current_to_ms = reach.current_to_ms.max(time_ms));
+        self.reach.send_modify(|reach| reach.current_to_ms = reach.cursor.time_ms.max(time_ms));
     }
 
     async fn watch_checkpoints(&self, newest: watch::Sender<Option<Arc<Manifest>>>) -> Infallible {
@@ -355,38 +444,16 @@ impl Session {
     }
 
     async fn report(&self) -> Result<()> {
-        let Follower { store, backup, settings, has_reported, .. } = &*self.follower;
-        let Reach { cursor, current_to_ms, point } = self.reach.borrow().clone();
-        let mut offsets = Vec::new();
-        for state in &cursor.checkpoint.lanes {
-            offsets.push((state.lane, state.log_offset));
-            offsets.extend(state.retired.iter().map(|it| (it.lane, it.log_offset)));
-        }
-        offsets.sort();
-        let problem = self.problem.lock().clone();
-        let report = Report {
-            url: backup.url().into(),
-            epoch: cursor.epoch(),
-            offsets: offsets.into_iter().map(|(_, offset)| offset).collect(),
-            current_to_ms,
-            written_ms: now_ms(),
-            problem: problem.or(point.is_none().then(|| NO_POINT.into())),
-            archive_seconds: settings.archive_for.as_secs(),
-            archive_bytes: settings.archive_bytes,
-        };
-        // The ledger must go on archiving whatever lies beyond a fence.
-        self.follower.clearance().await;
-        store.files().put(&report.path(), Files::encode(&report)).await?;
-        has_reported.cancel();
-        Ok(())
+        let (reach, problem) = (self.reach.borrow().clone(), self.problem.lock().clone());
+        self.follower.report(reach, problem).await
     }
 
     /// What a disaster would cost at any instant, once the backup has first been current.
     async fn sample_lag(&self) -> Infallible {
-        let began_ms = now_ms();
+        let began_ms = self.follower.now_ms();
         _ = self.reach.subscribe().wait_for(|reach| reach.current_to_ms >= began_ms).await;
         loop {
-            let lag_ms = now_ms().saturating_sub(self.reach.borrow().current_to_ms);
+            let lag_ms = self.follower.now_ms().saturating_sub(self.reach.borrow().current_to_ms);
             self.follower.totals.lock().note_lag(lag_ms);
             sleep(LAG_SAMPLE_EVERY).await;
         }

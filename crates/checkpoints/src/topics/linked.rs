@@ -23,7 +23,7 @@ impl Manifest {
 }
 
 impl CheckpointStore {
-    /// The segments that the checkpoints of these epochs have saved. It lists no others.
+    /// The segments that the checkpoints of these epochs have saved.
     pub async fn segments_of(&self, epochs: Range<Epoch>) -> Result<Vec<DataFile>> {
         if epochs.is_empty() {
             return Ok(Vec::new());

@@ -31,13 +31,21 @@ pub(crate) struct Archiver {
     pub log: Weak<Log>,
 }
 
+/// What the store may hold for backups.
+#[derive(Default)]
+struct Holds {
+    /// Pieces of this replica's lanes. It is unknown until there is a backup.
+    pieces: Option<bool>,
+    /// Checkpoints at which the build changed.
+    handovers: bool,
+}
+
 impl Archiver {
     /// It works until what it returns is dropped.
     pub fn start(self) -> Retire {
         let (wanted, mut wishes) = watch::channel(None::<Checkpoint>);
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            // Whether the archive may hold pieces of these lanes. It is unknown until there is a backup.
-            let mut holds = None;
+            let mut holds = Holds::default();
             while wishes.changed().await.is_ok() {
                 let Some(oldest_kept) = wishes.borrow_and_update().clone() else { continue };
                 let tries = async {
@@ -58,7 +66,7 @@ impl Archiver {
         })
     }
 
-    async fn archive(&self, oldest_kept: &Checkpoint, holds: &mut Option<bool>) -> Result<()> {
+    async fn archive(&self, oldest_kept: &Checkpoint, holds: &mut Holds) -> Result<()> {
         let own =
             oldest_kept.lanes.iter().filter(|it| self.layout.sequencer_of(it.lane) == self.shard);
         let ends: Vec<(LaneId, i64)> = Vec::from_iter(own.flat_map(|state| {
@@ -77,12 +85,15 @@ impl Archiver {
             reports = Report::read(&self.store, &paths).await?;
         }
         let reports = &reports;
-        if holds.unwrap_or(!reports.is_empty()) {
+        if holds.pieces.unwrap_or(!reports.is_empty()) {
             let sheds = Vec::from_iter(ends.iter().map(|it| archive::shed(files, reports, it.0)));
-            *holds = Some(try_join_all(sheds).await?.contains(&true));
+            holds.pieces = Some(try_join_all(sheds).await?.contains(&true));
+        }
+        if self.shard == ShardId(0) && (holds.handovers || !reports.is_empty()) {
+            holds.handovers = archive::shed_handovers(&self.store, (reports, now_ms)).await?;
         }
         if is_due(reports) && !planted!("the-log-is-trimmed-unarchived") {
-            *holds = Some(true);
+            holds.pieces = Some(true);
             let log = source::open(&self.config, self.ledger, &self.store).await?;
             let lanes = self.layout.lanes;
             let add =

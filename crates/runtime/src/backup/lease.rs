@@ -1,4 +1,4 @@
-//! The *lease*, without which a ledger that has chosen one appends no batch, and so answers nothing new.
+//! The *lease*, without which a ledger that has chosen one appends no batch, and lets no answer out.
 //!
 //! The follower asks each node for a reading of its own clock, then sees that the backup has no fence,
 //! and then writes those readings to the ledger's store. A node's lease runs from its reading. So each
@@ -14,7 +14,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use ledgerline_backup::Backup;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Files};
@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
 use super::RETRY_AFTER;
+use super::stopwatch::Stopwatch;
 use crate::status::{Status, addressed_to};
 
 const TERMS: &str = "backups/lease.json";
@@ -40,13 +41,24 @@ const NODE_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Terms {
     backup: String,
+    /// As [`Backup::token`].
+    #[serde(default)]
+    token: Option<u64>,
     seconds: u64,
 }
 
 impl Terms {
     /// Stands for terms that the store has lost. No renewal matches it.
     fn lost() -> Terms {
-        Terms { backup: "that its store no longer names".into(), seconds: 0 }
+        Terms { backup: "that its store no longer names".into(), token: None, seconds: 0 }
+    }
+
+    /// Whether a fence of this backup would rely on these terms.
+    async fn are_of(&self, backup: &Backup) -> Result<bool> {
+        Ok(match *self == Terms::lost() {
+            true => backup.lease().await?.is_some() || backup.has_lease_ended().await?,
+            false => (backup.url(), backup.token()) == (&self.backup, self.token),
+        })
     }
 }
 
@@ -73,12 +85,14 @@ struct Held {
     terms: Terms,
     clock: u64,
     since: Instant,
-    until: Instant,
+    stopwatch: Stopwatch,
+    /// By that stopwatch.
+    until: Duration,
 }
 
 impl Held {
-    fn has_lapsed(&self) -> bool {
-        Instant::now() >= self.until
+    fn has_lapsed(&mut self) -> bool {
+        self.stopwatch.read() >= self.until
     }
 }
 
@@ -87,10 +101,15 @@ impl Lease {
         self.0.lock().is_some()
     }
 
+    /// Whether the node needs a lease, and has none just now.
+    pub fn has_lapsed(&self) -> bool {
+        self.0.lock().as_mut().is_some_and(Held::has_lapsed)
+    }
+
     /// Whether a replica's command must be dropped. The replica appends such a batch again later.
     pub fn forbids(&self, command: &LogCommand) -> bool {
         matches!(command, LogCommand::Append { batch, .. }
-            if self.0.lock().as_ref().is_some_and(Held::has_lapsed) && !Receipts::are_in(batch))
+            if self.has_lapsed() && !Receipts::are_in(batch))
     }
 
     /// Reads the terms, if the ledger has any, and the last renewal.
@@ -109,19 +128,20 @@ impl Lease {
             terms,
             clock: rand::random(),
             since: now,
-            until: now,
+            stopwatch: Stopwatch::start(),
+            until: Duration::ZERO,
         });
         let mut requests = renewal.into_iter().flat_map(|renewal| renewal.requests);
         if let Some(own) = requests.find(|request| request.clock == held.clock) {
-            let asked = held.since + Duration::from_millis(own.reading_ms);
+            let asked = Duration::from_millis(own.reading_ms);
             held.until = held.until.max(asked + Duration::from_secs(held.terms.seconds));
         }
         Ok(())
     }
 
     pub fn describe(&self, status: &mut Status) {
-        let Some(held) = &*self.0.lock() else { return };
-        let reading_ms = held.since.elapsed().as_millis() as u64;
+        let Some(held) = &mut *self.0.lock() else { return };
+        let reading_ms = held.stopwatch.read().as_millis() as u64;
         status.lease = Some(LeaseRequest { clock: held.clock, reading_ms });
         if held.has_lapsed() {
             status.problems.push(format!(
@@ -166,8 +186,8 @@ pub async fn end_lease(store: &CheckpointStore, backup: Option<&Backup>) -> Resu
     let Some(terms) = binding_terms(store, None).await? else { return Ok(()) };
     if let Some(backup) = backup {
         ensure!(
-            backup.ledger() == ledger && (backup.url() == terms.backup || terms == Terms::lost()),
-            "the ledger's lease is from the backup {}; name that one",
+            backup.ledger() == ledger && terms.are_of(backup).await?,
+            "the ledger's lease is from the backup {}; name that one, and check its mount",
             terms.backup
         );
         backup.end_lease().await?;
@@ -187,6 +207,7 @@ pub async fn grant_lease(
         match settle(&store, location, asked).await {
             Ok(settled) => break settled,
             Err(error) if error.is::<OtherTerms>() || error.is::<HasEnded>() => return Err(error),
+            Err(error) if error.is::<NotTheGrantor>() => return Err(error),
             // The follower begins the backup, and reports whatever is wrong with either store.
             Err(error) => tracing::debug!("the lease waits: {error:#}"),
         }
@@ -221,6 +242,26 @@ struct OtherTerms(u64, String);
 )]
 struct HasEnded;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} does not show the backup that gave the ledger its lease, so another ledger may have taken \
+     over. Check its mount, or the route to its bucket. If that backup is lost, and nobody has failed \
+     over to it, run `backup end-lease --backup-lost`"
+)]
+pub(super) struct NotTheGrantor(String);
+
+/// Keeps a follower from beginning a new backup in the place of the one that the lease is from.
+pub(super) async fn check_grantor_is_there(
+    store: &CheckpointStore,
+    location: &CheckpointsConfig,
+) -> Result<()> {
+    let (terms, url) = (binding_terms(store, None).await?, location.url.trim_end_matches('/'));
+    let Some(terms) = terms.filter(|terms| terms.backup == url) else { return Ok(()) };
+    let backup = Backup::open(location).await.context(NotTheGrantor(url.into()))?;
+    ensure!(terms.are_of(&backup).await?, NotTheGrantor(url.into()));
+    Ok(())
+}
+
 /// Puts the terms into the ledger's store, if there are to be any.
 async fn settle(
     store: &CheckpointStore,
@@ -231,10 +272,14 @@ async fn settle(
     ensure!(store.identity_in(0).await?.ledger == backup.ledger(), "it is another ledger's backup");
     let Some(lease) = backup.lease().await?.or(asked) else { return Ok(None) };
     ensure!(!backup.has_lease_ended().await?, HasEnded);
-    let terms = Terms { backup: backup.url().into(), seconds: lease.as_secs() };
+    let terms =
+        Terms { backup: backup.url().into(), token: backup.token(), seconds: lease.as_secs() };
     ensure!(asked.is_none_or(|asked| asked == lease), OtherTerms(terms.seconds, terms.backup));
     let files = store.files();
-    let binding = binding_terms(store, None).await?.filter(|it| *it != Terms::lost());
+    let mut binding = binding_terms(store, None).await?;
+    if let Some(lost) = binding.take_if(|binding| *binding == Terms::lost()) {
+        ensure!(lost.are_of(&backup).await?, NotTheGrantor(terms.backup));
+    }
     let binding = Files::encode(binding.as_ref().unwrap_or(&terms));
     let found: Terms = files.decode(TERMS, &files.create(TERMS, binding).await?)?;
     ensure!(found == terms, OtherTerms(found.seconds, found.backup));

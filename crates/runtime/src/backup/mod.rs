@@ -6,6 +6,7 @@ pub(crate) mod log;
 mod positions;
 mod restore;
 mod source;
+mod stopwatch;
 mod successor;
 mod watch;
 
@@ -72,13 +73,17 @@ async fn start(
             if config.is_cluster() && store.log_servers().await?.is_none() {
                 return Ok(None);
             }
+            lease::check_grantor_is_there(store, location).await?;
             let log = Arc::from(source::open(config, ledger, store).await?);
             Follower::new((store.clone(), log), location, settings).await.map(Some)
         };
         match attempt.await {
             Ok(Some(follower)) => return Ok(follower),
             Ok(None) => tracing::info!("the backup waits for the nodes to create the order log"),
-            Err(error) if error.downcast_ref().is_some_and(CheckpointStoreError::is_retryable) => {
+            Err(error)
+                if error.is::<lease::NotTheGrantor>()
+                    || error.downcast_ref().is_some_and(CheckpointStoreError::is_retryable) =>
+            {
                 tracing::warn!("the backup waits: {error:#}")
             }
             Err(error) => return Err(error),

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_api::Application;
 use ledgerline_backup::{Backup, Damage, FILES_AT_ONCE, Moment, Point, Route, of_backup, shown};
-use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, DataFile};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, DataFile, Manifest};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, Tuning};
 use ledgerline_engine::Stop;
@@ -37,7 +37,8 @@ pub struct Restore {
 
 struct Scratch {
     store: CheckpointStore,
-    /// Those of the point that it began with.
+    /// The point that it began with, and that point's files.
+    manifest: Manifest,
     files: Vec<DataFile>,
     _folder: (File, TempDir),
 }
@@ -105,7 +106,9 @@ impl Restore {
         loop {
             let early = async {
                 let Some(target) = target else { return Ok(()) };
-                copy(self.scratch.files.clone(), self.store(), target).await
+                let Scratch { store, manifest, files, .. } = &self.scratch;
+                let checked = self.backup.check_segments(manifest, files);
+                tokio::try_join!(copy(files.clone(), store, target), checked).map(drop)
             };
             // The replicas must end in order, so the first failure does not cut the other short.
             let (replayed, copied) = tokio::join!(self.replay_from_point(tuning), early);
@@ -170,9 +173,10 @@ impl Scratch {
             let number = identity.configuration.number;
             match store.successor_of(number).await?.filter(|_| number < route.configuration) {
                 Some(next) => identity = next.identity,
-                None => return Ok(Scratch { store, files, _folder: (locked, folder) }),
+                None => break,
             }
         }
+        Ok(Scratch { store, manifest: contents.manifest, files, _folder: (locked, folder) })
     }
 }
 

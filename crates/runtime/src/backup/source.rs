@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
-use ledgerline_backup::LogSource;
+use ledgerline_backup::{LogSource, now_ms};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_order_log::{Client, ReadError, Reader, Records};
@@ -46,7 +47,8 @@ pub async fn open_whole_log(
 }
 
 fn tail(config: &Config, ledger: u64) -> Tail {
-    Tail { folder: config.nodes[0].dir.join(ORDER_LOG_FOLDER), ledger, ignores_note: false }
+    let folder = config.nodes[0].dir.join(ORDER_LOG_FOLDER);
+    Tail { folder, ledger, ignores_note: false, counted: Arc::default() }
 }
 
 struct LogServers {
@@ -68,7 +70,17 @@ impl LogSource for LogServers {
         open.try_flatten_stream().boxed()
     }
 
-    fn is_in_reach(&self, lane: LaneId) -> bool {
-        self.client.reaches_leader(lane.0)
+    fn end(&self, LaneId(lane): LaneId) -> BoxFuture<'static, Result<i64>> {
+        let client = self.client.clone();
+        Box::pin(async move { Ok(client.history(lane).await.end()) })
+    }
+
+    /// What most of the log servers' clocks have reached. If only one answers, this machine's clock
+    /// is the second opinion.
+    fn now_ms(&self) -> Option<u64> {
+        let mut times = Vec::from_iter(self.client.clocks().into_iter().map(|(_, time)| time));
+        times.extend((times.len() == 1).then(now_ms));
+        times.sort_unstable();
+        Some(times[times.len().checked_sub(1)? / 2])
     }
 }

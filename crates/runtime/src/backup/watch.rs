@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ledgerline_backup::{Report, now_ms};
 use ledgerline_checkpoints::{CheckpointStore, Result};
+use ledgerline_protocol::{Build, Checkpoint};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,21 @@ struct Seen {
     object: String,
     /// Until then, its follower counts as running.
     live_until: Option<Instant>,
+    /// When this node first read this very report.
+    since: Instant,
+}
+
+impl Seen {
+    fn lag_ms(&self) -> u64 {
+        let Report { current_to_ms, written_ms, .. } = self.report;
+        let reported_ms = written_ms.saturating_sub(current_to_ms);
+        if self.live_until > Some(Instant::now()) {
+            return reported_ms;
+        }
+        // The lag of a follower that is silent grows, even if its report is dated in the future.
+        let least_ms = reported_ms + self.since.elapsed().as_millis() as u64;
+        now_ms().saturating_sub(current_to_ms).max(least_ms)
+    }
 }
 
 impl Backups {
@@ -61,6 +77,20 @@ impl Backups {
             self.read(store, &Report::list(store).await?).await?;
         }
         Ok(self.seen.lock().iter().flatten().map(|seen| seen.report.clone()).collect())
+    }
+
+    /// Keeps the checkpoint that a replica starts from for the backups, if another build made it.
+    pub async fn note_start(
+        &self,
+        store: &CheckpointStore,
+        checkpoint: &Checkpoint,
+        build: Build,
+    ) -> Result<()> {
+        let claim = checkpoint.lanes[0].claim;
+        if !claim.is_first() && claim.build != build && !self.reports(store).await?.is_empty() {
+            store.keep_handover(checkpoint.epoch).await?;
+        }
+        Ok(())
     }
 
     /// A replica must know of a lease before it appends anything.
@@ -102,13 +132,16 @@ impl Backups {
         let reports = Report::read(store, paths).await?;
         let mut seen = self.seen.lock();
         let see = |report: Report| {
+            let before = seen.iter().flatten().find(|before| before.report.url == report.url);
+            let same = before.filter(|before| before.report == report);
+            let since = same.map_or_else(Instant::now, |before| before.since);
             // A report that has changed is fresh, whatever the two machines' clocks say.
-            let is_live = match seen.iter().flatten().find(|it| it.report.url == report.url) {
+            let is_live = match before {
                 Some(before) if before.report.written_ms != report.written_ms => true,
                 _ => now_ms().abs_diff(report.written_ms) < REPORT_LASTS_MS,
             };
             let live_until = is_live.then(|| Instant::now() + 2 * READ_EVERY);
-            Seen { object: store.files().locate(&report.path()), report, live_until }
+            Seen { object: store.files().locate(&report.path()), report, live_until, since }
         };
         *seen = Some(reports.into_iter().map(see).collect());
         Ok(())
@@ -116,10 +149,9 @@ impl Backups {
 
     pub fn describe(&self, status: &mut Status) {
         self.lease.describe(status);
-        for Seen { report, object, live_until } in self.seen.lock().iter().flatten() {
-            let Report { url, epoch, current_to_ms, written_ms, problem, .. } = report;
-            let as_of_ms = if *live_until > Some(Instant::now()) { *written_ms } else { now_ms() };
-            let lag_ms = as_of_ms.saturating_sub(*current_to_ms);
+        for seen in self.seen.lock().iter().flatten() {
+            let Seen { report: Report { url, epoch, problem, .. }, object, .. } = seen;
+            let lag_ms = seen.lag_ms();
             status.backups.push(BackupStatus { url: url.clone(), epoch: epoch.0, lag_ms });
             let message = match problem {
                 _ if lag_ms >= ALERT_FROM_LAG_MS => format!(

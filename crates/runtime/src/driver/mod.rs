@@ -4,6 +4,7 @@
 //! into a queue, so no disk, socket or client can hold it up, unless memory is running out.
 
 mod imager;
+mod lease_gate;
 mod pool;
 mod salvage;
 mod slow_epochs;
@@ -25,6 +26,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub(crate) use self::imager::Imager;
+use self::lease_gate::LeaseGate;
 use self::pool::Pool;
 pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
@@ -234,6 +236,7 @@ impl Driver {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
         let mut ran = self.stored;
+        let mut gate = LeaseGate::new(self.shell.gateway.backups.clone());
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
@@ -254,14 +257,15 @@ impl Driver {
                     self.shell.log.sink.iter().for_each(|sink| sink.set_aside(epoch));
                     reviewed = None;
                 }
-                self.replica.handle(input.or_else(stop_for_divergence)?, self.started.elapsed());
+                let input = input.or_else(stop_for_divergence)?;
+                gate.handle(&mut self.replica, input, self.started.elapsed());
             }
             if reviewed.replace(self.stored) != Some(self.stored)
                 || self.shell.state_store.has_news_of_tables()
             {
                 self.review_tables();
             }
-            while let Some(output) = self.replica.poll(self.started.elapsed()) {
+            while let Some(output) = gate.poll(&mut self.replica, self.started.elapsed()) {
                 // The next step may be a long one on a later epoch's rows, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_))
                     || matches!(output, Output::Job(_)) && !self.replica.has_output();
@@ -297,6 +301,7 @@ impl Driver {
                 .shell
                 .slow_epochs
                 .longest_sleep(now)
+                .min(gate.longest_sleep())
                 .min(self.shell.timekeeper.longest_sleep());
             wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.

@@ -114,6 +114,10 @@ impl Node {
             retention: TopicRetention::of(&self.config),
             room_bytes: topics_bytes,
         };
+        if !self.only_replays {
+            let backups = &self.gateway.backups;
+            patiently(|| backups.note_start(checkpoint_store, &checkpoint, issuer.build)).await?;
+        }
         let pedigree = Pedigree { build: issuer.build, since: checkpoint.epoch };
         let (inputs, input_queue) = Inputs::new();
         let bulletins = Bulletins::new(node);

@@ -6,20 +6,23 @@
 use std::fs::File;
 use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use ledgerline_backup::LogSource;
+use ledgerline_backup::{LogSource, now_ms};
 use ledgerline_order_log::{ReadError, Records};
 use ledgerline_protocol::LaneId;
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::frame::{self, LABEL_BYTES, Salt};
 use super::segments::{list, segment_path};
-use super::synced_end::{self, SyncedEnd};
+use super::synced_end::SyncedEnd;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -30,6 +33,40 @@ pub(crate) struct Tail {
     pub ledger: u64,
     /// Whether to read beyond the note of the synced end, which a power cut may have left behind.
     pub ignores_note: bool,
+    pub counted: Arc<Mutex<Counted>>,
+}
+
+/// How far the newest segment's synced batches have been counted, so that they are read only once.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Counted {
+    first: u64,
+    batches: u64,
+    bytes: u64,
+}
+
+impl Tail {
+    /// The offset after the last whole batch. One that lies beyond the note may have been answered,
+    /// as a power cut can leave the note behind. It blocks.
+    fn find_end(&self) -> Result<u64> {
+        let (synced, folder) = (SyncedEnd::new(&self.folder, self.ledger).read()?, &self.folder);
+        let lacking = || format!("cannot find the order log in {}", folder.display());
+        let first = list(folder).with_context(lacking)?.into_iter().max().with_context(lacking)?;
+        let mut counted = self.counted.lock();
+        if counted.first != first || first + counted.batches > synced {
+            *counted = Counted { first, ..Counted::default() };
+        }
+        let (mut file, mut rest) = (File::open(segment_path(folder, first))?, Vec::new());
+        let mut position = file.seek(SeekFrom::Start(LABEL_BYTES as u64 + counted.bytes))?;
+        file.read_to_end(&mut rest)?;
+        let (mut rest, mut end) = (Bytes::from(rest), first + counted.batches);
+        while frame::take(&mut rest, Salt::new(self.ledger, first), &mut position).is_some() {
+            end += 1;
+            if end <= synced {
+                (counted.batches, counted.bytes) = (end - first, position - LABEL_BYTES as u64);
+            }
+        }
+        Ok(end.max(synced))
+    }
 }
 
 struct Reader {
@@ -64,8 +101,13 @@ impl LogSource for Tail {
         reads.boxed()
     }
 
-    fn is_in_reach(&self, _: LaneId) -> bool {
-        synced_end::path(&self.folder).exists()
+    fn end(&self, _: LaneId) -> BoxFuture<'static, Result<i64>> {
+        let log = self.clone();
+        Box::pin(async move { Ok(spawn_blocking(move || log.find_end()).await??.cast_signed()) })
+    }
+
+    fn now_ms(&self) -> Option<u64> {
+        Some(now_ms())
     }
 }
 

@@ -1,10 +1,11 @@
 //! Copying the order log. Several chunks are on their way at once, so a distant store adds its round
 //! trip to the lag, and does not limit the rate.
 
+use std::cmp::Ordering::{Equal, Greater, Less};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{select_all, try_join_all};
@@ -31,8 +32,6 @@ const CHUNK_BYTES: usize = 2 << 20;
 const CHUNKS_AT_ONCE: usize = 24;
 /// After this long without a record, the log is asked where its lanes end.
 const QUIET: Duration = Duration::from_millis(150);
-/// The records that it lost may all lie beyond the backup's end, which the next session finds out.
-const WENT_BACK: &str = "the order log has lost records that were read; comparing it anew";
 
 struct Lane {
     records: BoxStream<'static, Result<Records>>,
@@ -42,6 +41,15 @@ struct Lane {
     is_confirmed: bool,
     /// That of the last record.
     timeline: u64,
+}
+
+impl Lane {
+    /// Once a lane is confirmed, the records that it loses may all lie beyond the backup's end. So that
+    /// is only an error, after which the next session compares anew.
+    fn judge_loss(&self, id: LaneId) -> Result<Cause> {
+        ensure!(!self.is_confirmed, "lane {id} of the order log has lost records that were read");
+        Ok(Cause::OtherHistory(id))
+    }
 }
 
 struct Copier<'a> {
@@ -109,7 +117,11 @@ pub(super) async fn copy(
                     break cause;
                 }
             }
-            ends = ask_ends(&*follower.log, &wanted), if reads => copier.note_ends(&wanted, ends?)?,
+            ends = ask_ends(&*follower.log, &wanted), if reads => {
+                if let Some(cause) = copier.note_ends(&wanted, ends?)? {
+                    break cause;
+                }
+            }
         }
     };
     copier.send();
@@ -218,8 +230,7 @@ impl Copier<'_> {
                 return Ok(None);
             }
             Err(Ok(ReadError::Trimmed { .. })) => return Ok(Some(Cause::Dropped)),
-            Err(Ok(ReadError::Lost { .. })) if lane.is_confirmed => bail!(WENT_BACK),
-            Err(Ok(ReadError::Lost { .. })) => return Ok(Some(Cause::OtherHistory(id))),
+            Err(Ok(ReadError::Lost { .. })) => return lane.judge_loss(id).map(Some),
             Err(Err(error)) => return Err(error),
         };
         if !records.is_empty() {
@@ -243,22 +254,22 @@ impl Copier<'_> {
         Ok(None)
     }
 
-    /// Takes ends that were asked for after the last record was read.
-    fn note_ends(&mut self, lanes: &[LaneId], ends: Ends) -> Result<()> {
+    /// Takes ends that were asked for after the last record was read. It returns as [`Self::take`].
+    fn note_ends(&mut self, lanes: &[LaneId], ends: Ends) -> Result<Option<Cause>> {
         let mut has_all = self.draft.epochs.is_empty()
             && self.under_way.is_empty()
             && self.assembler.is_drained();
         for (&lane, end) in lanes.iter().zip(ends.offsets) {
-            ensure!(end >= self.assembler.read_to(lane), WENT_BACK);
-            match end == self.assembler.read_to(lane) {
-                true => self.assembler.note_end(lane),
-                false => has_all = false,
+            match end.cmp(&self.assembler.read_to(lane)) {
+                Less => return self.lanes[usize::from(lane.0)].judge_loss(lane).map(Some),
+                Equal => self.assembler.note_end(lane),
+                Greater => has_all = false,
             }
         }
         if let Some(time_ms) = ends.time_ms.filter(|_| has_all) {
             self.session.note_current(time_ms);
         }
-        Ok(())
+        Ok(None)
     }
 
     fn send(&mut self) {

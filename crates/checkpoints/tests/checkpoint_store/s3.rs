@@ -1,6 +1,6 @@
 //! The same promises on a real S3 server.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -9,6 +9,7 @@ use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError};
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_local::{BUCKET, TestCluster};
+use ledgerline_protocol::Epoch;
 
 use crate::ledger::*;
 
@@ -97,4 +98,29 @@ fn a_large_layer_under_many_small_ones_is_read_in_few_requests() {
     // Each delta has a file of both tables, with an index and a block. The 64 MiB take the rest.
     let (reads, least) = (reads.load(Relaxed), 4 * DELTAS);
     assert!((least..least + 40).contains(&reads), "{reads} reads");
+}
+
+#[test]
+fn a_bucket_that_lists_in_no_order_hides_no_segment() {
+    let path = |epoch: u64| format!("topics/records/{epoch:020}-{:020}-{:016x}.segment", 1, 1);
+    let objects = [2, 9, 1, 8, 3].map(|epoch| {
+        let written = "<LastModified>2027-01-01T00:00:00Z</LastModified>";
+        format!("<Contents><Key>ledger/{}</Key><Size>1</Size>{written}</Contents>", path(epoch))
+    });
+    let page = format!("<ListBucketResult>{}</ListBucketResult>", objects.concat());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            BufReader::new(&client).lines().map_while(Result::ok).find(String::is_empty);
+            _ = write!(client, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{page}");
+        }
+    });
+    let url = "s3://bucket/ledger".into();
+    let config = CheckpointsConfig { url, endpoint, anonymous: true, ..Default::default() };
+    let listed = wait(CheckpointStore::open(&config).unwrap().segments_of(Epoch(1)..Epoch(4)));
+    assert_eq!(
+        Vec::from_iter(listed.unwrap().into_iter().map(|file| file.path)),
+        [1, 2, 3].map(path)
+    );
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use crate::site::{Site, assert_holds, eventually, files_in};
+use crate::topics::consume;
 use crate::traffic::Traffic;
 
 /// A backup of two checkpoints and the log after each, whose ledger is gone. Returns its last epoch.
@@ -109,4 +110,22 @@ fn mistakes_are_refused_and_change_nothing() {
     site.refuses(&format!("backup follow {config} --to tables"), "is not empty");
     site.refuses(&format!("backup follow {config} --to b --keep 35"), "a unit");
     assert_eq!(files_in(&site.path("backup")), before);
+}
+
+#[test]
+fn a_restore_makes_a_lost_segment_again_however_many_the_backup_has() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    small_backup(&site, &traffic);
+    let lost = files_in(&site.path("backup/topics/records")).pop().unwrap();
+    let name = Vec::from_iter(lost.file_name().unwrap().to_str().unwrap().split('-'));
+    for later_ms in 1..=600 {
+        let time_ms = name[1].parse::<u64>().unwrap() + later_ms;
+        let other = lost.with_file_name(format!("{}-{time_ms:020}-{}", name[0], name[2]));
+        fs::copy(&lost, other).unwrap();
+    }
+    fs::remove_file(&lost).unwrap();
+    let _restored = site.serve("new", "--from-backup backup");
+    assert_holds(&site.read("new.log"), "replaying from an earlier checkpoint");
+    let brokers = site.config("new").nodes[0].kafka.clone().unwrap();
+    assert_eq!(consume(&brokers, "transfers.posted", 10)[9].0, 9);
 }

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
-use crate::site::{Process, SMALL, Site, assert_holds, eventually, files_in};
+use crate::site::{LEDGERLINE, Process, SMALL, Site, assert_holds, eventually, files_in};
 use crate::traffic::Traffic;
 
 fn small_cluster() -> (Site, Traffic, String) {
@@ -136,7 +136,7 @@ fn a_backup_names_the_moments_that_the_ledger_dropped_meanwhile() {
 }
 
 #[test]
-fn a_backup_follows_a_ledger_that_was_put_back_from_an_older_copy_of_its_folder() {
+fn a_backup_keeps_its_epochs_when_the_ledger_is_put_back_from_an_older_copy_of_its_folder() {
     for events_since in [3, 40] {
         let (site, traffic) = (Site::new(), Traffic::new());
         let (ledger, follower) = (site.serve("old", "--from tables"), site.follow("old", "backup"));
@@ -155,13 +155,19 @@ fn a_backup_follows_a_ledger_that_was_put_back_from_an_older_copy_of_its_folder(
         let _ledger = site.serve("copy", "");
         traffic.checkpoint(&site.url("copy"));
         let last = traffic.send(&site.url("copy"), events_since);
-        let _follower = site.follow("copy", "backup");
-        eventually("it begins anew", || {
-            site.spans("backup").get(1).cloned().filter(|it| it.contains(&last))
+        let spans = site.spans("backup");
+        let _followers = ["backup", "second"].map(|backup| site.follow("copy", backup));
+        eventually("it objects", || {
+            assert_eq!(site.spans("backup"), spans);
+            site.read("follower.log").find("has lost epochs that its backup holds")
         });
-        let export = site.export("--from-backup backup");
+        eventually("status warns", || site.status("copy").find("`backup follow`"));
+        assert_eq!(site.export("--from-backup backup"), forgotten.serial_run(*spans[0].end()));
+        assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+
+        site.await_epoch("second", last);
+        let export = site.export("--from-backup second");
         assert_eq!(export, traffic.serial_run(export.0));
-        assert_holds(&site.succeeds("backup verify --from backup"), "had lost records");
     }
 }
 
@@ -197,4 +203,33 @@ fn a_backup_keeps_every_moment_of_its_stated_time_and_drops_what_is_older() {
     let reports = std::path::Path::new(&site.config("old").checkpoints.url).join("backups");
     fs::remove_dir_all(reports).unwrap();
     eventually("the ledger forgets it", || (!site.status("old").contains("backup ")).then_some(()));
+}
+
+#[test]
+fn a_follower_that_was_away_gets_the_checkpoint_from_which_a_new_build_started() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let ledger = site.serve("old", "--from tables");
+    drop(known_follower(&site, &traffic, "--to backup"));
+    traffic.send(&site.url("old"), 5);
+    ledger.stop();
+    let handover = files_in(&site.path("old/checkpoints/manifests")).pop().unwrap();
+
+    // A file that this process had open for writing might be too busy to run.
+    let mut copy = std::process::Command::new("sh");
+    copy.args(["-c", r#"cp "$0" "$1" && echo >> "$1""#, LEDGERLINE]).arg(site.path("hotfix"));
+    assert!(copy.status().unwrap().success());
+    let hotfix = std::process::Command::new(site.path("hotfix"));
+    let _ledger = site.start_as(hotfix, "old", &Site::serve_words("old", ""));
+    eventually("it is ready", || site.status("old").find("Every node is ready"));
+    let save = || (traffic.send(&site.url("old"), 1), traffic.checkpoint(&site.url("old"))).1;
+    let last = (0..10).map(|_| save()).max().unwrap();
+
+    let _follower = site.follow("old", "backup");
+    let has_point = |epoch: &str| {
+        let points = files_in(&site.path("backup/points"));
+        points.iter().any(|point| point.to_str().unwrap().contains(epoch))
+    };
+    eventually("it has caught up", || has_point(&format!("{last:020}")).then_some(()));
+    assert!(has_point(handover.file_stem().unwrap().to_str().unwrap()));
+    eventually("the ledger lets that checkpoint go", || (!handover.exists()).then_some(save()));
 }

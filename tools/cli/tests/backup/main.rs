@@ -1,9 +1,11 @@
 //! Backups of real ledgers, which are then destroyed.
 
+mod claims;
 mod damage;
 mod disasters;
 mod feeds;
 mod followers;
+mod leases;
 mod regions;
 mod site;
 mod topics;

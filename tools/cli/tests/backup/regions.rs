@@ -12,9 +12,9 @@ use crate::site::{Process, SMALL, Site, assert_holds, eventually, files_in, json
 use crate::topics::{RESULTS, at, consume, last_epoch, produce, producer, settings};
 use crate::traffic::{Traffic, event};
 
-const NO_LEASE: &str = "it has no lease";
+pub const NO_LEASE: &str = "it has no lease";
 /// The transfers that go through Kafka have numbers that no posted one reaches.
-const PRODUCED: usize = 1_000_000;
+pub const PRODUCED: usize = 1_000_000;
 
 /// The commands under a heading, with a folder in the place of the bucket.
 fn commands<const COUNT: usize>(heading: &str) -> [String; COUNT] {
@@ -27,16 +27,16 @@ fn commands<const COUNT: usize>(heading: &str) -> [String; COUNT] {
 }
 
 /// Three log servers and two shards, as `NAME.toml` describes them.
-struct Region<'a> {
+pub struct Region<'a> {
     site: &'a Site,
     name: &'a str,
-    url: String,
+    pub url: String,
     brokers: String,
 }
 
 impl<'a> Region<'a> {
     /// Kafka clients find it at `kafka_port` and the next one.
-    fn new(site: &'a Site, name: &'a str, kafka_port: u16) -> Region<'a> {
+    pub fn new(site: &'a Site, name: &'a str, kafka_port: u16) -> Region<'a> {
         let first = site.next_ports();
         let address = |port: u16| format!("'127.0.0.1:{port}'");
         let mut file = format!(
@@ -70,15 +70,15 @@ impl<'a> Region<'a> {
         self.site.start(self.name, &format!("{command} --config {}.toml --name {own}", self.name))
     }
 
-    fn log_servers(&self) -> [Process; 3] {
+    pub fn log_servers(&self) -> [Process; 3] {
         [0, 1, 2].map(|index| self.start("log-server", format!("log-{index}")))
     }
 
-    fn nodes(&self) -> [Process; 2] {
+    pub fn nodes(&self) -> [Process; 2] {
         [0, 1].map(|shard| self.start("node", format!("node-{shard}")))
     }
 
-    fn create(&self) -> ([Process; 3], [Process; 2]) {
+    pub fn create(&self) -> ([Process; 3], [Process; 2]) {
         self.site.succeeds(&format!("init --config {}.toml --from tables", self.name));
         (self.log_servers(), self.nodes())
     }

@@ -19,6 +19,7 @@ use crate::traffic::{Balances, STARTING_BALANCE, WALLETS};
 pub const PATIENCE: Duration = Duration::from_secs(240);
 /// Small nodes that save often, so that they soon merge, collect and trim.
 pub const SMALL: &str = "--tune memory_mib=1024 --tune checkpoint_interval_ms=300";
+pub const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const PORTS_PER_LEDGER: u16 = 32;
 
 #[track_caller]
@@ -109,7 +110,10 @@ impl Site {
     }
 
     fn command(&self, words: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+        self.complete(Command::new(LEDGERLINE), words)
+    }
+
+    fn complete(&self, mut command: Command, words: &str) -> Command {
         command.args(words.split_whitespace()).env("TMPDIR", self.path("tmp"));
         self.reaper.adopt(command.current_dir(&self.root).env_remove("LEDGERLINE_LOG"));
         command
@@ -117,9 +121,15 @@ impl Site {
 
     /// Starts a command, which adds its output to `NAME.log`.
     pub fn start(&self, name: &str, words: &str) -> Process {
+        self.start_as(Command::new(LEDGERLINE), name, words)
+    }
+
+    /// The same, with another executable or environment.
+    pub fn start_as(&self, program: Command, name: &str, words: &str) -> Process {
         let log = File::options().create(true).append(true).open(self.path(&format!("{name}.log")));
         let log = log.unwrap();
-        Process(self.command(words).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+        let mut command = self.complete(program, words);
+        Process(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
     }
 
     /// All that a command prints, as an error if it fails.

@@ -1,0 +1,84 @@
+//! Ways in which a ledger could go on answering after its lease should have ended.
+
+use std::fs;
+use std::time::Duration;
+
+use reqwest::blocking::Client;
+use rustix::process::Signal;
+
+use crate::regions::{NO_LEASE, PRODUCED, Region};
+use crate::site::{Process, Site, assert_holds, eventually};
+use crate::traffic::{Traffic, event};
+
+fn leasing_follower(site: &Site, config: &str) -> Process {
+    site.start("follower", &format!("backup follow --config {config} --to backup --lease 10s"))
+}
+
+fn await_lease(site: &Site) {
+    eventually("the lease counts", || {
+        site.run("backup list --from backup").ok()?.find("a lease of")
+    });
+}
+
+fn await_lapse(traffic: &Traffic, url: &str) {
+    eventually("the lease lapses", || traffic.get(&format!("{url}/v1/status")).find(NO_LEASE));
+}
+
+#[test]
+fn an_event_that_is_ordered_after_the_lapse_is_answered_only_after_a_renewal() {
+    let (site, traffic) = (Site::new(), Traffic::new());
+    let old = Region::new(&site, "old", site.next_ports());
+    let (log_servers, _nodes) = old.create();
+    let follower = leasing_follower(&site, "old.toml");
+    await_lease(&site);
+    traffic.send(&old.url, 1);
+    traffic.checkpoint(&old.url);
+
+    let client = Client::builder().no_proxy().timeout(Duration::from_secs(5)).build().unwrap();
+    let post = || {
+        let request = client.post(format!("{}/v1/streams/transfers/events", old.url));
+        let request = request.header("Idempotency-Key", "late").body(event(PRODUCED));
+        request.send().ok()?.error_for_status().ok()?.text().ok()
+    };
+    drop(follower);
+    log_servers[..2].iter().for_each(|server| server.signal(Signal::STOP));
+    assert_eq!(post(), None);
+    await_lapse(&traffic, &old.url);
+    log_servers[..2].iter().for_each(|server| server.signal(Signal::CONT));
+    assert_eq!(post(), None);
+
+    let _follower = leasing_follower(&site, "old.toml");
+    assert_holds(&eventually("it is answered", post), &format!("t-{PRODUCED}"));
+}
+
+#[test]
+fn a_location_that_does_not_show_the_backup_renews_no_lease() {
+    let (site, traffic, config) = (Site::new(), Traffic::new(), "old/ledgerline.toml");
+    let (_ledger, url) = (site.serve("old", "--from tables"), site.url("old"));
+    drop(site.follow("old", "twin"));
+    let follower = leasing_follower(&site, config);
+    await_lease(&site);
+    site.await_epoch("backup", traffic.send(&url, 3));
+    let mount = |name: &str, away: &str| {
+        _ = fs::rename(site.path("backup"), site.path(away));
+        fs::rename(site.path(name), site.path("backup")).unwrap();
+    };
+
+    fs::rename(site.path("backup"), site.path("unmounted")).unwrap();
+    await_lapse(&traffic, &url);
+    drop(follower);
+    fs::create_dir(site.path("empty")).unwrap();
+    for stand_in in ["empty", "twin"] {
+        mount(stand_in, &format!("before-{stand_in}"));
+        fs::remove_file(site.path("follower.log")).unwrap();
+        let _follower = leasing_follower(&site, config);
+        eventually("it objects", || site.read("follower.log").find("does not show the backup"));
+        assert!(site.run(&format!("backup end-lease --config {config} --from backup")).is_err());
+        assert_holds(&traffic.get(&format!("{url}/v1/status")), NO_LEASE);
+    }
+
+    mount("unmounted", "twin");
+    let _follower = leasing_follower(&site, config);
+    site.await_epoch("backup", traffic.send(&url, 3));
+    assert_holds(&site.succeeds("backup verify --from backup"), "The backup is whole");
+}

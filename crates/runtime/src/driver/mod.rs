@@ -235,17 +235,13 @@ impl Driver {
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut reviewed) = (false, None);
         let (mut first, mut wake_by) = (None, self.started.elapsed());
-        let mut ran = self.stored;
         let mut gate = LeaseGate::new(self.shell.gateway.backups.clone());
+        let (mut ran, mut progress) = (self.stored, None);
         loop {
             let woke_at = self.started.elapsed();
             self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
             if let ControlFlow::Break(ending) = self.wait_for_room() {
                 return Ok(ending);
-            }
-            let now = self.started.elapsed();
-            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order, now) {
-                self.replica.handle(time, now);
             }
             for input in
                 first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
@@ -259,6 +255,11 @@ impl Driver {
                 }
                 let input = input.or_else(stop_for_divergence)?;
                 gate.handle(&mut self.replica, input, self.started.elapsed());
+            }
+            // After the inputs, so that no event gets a time from before a pause that it was sent after.
+            let now = self.started.elapsed();
+            if let Some(time) = self.shell.timekeeper.poll(&*self.shell.log.order, now) {
+                self.replica.handle(time, now);
             }
             if reviewed.replace(self.stored) != Some(self.stored)
                 || self.shell.state_store.has_news_of_tables()
@@ -290,6 +291,10 @@ impl Driver {
             if ran < self.replica.last_run() {
                 ran = self.replica.last_run();
                 self.shell.log.order.ran(ran);
+            }
+            let is_busy = self.replica.has_unfinished_epochs();
+            if progress.replace((ran, is_busy)) != Some((ran, is_busy)) {
+                self.shell.gateway.producers.note_progress(is_busy);
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;

@@ -93,6 +93,8 @@ pub(crate) struct Running {
     pub members: Vec<NodeConfig>,
     pub identity: Arc<Identity>,
     pub bulletins: Bulletins,
+    /// A change feed that this process is about to turn on.
+    pub awaited_feed: Option<String>,
     /// The version that it runs.
     pub application: Arc<Application>,
     pub inputs: Inputs,
@@ -147,6 +149,7 @@ pub struct Gateway {
     state: watch::Sender<State>,
     newest_complete: watch::Sender<Epoch>,
     preparation: Mutex<Option<Preparation>>,
+    successor: Mutex<Option<Arc<Identity>>>,
     checkpoint_store_error: Mutex<Option<String>>,
     prompt: Notify,
 }
@@ -184,6 +187,7 @@ impl Gateway {
             state: watch::Sender::new(State::Waiting(Phase::Starting)),
             newest_complete: watch::Sender::default(),
             preparation: Mutex::default(),
+            successor: Mutex::default(),
             checkpoint_store_error: Mutex::default(),
             prompt: Notify::new(),
         }
@@ -455,6 +459,11 @@ impl Gateway {
                 status.alerts.extend(self.schemas.alert(&self.name));
                 status.alerts.extend(self.metrics.misfit_alert());
                 self.calendar.lock().report(&self.name, &mut status);
+                status.problems.extend(running.awaited_feed.iter().map(|feed| {
+                    format!(
+                        "the change feed `{feed}` is not on yet; if that lasts, run `layout apply`"
+                    )
+                }));
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

@@ -5,6 +5,7 @@ mod damage;
 mod disasters;
 mod feeds;
 mod followers;
+mod inheritance;
 mod leases;
 mod regions;
 mod site;

@@ -4,6 +4,7 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
+mod arbiter;
 mod clocks;
 mod halted;
 mod judge;
@@ -37,6 +38,7 @@ pub use ledgerline_support::packing::{Packer, Unpacker};
 use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{Mutex, mpsc, watch};
 
+pub use self::arbiter::ArbiterStore;
 pub(crate) use self::halted::HaltedLog;
 pub use self::halted::{last_whole_epoch, read_halted_lane};
 pub use self::last_read::LAST_READ_FILE;
@@ -72,6 +74,7 @@ pub struct OrderLog {
     /// What the store lacks, if it is a copy that was left behind.
     missing_marks: watch::Receiver<Vec<String>>,
     store_url: String,
+    replication: usize,
     pub(super) clock_readings: Option<watch::Receiver<ClockReadings>>,
 }
 
@@ -168,6 +171,7 @@ impl OrderLog {
         let store_url = checkpoint_store.url().into();
         tasks.spawn(hold_events_while_full(client.clone(), setup.clone()));
         Ok(OrderLog {
+            replication: setup.config.log_replication(),
             clock_readings: clocks::follow(&client, setup, tasks),
             client,
             witnesses,
@@ -225,6 +229,11 @@ impl OrderLog {
 
     pub(super) fn clocks(&self) -> Vec<(String, u64)> {
         self.client.clocks()
+    }
+
+    pub(super) fn are_a_quorum(&self, servers: usize) -> bool {
+        let lane = self.lanes.keys().next().map_or(0, |lane| lane.0);
+        self.client.are_a_quorum(servers, lane, self.replication)
     }
 
     pub(super) fn provenance(&self) -> watch::Receiver<Provenance> {

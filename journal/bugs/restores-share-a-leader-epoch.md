@@ -8,6 +8,8 @@
 
 **The fix.** Every new history, also that of `results accept-changes` or an accepted loss, is named after the second in which it began. A ledger lists the histories that it has come through. A consumer of any other is told that it shares no offset with this ledger, since that history may have been restored from an earlier moment. (`protocol/src/topics/histories.rs`)
 
+Markers depend on that list, so its loss made replicas disagree (`lost_list_of_histories`). It is now stored twice.
+
 **What it costs.** Those commands wait until that second is over, which usually takes under a second. Leader epochs are large numbers. A consumer of another restore that resets by itself reads the partition again from its start.
 
 **What is left.** Two restores that end in the same second get the same name.

@@ -6,7 +6,7 @@
 
 **The cause.** Its progress held offsets, but not what they referred to.
 
-**The fix.** Each cursor holds [the name of its history](../naming-histories.md). The sink loads a snapshot when a page has another name, or when its offset is refused or deleted. It also takes over the copy of a ledger from which its own was restored. After a load it works its offsets out from the topic's origin, and skips in full pages.
+**The fix.** Each cursor holds [the name of its history](../naming-histories.md). The sink loads a snapshot when a page has another name, or when its offset is refused or deleted. After a failover it also takes over the old ledger's copy. At first a drill's sink did so too (`drills_sink_takes_over_the_live_copy`). After a load it works its offsets out from the topic's origin, and skips in full pages.
 
 **What it costs.** Every change of history is a full load, even if nothing was lost.
 

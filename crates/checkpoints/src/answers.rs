@@ -4,12 +4,16 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_protocol::topics::Histories;
 use ledgerline_protocol::{Epoch, Partition, PublishedEnd};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{CheckpointStore, Result, document};
 
 const ACCEPTED: &str = "answers/accepted.json";
-pub(super) const RERUNS: &str = "answers/reruns.json";
-pub(super) const PUBLISHED_ENDS: &str = "answers/published.json";
+/// Replicas that read these differently would make different records, so each is stored twice.
+pub(super) const RERUNS: [&str; 2] = ["answers/reruns.json", "answers/reruns-copy.json"];
+pub(super) const PUBLISHED_ENDS: [&str; 2] =
+    ["answers/published.json", "answers/published-copy.json"];
 /// A name that is further ahead of the clock than this follows one that a wrong clock gave.
 const LONGEST_NAMING_S: u32 = 3;
 
@@ -30,7 +34,7 @@ impl CheckpointStore {
 
     /// The histories of the ledger's own topics.
     pub async fn histories(&self) -> Result<Histories> {
-        let reruns: Vec<(u32, Epoch)> = self.objects.find(RERUNS).await?.unwrap_or_default();
+        let reruns: Vec<(u32, Epoch)> = self.find_list(RERUNS).await?;
         // A loss that an earlier release accepted has no rerun.
         let losses = self.log_losses().await?.accepted as u32;
         Ok(Histories { current: reruns.iter().map(|it| it.0).fold(losses, u32::max), reruns })
@@ -40,12 +44,12 @@ impl CheckpointStore {
     /// may run.
     pub async fn begin_history_after(&self, epoch: Epoch) -> Result<()> {
         let Histories { reruns, .. } = with_next_history(self.histories().await?, epoch).await;
-        self.objects.put(RERUNS, document::encode(&reruns)).await
+        self.put_list(RERUNS, &reruns).await
     }
 
     /// What [`CheckpointStore::accept_changed_results`] was last given.
     pub async fn published_ends(&self) -> Result<Vec<(Partition, PublishedEnd)>> {
-        Ok(self.objects.find(PUBLISHED_ENDS).await?.unwrap_or_default())
+        self.find_list(PUBLISHED_ENDS).await
     }
 
     /// Lets replicas that start from now on give other results than earlier ones did. No node
@@ -54,9 +58,27 @@ impl CheckpointStore {
     pub async fn accept_changed_results(&self, ends: &[(Partition, PublishedEnd)]) -> Result<()> {
         let newest = self.newest_manifest().await?.epoch();
         self.discard_parts_after(newest).await?;
-        self.objects.put(PUBLISHED_ENDS, document::encode(&ends)).await?;
+        self.put_list(PUBLISHED_ENDS, ends).await?;
         self.begin_history_after(newest).await?;
         let accepted = self.accepted_changes().await? + 1;
         self.objects.put(ACCEPTED, document::encode(&accepted)).await
+    }
+
+    /// The copy goes first, so it is never the older one.
+    async fn put_list(&self, [path, copy]: [&str; 2], list: &[impl Serialize]) -> Result<()> {
+        self.objects.put(copy, document::encode(&list)).await?;
+        self.objects.put(path, document::encode(&list)).await
+    }
+
+    async fn find_list<T: DeserializeOwned>(&self, [path, copy]: [&str; 2]) -> Result<Vec<T>> {
+        let without_copy = match self.objects.find(path).await {
+            Ok(Some(list)) => return Ok(list),
+            Ok(None) => Ok(Vec::new()),
+            Err(error) if error.is_damage() => Err(error),
+            Err(error) => return Err(error),
+        };
+        let Some(list) = self.objects.find(copy).await? else { return without_copy };
+        tracing::warn!("{path} in {} is lost or damaged; copy {copy} over it", self.url());
+        Ok(list)
     }
 }

@@ -201,7 +201,8 @@ impl CheckpointStore {
 
     /// The identity, the configurations and the verdicts that the epochs so far have run under.
     pub async fn documents(&self) -> Result<Documents> {
-        let mut paths = Vec::from([IDENTITY, LOSSES, RERUNS, PUBLISHED_ENDS].map(String::from));
+        let mut paths = Vec::from([IDENTITY, LOSSES].map(String::from));
+        paths.extend([RERUNS, PUBLISHED_ENDS].into_iter().flatten().map(String::from));
         for folder in [CONFIGURATIONS, "forms"] {
             paths.extend(self.objects.list(folder).await?.into_iter().map(|object| object.path));
         }

@@ -206,7 +206,8 @@ impl CheckpointStore {
         let own = [
             (proposal_path(1), document::encode_identity(&proposal)),
             (verdict_path(1), document::encode(&Verdict::Approved)),
-            (RERUNS.into(), document::encode(&histories.reruns)),
+            (RERUNS[0].into(), document::encode(&histories.reruns)),
+            (RERUNS[1].into(), document::encode(&histories.reruns)),
         ];
         let own = own.map(|(path, bytes)| (path, String::from_utf8_lossy(&bytes).into_owned()));
         let documents = contents.documents().chain(own).collect();

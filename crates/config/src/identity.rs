@@ -63,6 +63,9 @@ pub struct Ancestry {
     pub epoch: Epoch,
     /// The id of the first ledger in the line, by which Kafka clients know the topics.
     pub founder: u64,
+    /// Whether it has replaced its parent, whose backup was fenced. Any other is only a copy.
+    #[serde(default)]
+    pub has_taken_over: bool,
 }
 
 /// One node of a configuration.

@@ -212,4 +212,6 @@ async fn each_restore_of_one_backup_begins_a_history_of_its_own() {
     let first = run((site, "a"), version::<1>(1, None), moment, history).await.unwrap();
     let second = run((site, "b"), version::<1>(1, None), moment, history).await.unwrap();
     assert!(0 < first && first < second, "{first}, {second}");
+    std::fs::remove_file(site.join("b/checkpoints/answers/reruns.json")).unwrap();
+    assert_eq!(run((site, "b"), version::<1>(1, None), None, history).await, Ok(second));
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStore, Manifest};
 use ledgerline_config::identity::Identity;
@@ -14,7 +15,7 @@ use tokio_postgres::{Client, Transaction};
 
 use super::failures::Passing;
 use super::feed::Cursor;
-use super::session::keeping_alive;
+use super::session::{NEVER_IDLE, keeping_alive};
 use super::statements::{LIST_COLUMNS, Statements, array_of};
 use super::{Copied, FORMAT, PostgresSink, Progress, STATEMENT_BYTES};
 use crate::{Application, snapshot};
@@ -44,6 +45,7 @@ impl PostgresSink {
         let cursors = |output| cursors((&identity, histories.current), &manifest, output);
         let (transaction, mut tables, mut inserts) =
             (client.transaction().await?, Vec::new(), BTreeMap::new());
+        transaction.batch_execute(NEVER_IDLE).await?;
         for table in version.tables() {
             let Some(fed) = manifest.layout.feed_of(table.id()) else { continue };
             let (name, statements) = (table.name(), Statements::new(&self.schema, table)?);
@@ -104,7 +106,8 @@ async fn insert_rows(
     version: &Arc<Application>,
 ) -> Result<()> {
     let from = |table| (!inserts.contains_key(&table)).then_some(manifest.epoch());
-    let plan = store.plan_by_table(0..SLOTS, from, manifest).await?;
+    let plan = async { Ok(store.plan_by_table(0..SLOTS, from, manifest).await?) };
+    let plan = keeping_alive(transaction.client(), plan).await?;
     let (store, version, time) = (store.clone(), version.clone(), manifest.checkpoint.time());
     let (sender, mut arrays) = mpsc::channel(2);
     let reading = tokio::task::spawn_blocking(move || {
@@ -131,9 +134,10 @@ async fn insert_rows(
         }
         anyhow::Ok(plan)
     });
-    while let Some((table, array)) = arrays.recv().await {
+    while let Some((table, array)) =
+        keeping_alive(transaction.client(), arrays.recv().map(Ok)).await?
+    {
         transaction.execute(&inserts[&table], &[&array]).await?;
     }
-    reading.await??.finish().await;
-    Ok(())
+    keeping_alive(transaction.client(), reading.await??.finish().map(Ok)).await
 }

@@ -4,6 +4,7 @@
 //! stores its [`Progress`] with the rows. So every commit shows a state that the ledger had, and a
 //! sink that is killed neither skips nor repeats a change.
 
+mod changes;
 mod failures;
 mod feed;
 mod load;
@@ -24,10 +25,11 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
+use self::changes::apply;
 use self::failures::{MustLoad, Passing, may_pass};
-use self::feed::{Cursor, Feed, LastChange, Marker};
+use self::feed::{Cursor, Feed, Marker};
 use self::session::{NEVER_IDLE, keeping_alive};
-use self::statements::{COUNT_TABLES, Statements, array_of, key_name, mark_of, quoted};
+use self::statements::{COUNT_TABLES, Statements, key_name, mark_of, quoted};
 use crate::{Application, snapshot};
 
 /// Epochs are committed together until they have this many changes.
@@ -92,11 +94,13 @@ impl PostgresSink {
         let (ledger, mut stored) = ((&store, identity.ledger), self.take_over(&mut client).await?);
         if let Some(other) = stored.take_if(|progress| progress.ledger != identity.ledger) {
             let copied = other.markers.history.map_or(0, |name| name.history);
-            let parent = identity.configuration.ancestry.map(|ancestry| ancestry.parent);
-            let is_related = parent == Some(other.ledger)
-                || other.founder.unwrap_or(other.ledger) == identity.founder();
+            let is_heir = identity.configuration.ancestry.is_some_and(|ancestry| {
+                let is_related = ancestry.parent == other.ledger
+                    || ancestry.founder == other.founder.unwrap_or(other.ledger);
+                is_related && ancestry.has_taken_over
+            });
             ensure!(
-                is_related && copied < store.histories().await?.current,
+                is_heir && copied < store.histories().await?.current,
                 "schema {} holds a copy of another ledger; drop it, or name another --schema",
                 self.schema
             );
@@ -265,43 +269,4 @@ impl PostgresSink {
         transaction.execute(&replace, &[&progress.epoch.0.cast_signed(), &state]).await?;
         Ok(transaction.commit().await?)
     }
-}
-
-/// Writes the last change of each of some rows of one table.
-async fn apply(
-    transaction: &mut Transaction<'_>,
-    statements: &Statements<'_>,
-    changes: Vec<LastChange>,
-) -> Result<()> {
-    let (deleted, written): (Vec<_>, Vec<_>) = changes.into_iter().partition(|row| row.is_deleted);
-    execute(transaction, &statements.delete(), &deleted).await?;
-    if written.is_empty() {
-        return Ok(());
-    }
-    // An update keeps what the user has added to a row, or hung on it. But PostgreSQL checks a unique
-    // index after each row, so rows that trade values must all go before any comes back.
-    let attempt = transaction.transaction().await?;
-    let collisions = [SqlState::UNIQUE_VIOLATION, SqlState::EXCLUSION_VIOLATION];
-    match execute(&attempt, &statements.upsert(), &written).await {
-        Ok(()) => attempt.commit().await?,
-        Err(error) if error.code().is_some_and(|state| collisions.contains(state)) => {
-            attempt.rollback().await?;
-            execute(transaction, &statements.delete(), &written).await?;
-            execute(transaction, &statements.insert(), &written).await?;
-        }
-        Err(error) => return Err(error.into()),
-    }
-    Ok(())
-}
-
-async fn execute(
-    transaction: &Transaction<'_>,
-    statement: &str,
-    changes: &[LastChange],
-) -> Result<(), tokio_postgres::Error> {
-    let mut rows = changes.iter().map(|change| change.row.get()).peekable();
-    while rows.peek().is_some() {
-        transaction.execute(statement, &[&array_of(&mut rows, STATEMENT_BYTES)]).await?;
-    }
-    Ok(())
 }

@@ -22,7 +22,7 @@ const STANDBY_POLL: Duration = Duration::from_secs(1);
 const SERVER_SETTINGS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
     ('tcp_keepalives_idle', '5'), ('tcp_keepalives_interval', '5'), ('tcp_keepalives_count', '5'),
     ('tcp_user_timeout', '30000'), ('idle_session_timeout', '45000')) AS own (name, wanted) USING (name)";
-/// For a transaction that waits for nothing but PostgreSQL.
+/// The same within a transaction.
 pub(super) const NEVER_IDLE: &str = "SET LOCAL idle_in_transaction_session_timeout = 45000";
 
 pub(super) async fn connect(database: &Config, ca: Option<&Path>) -> Result<Client> {

@@ -32,8 +32,8 @@ pub(super) fn key_name(table: &str) -> String {
 }
 
 pub(super) struct Statements<'a> {
-    name: String,
-    table: &'a TableSchema,
+    pub name: String,
+    pub table: &'a TableSchema,
 }
 
 impl<'a> Statements<'a> {

@@ -115,7 +115,8 @@ pub fn outlast_a_restore(site: &Site) {
 
     site.kill_nodes();
     fs::rename(site.path("ledger"), site.path("lost")).unwrap();
-    site.start(&format!("{FEED} {restore}"));
+    site.run("backup fence --from backup --accept-data-loss --old-ledger-stopped").unwrap();
+    site.start(&format!("{FEED} --from-backup backup"));
     assert_eq!(notices(site, "offset=6").0, 409);
     (100..110).for_each(|id| pay(site, id, json!({})));
     assert_eq!([&shared, &lost].map(|place| notices(site, place).0), [200, 409]);

@@ -56,7 +56,7 @@ const WAVES: [&[Test]; 2] = [
 
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    if arguments.iter().any(|it| it == "--config" || it == "--dir") {
+    if arguments.iter().any(|it| it == "--config" || it == "--dir" || it.starts_with("--from")) {
         return ledgerline::main(application::build());
     }
     let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);

@@ -30,9 +30,19 @@ pub fn touch_only_its_own_tables(site: &Site) {
     // An earlier release's schema is taken up without a load, which would empty this column.
     drop(sink);
     site.sql(AS_AN_EARLIER_RELEASE).unwrap();
+    // Nor may another trade empty it, or cascade into the user's table.
+    let hang_on = "ALTER TABLE bank.accounts ADD EXCLUDE (balance WITH =) WHERE (id < 2);
+        CREATE TABLE notes (id numeric REFERENCES bank.accounts ON DELETE CASCADE);
+        INSERT INTO notes VALUES (1)";
+    site.sql(hang_on).unwrap();
     let mut sink = site.spawn(&site.sink());
-    pay(site, 3, json!({}));
+    pay(site, 3, json!({ "amount": 4 }));
     await_equal_copy(site);
+    assert_eq!(site.sql("TABLE notes").unwrap(), "1");
+    assert_eq!(
+        site.sql("SELECT count(*) FROM pg_indexes WHERE tablename = 'accounts'").unwrap(),
+        "3"
+    );
     assert_eq!(site.sql("SELECT DISTINCT note FROM bank.accounts").unwrap(), "kept");
 
     // A reload must not alter a table that has all its columns, as that would shut out all queries.

@@ -111,8 +111,12 @@ impl Restore {
         let drawn = Identity::draw(version, config, topics);
         let mut identity = Identity { ledger, layout, ..drawn };
         identity.configuration.number = CONFIGURATION;
-        identity.configuration.ancestry =
-            Some(Ancestry { parent: old.ledger, epoch: self.epoch(), founder: old.founder() });
+        identity.configuration.ancestry = Some(Ancestry {
+            parent: old.ledger,
+            epoch: self.epoch(),
+            founder: old.founder(),
+            has_taken_over: self.takes_over(),
+        });
         if self.takes_over() {
             self.backup.appoint_heir(target).await?;
         }

@@ -47,7 +47,9 @@ pub fn touch_only_its_own_tables(site: &Site) {
 
     // A reload must not alter a table that has all its columns, as that would shut out all queries.
     site.sql(FORBID_ALTERING).unwrap();
-    for (id, statement) in (4..).zip(["DROP TABLE bank.accounts", "DROP SCHEMA bank CASCADE"]) {
+    for (id, statement) in
+        (4..).zip(["DROP TABLE bank.accounts CASCADE", "DROP SCHEMA bank CASCADE"])
+    {
         eventually(statement, || site.sql(statement).ok());
         pay(site, id, json!({}));
         await_equal_copy(site);

@@ -15,6 +15,7 @@ import threading
 import time
 import urllib.request
 import uuid
+from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -38,6 +39,15 @@ class Registry(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         self.wfile.write(json.dumps({"schema": json.dumps(SCHEMA)}).encode())
+
+
+@contextlib.contextmanager
+def registry_beside(port: int) -> Iterator[None]:
+    """Runs the registry on the last of a ledger's ports."""
+    with HTTPServer(("127.0.0.1", port + Cluster.PORTS - 1), Registry) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield
+        server.shutdown()
 
 
 def kafka_of(ledger: Ledger) -> Json:
@@ -168,9 +178,11 @@ def check(ledger: Ledger, restored: Embedded, site: Path) -> None:
     check_all(ledger, seen)
     if isinstance(ledger, Cluster):
         assert "3 shards" in ledger.run("layout", "cancel", "--config", ledger.config)
-    # No registry runs, so this needs the schema that the ledger has stored.
-    register(ledger, 2)
+    # An upgrade may fetch each schema once more. Afterwards the ledger needs no registry.
+    with registry_beside(ledger.port):
+        register(ledger, 2)
     ledger.restart()
+    register(ledger, 3)
     check_all(ledger, seen)
     ledger.stop()
     restored.start("--from-backup", site / "backup", "--epoch", str(seen["epoch"]), "--memory-mib", "512")
@@ -178,9 +190,8 @@ def check(ledger: Ledger, restored: Embedded, site: Path) -> None:
 
 
 def main(binary: str, release: str, port: str) -> None:
-    registry = HTTPServer(("127.0.0.1", int(port) + Cluster.PORTS - 1), Registry)
-    threading.Thread(target=registry.serve_forever, daemon=True).start()
-    make_archives(Path(binary), f"{release}-cards", int(port), make)
+    with registry_beside(int(port)):
+        make_archives(Path(binary), f"{release}-cards", int(port), make)
 
 
 if __name__ == "__main__":

@@ -32,6 +32,12 @@ ROWS = ["tables/cards/rows/1", "tables/holds/rows?prefix=1", "tables/statements/
 ROWS += [f"indexes/customers_by_email/rows?value={customer}@example.com" for customer in range(2)]
 TOPICS = {"registrations": 1, "registrations.results": 1, "notices": 4, "merchants.changes": 1}
 RESULTS = TopicPartition("registrations.results", 0)
+# A backup of 0.2.0 does not name its registry.
+RESTORED_CONFIG = """
+checkpoints.url = "checkpoints"
+schema_registry.url = "http://127.0.0.1:{registry}"
+nodes = [{{ name = "embedded", shard = 0, dir = ".", http = "127.0.0.1:{http}" }}]
+"""
 
 
 class Registry(BaseHTTPRequestHandler):
@@ -185,6 +191,8 @@ def check(ledger: Ledger, restored: Embedded, site: Path) -> None:
     register(ledger, 3)
     check_all(ledger, seen)
     ledger.stop()
+    restored.folder.mkdir()
+    restored.config.write_text(RESTORED_CONFIG.format(http=restored.port, registry=restored.port + Cluster.PORTS - 1))
     restored.start("--from-backup", site / "backup", "--epoch", str(seen["epoch"]), "--memory-mib", "512")
     check_rows(restored, seen)
 

@@ -32,4 +32,6 @@ Kafka may hold only the first part of its last epoch. The digest of its last rec
 
 A node's readiness is cheap to consult, but it is seconds old, and a reader that has just had a result expects its records. So an empty page costs an ordered read, as the Kafka port's end offsets already did.
 
+We overlooked that such an epoch leads to a checkpoint, and that to a marker. With a sink that asked every second, the independent check found that an idle ledger never came to rest (seed 22775). The sink now waits 6 s for a marker, and so leaves a silent node after 10 s in place of 5. A way to vouch without an epoch would be better.
+
 None of these options was measured.

@@ -8,6 +8,8 @@
 
 **The fix.** The backup is a witness. Its cursor records how many losses operators had accepted, and the follower leaves a stretch for a log that has gone back only if that count has risen. Otherwise it waits, and says why in its log and its report. It copies no checkpoint until every lane was seen to go on from the backup's end. (`backup/src/follow`)
 
+An independent test of this fix, by a model, found that the objection ended once the ledger had trimmed its log (`objection_ends_when_the_log_is_trimmed`). The backup now records it. If no follower runs until that trimming, the other history still passes for a gap.
+
 **What it costs.** A ledger that is put back on purpose, without `order-log recover --accept-data-loss`, needs a new backup location.
 
 **The test.** `a_backup_keeps_its_epochs_when_the_ledger_is_put_back_from_an_older_copy_of_its_folder`. It replaces a test that demanded the faulty behaviour.

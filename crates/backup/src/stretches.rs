@@ -35,6 +35,10 @@ pub(crate) struct Reach {
     pub current_to_ms: u64,
     /// The stretch's newest point.
     pub point: Option<PointName>,
+    /// Whether the ledger's order log was last seen to lack epochs of this stretch. Once that log is
+    /// trimmed, nothing else shows it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disputed: bool,
 }
 
 pub(crate) fn stretch_path(number: u32) -> String {
@@ -73,9 +77,12 @@ impl Backup {
             return Ok((fence.reach.clone(), None));
         }
         let mut reach = match self.files.read(&reach_path(number)).await {
-            Err(error) if error.is_damage() => {
-                Reach { cursor: self.near_end_of(number).await?, current_to_ms: 0, point: None }
-            }
+            Err(error) if error.is_damage() => Reach {
+                cursor: self.near_end_of(number).await?,
+                current_to_ms: 0,
+                point: None,
+                is_disputed: false,
+            },
             read => read?,
         };
         let damage = loop {

@@ -224,7 +224,9 @@ impl Copier<'_> {
         let Records { records, origin, .. } = match read.map_err(anyhow::Error::downcast) {
             Ok(read) => read,
             // The log may have been trimmed just after the backup's last batch.
-            Err(Ok(ReadError::Trimmed { .. })) if lane.is_unchecked => {
+            Err(Ok(ReadError::Trimmed { .. }))
+                if lane.is_unchecked && !self.session.reach.borrow().is_disputed =>
+            {
                 let offset = self.assembler.cursor.checkpoint.lanes[usize::from(id.0)].log_offset;
                 *lane = open_lane(follower, id, offset, false);
                 return Ok(None);

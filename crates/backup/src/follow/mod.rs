@@ -214,7 +214,7 @@ impl Follower {
                         reach.point = points.last().copied().filter(|it| it.stretch == newest);
                         return self.session(stretch, reach).await;
                     };
-                    self.check_may_leave(&reach, *cause).await?;
+                    self.check_may_leave((newest, &reach), *cause).await?;
                     end = Some(reach.cursor);
                     cause.to_string()
                 }
@@ -239,16 +239,19 @@ impl Follower {
         self.clearance().await;
         let stretch = self.backup.begin_stretch(&Stretch { number, start, cause }).await?;
         let cursor = stretch.start.clone();
-        self.session(stretch, Reach { current_to_ms: cursor.time_ms, cursor, point: None }).await
+        let (current_to_ms, point, is_disputed) = (cursor.time_ms, None, false);
+        self.session(stretch, Reach { cursor, current_to_ms, point, is_disputed }).await
     }
 
     /// A later stretch outranks an earlier one in a restore. So this refuses to begin one on a log that
     /// has gone back, unless an operator has accepted a loss since the backup's last epoch.
-    async fn check_may_leave(&self, reach: &Reach, cause: Cause) -> Result<()> {
+    async fn check_may_leave(&self, (stretch, reach): (u32, &Reach), cause: Cause) -> Result<()> {
         let (end, accepted) = (reach.cursor.epoch(), self.store.log_losses().await?.accepted);
         let has_gone_back = match cause {
             Cause::OtherHistory(_) => true,
-            Cause::Dropped => self.store.newest_manifest().await?.epoch() < end,
+            Cause::Dropped => {
+                reach.is_disputed || self.store.newest_manifest().await?.epoch() < end
+            }
         };
         if !has_gone_back || reach.cursor.losses.is_some_and(|before| accepted > before) {
             return Ok(());
@@ -258,9 +261,19 @@ impl Follower {
              Put the ledger's newer disks back, or fail over to the backup. To go on without those \
              epochs, give `backup follow` an empty location"
         );
+        if !reach.is_disputed {
+            self.note_reach(stretch, &Reach { is_disputed: true, ..reach.clone() }).await?;
+        }
         *self.objection.lock() = Some(objection.clone());
         self.report(reach.clone(), None).await?;
         bail!(objection)
+    }
+
+    async fn note_reach(&self, stretch: u32, reach: &Reach) -> Result<()> {
+        let bytes = Files::encode(reach);
+        self.totals.lock().others.add(bytes.len());
+        self.clearance().await;
+        Ok(self.backup.files.put(&reach_path(stretch), bytes).await?)
     }
 
     /// The time by the ledger's clocks, or else by this machine's.
@@ -331,7 +344,7 @@ impl Follower {
     }
 
     async fn report(&self, reach: Reach, problem: Option<String>) -> Result<()> {
-        let Reach { cursor, current_to_ms, point } = reach;
+        let Reach { cursor, current_to_ms, point, .. } = reach;
         let mut offsets = Vec::new();
         for state in &cursor.checkpoint.lanes {
             offsets.push((state.lane, state.log_offset));
@@ -394,6 +407,7 @@ impl Session {
     fn confirm(&self) {
         if !self.confirmed.is_cancelled() {
             *self.follower.objection.lock() = None;
+            self.reach.send_if_modified(|reach| std::mem::take(&mut reach.is_disputed));
             self.confirmed.cancel();
         }
     }
@@ -441,10 +455,8 @@ impl Session {
     }
 
     async fn note_reach(&self) -> Result<()> {
-        let bytes = Files::encode(&*self.reach.borrow());
-        self.follower.totals.lock().others.add(bytes.len());
-        self.follower.clearance().await;
-        Ok(self.follower.backup.files.put(&reach_path(self.stretch), bytes).await?)
+        let reach = self.reach.borrow().clone();
+        self.follower.note_reach(self.stretch, &reach).await
     }
 
     async fn report(&self) -> Result<()> {

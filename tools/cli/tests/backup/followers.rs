@@ -168,6 +168,24 @@ fn a_backup_keeps_its_epochs_when_the_ledger_is_put_back_from_an_older_copy_of_i
         site.await_epoch("second", last);
         let export = site.export("--from-backup second");
         assert_eq!(export, traffic.serial_run(export.0));
+
+        // The objection outlasts the records that have caused it.
+        let (oldest, url) = (files_in(&site.path("copy/order-log")).remove(0), site.url("copy"));
+        let large = String::from_iter(
+            (0..56_000u64).map(|n| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
+        );
+        eventually("the log is trimmed", || {
+            let request =
+                reqwest::blocking::Client::new().post(format!("{url}/v1/streams/transfers/batch"));
+            request.body(format!("{{\"memo\":\"{large}\"}}\n").repeat(8)).send().ok()?;
+            traffic.checkpoint(&url);
+            (!oldest.exists()).then_some(())
+        });
+        let _later = site.start("later", "backup follow --config copy/ledgerline.toml --to backup");
+        eventually("it still objects", || {
+            assert_eq!(site.spans("backup"), spans);
+            site.read("later.log").find("has lost epochs that its backup holds")
+        });
     }
 }
 

@@ -21,3 +21,7 @@ for an export would have cost the ledger its offsets and idempotency keys.
 usually one, still see the partial index.
 
 **Test.** `crates/api/tests/values/forms.rs` and `crates/ledgerline/tests/added_indexes/coins.rs`.
+
+**The first fix had gaps,** which an independent test of it, by a model, found. `--from-store` refused a ledger with partial
+entries (`from_store_refuses_an_ended_ledger`), and it and `--from-backup` took a wider key (`from_store_takes_a_wider_key`).
+A copy now rebuilds the index, and both read a stored key. The copy's test is `crates/tables/tests/tables/array_keys.rs`.

@@ -14,3 +14,6 @@ its row is refused. Each timer's event goes through its stream's parser.
 **Cost.** Loading parses each timer's event. A real row whose only text is `Total` must quote it.
 
 **Test.** `crates/tables/tests/tables/stray_rows.rs`.
+
+The first fix also refused a ledger's own export that held such a timer (`own_export_with_an_old_timer_is_refused`). An
+export that has its checksum now loads whole.

@@ -53,10 +53,7 @@ pub(crate) async fn settle_schemas(
         let running = layout.schemas.iter().find(|it| it.topic == topic);
         let has_repeats = matches!(topic, StreamTopic::Results(stream)
             if application.streams()[usize::from(stream.0)].outcomes().is_some());
-        // Only `layout apply` compiles again what an earlier release has compiled.
-        let kept = running
-            .filter(|old| !(matches!(settling, Settling::All) && old.target.schema.is_outdated()));
-        let schema = settle(config, (topic, name, has_repeats), wanted, kept).await;
+        let schema = settle(config, (topic, name, has_repeats), wanted, running).await;
         let schema = schema.with_context(|| format!("cannot use [schemas.\"{name}\"]"))?;
         let is_fixed = matches!(settling, Settling::AllBut(fixed) if fixed.contains(&topic));
         ensure!(

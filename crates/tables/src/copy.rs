@@ -73,8 +73,10 @@ fn copy_once(
     let url = source.url();
     let manifest = checkpoint_to_copy(source, epoch)?;
     let old = block_on(source.identity_in(manifest.configuration))?;
+    let is_partial = application.with_partial_entries().is_some_and(|partial| old.is_of(partial));
+    let rebuilt = if is_partial { application.indexes_to_rebuild() } else { Vec::new() };
     ensure!(
-        old.is_of(application),
+        old.is_of(application) || is_partial,
         "{url} was written by another application or version; \
          run a binary whose newest version is the one that wrote it",
     );
@@ -83,7 +85,7 @@ fn copy_once(
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
     let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
     tables.digest = digest_of_copy(&old);
-    for table in application.tables() {
+    for table in application.tables().iter().filter(|table| !rebuilt.contains(&table.id())) {
         let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
         let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
         let ranges = cut_slots(layout, if is_small { 1 } else { RANGES });
@@ -101,6 +103,8 @@ fn copy_once(
         tables.add(&staged, &ranges)?;
     }
     block_on(plan.finish());
+    let is_rebuilt = |index| rebuilt.contains(&index);
+    super::index::add_indexes((application, is_rebuilt), layout, checkpoint_store, &mut tables)?;
     Ok((tables, manifest))
 }
 
@@ -118,10 +122,17 @@ fn copy_table(
     progress.set_message(format!("copying {}", table.name()));
     let now = CalendarTime(super::origin::now_ms());
     workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
-        let mut writer = staged.writer(slots);
+        let (mut writer, mut checks_width) = (staged.writer(slots), table.had_partial_key_form());
         for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
             let mut rows = source.read(&piece);
             while let Some((key, value)) = rows.next_row()? {
+                // The old ledger may not have recorded the width of these keys, which all share one.
+                ensure!(
+                    !std::mem::take(&mut checks_width) || table.key_to_text(key).is_ok(),
+                    "this build cannot read the stored keys of table {}; run a build in which that key \
+                     has its earlier type and width",
+                    table.name()
+                );
                 let earlier = value.and_then(|row| table.bring_forward(key, row, now));
                 writer.push(key, earlier.as_deref().or(value))?;
             }

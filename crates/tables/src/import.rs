@@ -75,7 +75,7 @@ pub fn import(
             load().with_context(|| format!("cannot load {}", path.display()))?;
         }
     }
-    super::index::add_indexes(application, layout, checkpoint_store, &mut tables)?;
+    super::index::add_indexes((application, |_| true), layout, checkpoint_store, &mut tables)?;
     Ok(tables)
 }
 
@@ -251,6 +251,10 @@ impl<'a> TableFile<'a> {
         visit: impl Fn(&mut State, ReadRow) -> Result<()> + Sync,
     ) -> Result<Vec<State>> {
         let visit = |state: &mut State, row: ReadRow| match &self.earlier {
+            // An export holds what its ledger did, and must load whole.
+            None if self.exported.as_ref().is_some_and(|(_, checksum)| checksum.is_some()) => {
+                visit(state, row)
+            }
             None => {
                 self.table.check_timer(row.key, row.value).map_err(|error| {
                     self.parts[row.part].mistake(row.number, error.column, error.problem)

@@ -78,15 +78,17 @@ pub fn try_index(
     Builder::new(version, index, store, &std::env::temp_dir()).build_from(manifest, Target::Nowhere)
 }
 
-/// Adds every index to starting tables that are whole.
+/// Adds the wanted indexes to starting tables that are whole.
 pub(super) fn add_indexes(
-    application: &Application,
+    (application, is_wanted): (&Application, impl Fn(TableId) -> bool),
     layout: &Layout,
     store: &CheckpointStore,
     tables: &mut StartingTables,
 ) -> Result<()> {
     let folder = std::env::temp_dir();
-    for index in application.tables().iter().filter(|table| table.index().is_some()) {
+    for index in
+        application.tables().iter().filter(|table| table.index().is_some() && is_wanted(table.id()))
+    {
         let builder = Builder::new(application, index.id(), store, &folder);
         let pieces = tables.pieces(builder.table.id());
         if pieces.is_empty() {

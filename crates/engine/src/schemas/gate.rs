@@ -101,6 +101,8 @@ impl SchemaGate {
 
     pub fn handle_answer(&mut self, id: u32, resolution: Resolution) {
         let Some(asked_at) = self.open.remove(&id) else { return };
+        // An outdated schema still serves, if the registry no longer has its text.
+        let resolution = resolution.or_else(|why| self.remembered.get(id).cloned().ok_or(why));
         if self.answer_bytes >= ANSWER_BYTES {
             (self.answers, self.answer_bytes) = Default::default();
         }
@@ -131,11 +133,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_schema_that_an_earlier_release_compiled_is_looked_up_again_and_replaced() {
+    fn a_schema_that_an_earlier_release_compiled_is_replaced_if_the_registry_still_has_it() {
         let [old, new] = [1, 2].map(|version| Schema::from_stored(&[version, 1, 1, 0, 0]).unwrap());
         let mut gate = SchemaGate::default();
-        gate.remembered.learn(&[(7, Ok(old))]);
+        gate.remembered.learn(&[(7, Ok(old.clone()))]);
         assert!(!gate.knows(7, Duration::ZERO));
+        gate.open.insert(7, Duration::ZERO);
+        gate.handle_answer(7, Err("the registry has lost it".into()));
+        assert!(gate.knows(7, Duration::ZERO) && gate.admit(&[7]));
+        assert_eq!(gate.finish_batch(), [(7, Ok(old))]);
         gate.open.insert(7, Duration::ZERO);
         gate.handle_answer(7, Ok(new.clone()));
         assert!(gate.knows(7, Duration::ZERO) && gate.admit(&[7]));

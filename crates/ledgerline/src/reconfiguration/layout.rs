@@ -93,10 +93,18 @@ pub(crate) async fn apply_change(
     let reconfiguration = Reconfiguration::open(application, config).await?;
     let Reconfiguration { checkpoint_store: store, running, .. } = &reconfiguration;
     let (version, balances) = (running.version_in(application)?, change == Change::Balance);
-    let mut next = change.derive(application, config, running).await?;
+    let pending = store.proposal_after(running.configuration.number).await?;
+    // Schemas that an earlier release has compiled are compiled again, unless a resumed proposal keeps them.
+    let mut kept = running.clone();
+    kept.layout.schemas.retain(|schema| {
+        change != Change::All
+            || !schema.target.schema.is_outdated()
+            || pending.as_ref().is_some_and(|next| next.identity.layout.schemas.contains(schema))
+    });
+    let mut next = change.derive(application, config, &kept).await?;
     next.configure(config).check_zones()?;
     // A proposal is resumed whole or not at all. No part of it goes into a new one.
-    if let Some(pending) = store.proposal_after(running.configuration.number).await? {
+    if let Some(pending) = pending {
         if balances {
             // A command that is repeated would measure other numbers than its proposal has.
             next.layout.moved.clone_from(&pending.identity.layout.moved);

@@ -77,6 +77,7 @@ impl Restore {
         let republishes = old.kafka.is_some() && topics.is_some();
         let manifest = store.manifest(self.epoch()).await?;
         let version = old.version_in(&self.application)?;
+        crate::node::array_keys::check_widths(version, &old, store).await?;
         Positions::at(&manifest.checkpoint, &old, version).save(target).await?;
         let (mut contents, _hold) =
             store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;

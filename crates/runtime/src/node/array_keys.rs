@@ -13,7 +13,7 @@ use ledgerline_config::identity::Identity;
 use crate::stored_rows::{Scope, search};
 
 /// Refuses a build whose keys have another width than the stored ones, if the ledger has not recorded it.
-pub(super) async fn check_widths(
+pub(crate) async fn check_widths(
     version: &Arc<Application>,
     running: &Identity,
     store: &CheckpointStore,

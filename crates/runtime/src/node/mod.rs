@@ -9,7 +9,7 @@
 //! node takes up its part in a new layout or version. One that has no part stands by, or retires if
 //! it had one.
 
-mod array_keys;
+pub(crate) mod array_keys;
 mod expiring;
 mod placements;
 mod start;

@@ -144,6 +144,7 @@ fn split_key(escaped: &str, table: &TableSchema) -> Result<Vec<String>, Error> {
 }
 
 fn parse_keys(application: &Application, body: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let RowsWanted { rows } = serde_json::from_slice(body).map_err(|error| {
         let example = r#"{"rows":[{"table":"...","key":...}]}"#;
         Kind::BadRequest.because(format!("{error}; the body should be like {example}"))

@@ -1,5 +1,6 @@
 //! Table files go into a ledger and come out the same, and bad ones are refused precisely.
 
+mod array_keys;
 mod merged_meanwhile;
 mod ordinary_files;
 mod own_exports;

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the expected failures, as scripts/check.sh does. It installs the tools that they need.
 #
-#   checks/known-bugs/run.sh LEDGERLINE [WORD...]    # only those whose line holds one of the words
+#   checks/known-bugs/run.sh LEDGERLINE [--control] [--jobs N] [WORD...]    # only those whose line holds a word
 set -euo pipefail
 ledgerline=$(realpath "$1")
 cd "$(dirname "$0")"
@@ -11,12 +11,15 @@ if [ "$(id -u)" != 0 ] || ! unshare --net --mount --pid --fork --mount-proc true
   echo "skipped: the expected failures, which need root, namespaces and loop devices"
   exit
 fi
-if ! { command -v kcat && command -v nft && command -v ip && command -v javac; } >/dev/null; then
+if ! { command -v kcat && command -v nft && command -v ip && command -v javac && command -v chromium; } >/dev/null; then
   apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600)
   "${apt[@]}" update || true
-  "${apt[@]}" install -y --no-install-recommends kcat nftables iproute2 default-jdk-headless >&2
+  "${apt[@]}" install -y --no-install-recommends kcat nftables iproute2 default-jdk-headless chromium >&2
 fi
 # The scripts have no network, so the servers' jars are fetched first.
 "$ledgerline" local fetch >/dev/null
 LEDGERLINE_KAFKA=4.4 "$ledgerline" local fetch >/dev/null
-exec "${PYTHON:-/usr/bin/python3}" run.py "$ledgerline" "${@:2}"
+environment=$(mktemp -d)
+trap 'rm -rf "$environment"' EXIT
+../../scripts/python-environment.sh "$environment" requirements.txt
+"$environment/bin/python" run.py "$ledgerline" "${@:2}"

@@ -1,17 +1,15 @@
 """Changed logic is forced onto every node by clean stops, under the same version. The earlier build then returns under load."""
 
 import os
-import shutil
 import signal
 import sys
 import threading
 import time
 
-import rig as shared
-from rig import PORT, Rig, call, cli, until
+from rig import BIN, PORT, Rig, call, cli, until
 
 EVENT = '{"tag": "", "table": "users", "leaves": false, "steps": [{"fail": null}]}'
-EARLIER, NODES = shared.BIN, (0, 1, 2, 3)
+EARLIER, NODES = BIN, (0, 1, 2, 3)
 
 
 def is_answered(node: int) -> bool:
@@ -29,22 +27,27 @@ def lacks_a_shard(rig: Rig) -> bool:
 
 
 def roll_out(rig: Rig, build: str) -> None:
-    shared.BIN = build
+    rig.binary = build
     for node in NODES:
         rig.kill(name := f"node{node}", how=signal.SIGTERM)
         rig.start(name)
-        until(lambda name=name, node=node: rig.running[name].poll() is not None or call(PORT + node, "/readyz")[0] == 200, 60)
+        until(
+            lambda name=name, node=node: rig.running[name].poll() is not None or call(PORT + node, "/readyz")[0] == 200,
+            60,
+        )
 
 
 with Rig() as rig:
     rig.write(shards=(0, 1, 0, 1), tuning="memory_mib = 512\ncheckpoint_interval_ms = 60000")
     cli("init", "--config", rig.config)
     rig.start("log0", "log1", "log2", *(f"node{node}" for node in NODES))
-    if until(lambda: all(map(is_answered, NODES)), 120) is None or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200:
+    if (
+        until(lambda: all(map(is_answered, NODES)), 120) is None
+        or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200
+    ):
         print("the ledger did not start")
         sys.exit(2)
-    with open(hotfix := shutil.copy(EARLIER, rig.dir / "hotfix"), "ab") as file:
-        file.write(b"\0")
+    hotfix = rig.rebuild()
     os.environ["DESK_HOTFIX"] = "1"
     roll_out(rig, hotfix)
     for node in NODES:

@@ -2,19 +2,32 @@
 
 So it does if that broker's disk is empty (`empty`). With `mended`, this runs the Kafka that we start, and must end with 0.
 """
-from triple import *
+
+import os
+import shutil
+import sys
+
+from rig import eventually, transfer, verdict
+from triple import Triple
 
 EVENTS = 20
 # Unmended 4.2 may also leave the partition without a leader for minutes after a disk was emptied, which hides the loss.
-os.environ["LEDGERLINE_KAFKA"] = "4.2" if "mended" in sys.argv else "4.4-unmended" if "empty" in sys.argv else "4.2-unmended"
+os.environ["LEDGERLINE_KAFKA"] = (
+    "4.2" if "mended" in sys.argv else "4.4-unmended" if "empty" in sys.argv else "4.2-unmended"
+)
 with Triple() as rig:
     rig.begin()
-    segment = lambda broker: rig.dir / f"broker{broker}/data/transfers-0/{0:020}.log"
+
+    def segment(broker):
+        return rig.dir / f"broker{broker}/data/transfers-0/{0:020}.log"
+
     for n in range(EVENTS):
-        eventually(lambda: rig.produce(transfer(f"t{n}", 1, 2, 1)), "an event is acknowledged")
+        eventually(lambda n=n: rig.produce(transfer(f"t{n}", 1, 2, 1)), "an event is acknowledged")
     rig.await_in_sync(0, 1, 2)
-    rig.kill("broker0"), rig.await_in_sync(1, 2)
-    rig.kill("broker1"), rig.await_in_sync(2)
+    rig.kill("broker0")
+    rig.await_in_sync(1, 2)
+    rig.kill("broker1")
+    rig.await_in_sync(2)
     rig.kill("broker2")
     if "empty" in sys.argv:
         shutil.rmtree(rig.dir / "broker2")

@@ -6,7 +6,7 @@ import socket
 import struct
 import subprocess
 
-from rig import PORT, Rig, call, cli, need, string, until
+from rig import PORT, Rig, call, cli, eventually, need, string, until
 
 SETTINGS = ["broker.heartbeat.interval.ms=500", "broker.session.timeout.ms=4000"]
 
@@ -31,7 +31,7 @@ def insist(what, broker, api, version, body, error_at, fine=(0,)):
         answers.append(ask(broker, api, version, body))
         return len(answers[-1]) >= error_at + 2 and struct.unpack_from(">h", answers[-1], error_at)[0] in fine
 
-    if until(is_answered, 180) is None:
+    if not until(is_answered, 180):
         need(None, f"{what}: {answers[-1]}")
     return answers[-1]
 
@@ -81,6 +81,11 @@ class Ledger(Rig):
                 *[word for it in SETTINGS for word in ("--set", it)],
             )
 
+    def start_one_broker(self):
+        self.brokers = 1
+        self.start_kafka("controller", "broker0")
+        eventually(lambda: ask(0, 3, 1, struct.pack(">i", 0))[:4] == struct.pack(">i", 1), "the broker serves")
+
     def begin(self, brokers, topics=None, kafka="", shards=(0,)):
         """Starts all but the nodes. `kafka` continues the section [kafka].
 
@@ -113,7 +118,7 @@ class Ledger(Rig):
             ["init", "--config", self.config, "--start", "earliest", "--fix-topics", *self.wallets(10**9, 0)],
             [],
         )
-        if until(lambda: said.append(cli(*words)) or said[-1][0] == 0, 180) is None:
+        if not until(lambda: said.append(cli(*words)) or said[-1][0] == 0, 180):
             need(None, said[-1])
         self.start("log0")
 

@@ -26,7 +26,7 @@ class Browser:
         self.process.stdin.write(json.dumps(request).encode() + b"\0")
         while True:
             while b"\0" not in self.unread:
-                self.unread += need(self.process.stdout.read(1 << 16) or None, "the browser ended")
+                self.unread += need(self.process.stdout.read(1 << 16), "the browser ended")
             text, self.unread = self.unread.split(b"\0", 1)
             if (message := json.loads(text)).get("id") == self.count:
                 return message.get("result", {})

@@ -19,7 +19,7 @@ with Rig() as rig:
 
     def look_up():
         page.submit("lookup", table="lines", key=key)
-        return until(lambda: "xxxxx" in page.text("row") or "has no row" in page.text("row-note"), 10) is not None
+        return until(lambda: "xxxxx" in page.text("row") or "has no row" in page.text("row-note"), 10)
 
     eventually(look_up, "the console has an answer")
     verdict("xxxxx" not in page.text("row"), f"the row exists, and the console says: {page.text('row-note')}")

@@ -13,6 +13,6 @@ with Rig() as rig:
     page.submit("login", token=tokens["read" if IS_CONTROL else "metrics"])
     page.run("window.isOld = true; location.reload()")
     eventually(lambda: page.run("!window.isOld && document.readyState == 'complete'"), "the page has reloaded")
-    is_usable = until(lambda: page.shows("login") or page.shows("ledger"), 10) is not None
+    is_usable = until(lambda: page.shows("login") or page.shows("ledger"), 10)
     says = page.text("verdict")
     verdict(not is_usable and "does not answer" in says, f"after a reload the page says {says!r}; usable: {is_usable}")

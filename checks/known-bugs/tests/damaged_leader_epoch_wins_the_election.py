@@ -47,7 +47,7 @@ with Triple() as rig:
     segment.write_bytes(log)
     rig.start_brokers()
     eventually(lambda: (it := state()).leader >= 0 and it.epoch > before.epoch, "a leader is elected")
-    is_bug = state().leader == 1 and until(lambda: rig.produce(transfer("last", 1, 2, 1)), 15) is None
+    is_bug = state().leader == 1 and not until(lambda: rig.produce(transfer("last", 1, 2, 1)), 15)
     verdict(
         is_bug,
         "the damaged copy leads, and the partition takes no events"

@@ -12,7 +12,7 @@ with Rig() as rig:
         def has_ended():
             return rig.running["serve"].poll() is not None
 
-        if until(lambda: has_ended() or call(PORT, "/v1/tables/wallets/rows/1")[0] == 200, 120) is None:
+        if not until(lambda: has_ended() or call(PORT, "/v1/tables/wallets/rows/1")[0] == 200, 120):
             print("the start hung")
             exit(2)
         return not has_ended()

@@ -1,23 +1,14 @@
 """An embedded ledger lets in 18,000 requests while its clock is ahead, which is more than it keeps traces of. The clock is then set back.
 When the first of those times comes again, a new request with that time is refused as expired.
 
-The window is 5 s only to be quick. Needs cc."""
+The window is 5 s only to be quick."""
 
 import http.client
-import os
-import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import PORT, Rig, call, must
-
-SHIM = """#define _GNU_SOURCE
-#include <stdlib.h>
-#include <time.h>
-#include <unistd.h>
-#include <sys/syscall.h>
-int clock_gettime(clockid_t id, struct timespec *t) { int r = syscall(SYS_clock_gettime, id, t); if (id == CLOCK_REALTIME) t->tv_sec -= atol(getenv("BACK_S")); return r; }"""
 
 
 def now_ms():
@@ -49,7 +40,6 @@ def get_in(count):
 
 
 with Rig() as rig, ThreadPoolExecutor(100) as pool:
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", rig.dir / "back.so"], input=SHIM, text=True, check=True)
     rig.serve(*rig.wallets(10**6, 0))
     rig.kill("serve")
     config = rig.dir / "e/ledgerline.toml"
@@ -62,8 +52,7 @@ with Rig() as rig, ThreadPoolExecutor(100) as pool:
         get_in(1)
         time.sleep(1)  # Until their keys are forgotten.
     rig.kill("serve")
-    os.environ.update(LD_PRELOAD=str(rig.dir / "back.so"), BACK_S=str((now_ms() - first_ms) // 1000 + 25))
-    rig.serve(memory_mib=768)
+    rig.serve(memory_mib=768, clock_s=(first_ms - now_ms()) // 1000 - 25)
     for _ in range(20):
         status, text = post(first_ms)
         if status == 200 or '"expired":true' in text:

@@ -42,6 +42,13 @@ class Client:
         self.send(*request)
         return self.answer()
 
+    def new_producers(self, count):
+        "The id and epoch of so many new idempotent producers."
+        for _ in range(count):
+            self.send(22, 0, struct.pack(">hi", -1, 60_000))
+        answers = [struct.unpack_from(">hqh", self.answer(), 4) for _ in range(count)]
+        return [(id, epoch) for error, id, epoch in answers if not error]
+
     def send_batches(self, topic, batches):
         parts = b"".join(struct.pack(">ii", partition, len(data)) + data for partition, data in batches.items())
         self.send(

@@ -21,8 +21,8 @@ with Rig() as rig:
     # This gives the node time to notice.
     until(lambda: is_answered(0) and False, 15)
     eventually(lambda: is_answered(0), "results flow through log2")
-    if until(is_called_safe, 10) is None:
+    if not until(is_called_safe, 10):
         verdict(False, "log2 is not called safe to restart")
     rig.kill("log2", how=signal.SIGTERM)
-    flows = until(lambda: is_answered(0), 20) is not None
+    flows = until(lambda: is_answered(0), 20)
     verdict(not flows, f"`status` called log2 safe to restart; results flowed within 20 s of its stop: {flows}")

@@ -30,5 +30,5 @@ with Rig() as rig:
     before = rig.log("member").count("revoked")
     coordinator = int.from_bytes(Client().call(10, 0, string("g"))[-4:], "big") - KAFKA
     rig.kill(f"node{coordinator}")
-    is_bug = until(lambda: rig.log("member").count("revoked") > before, 20) is not None
+    is_bug = until(lambda: rig.log("member").count("revoked") > before, 20)
     verdict(is_bug, f"the group {'rebalanced' if is_bug else 'did not rebalance'} after its coordinator was killed")

@@ -4,8 +4,6 @@
 In the control, 20 producers send the same batches.
 """
 
-import struct
-
 from memory import BOUND_MIB, MEMORY_MIB, Watch
 from native import LISTEN, Client
 from rig import IS_CONTROL, Rig, batch, eventually, is_saved, need, verdict
@@ -14,14 +12,9 @@ TOPICS = {"transfers": 24, "payments": 36, "refunds": 4}
 with Rig() as rig:
     watch, client = Watch(rig.serve(*LISTEN), 2000), Client()
 
-    def new_producers():
-        for _ in range(20):
-            client.send(22, 0, struct.pack(">hi", -1, 60_000))
-        return [struct.unpack_from(">qh", client.answer(), 6) for _ in range(20)]
-
-    first = new_producers()
+    first = client.new_producers(20)
     for turn in range(800):
-        for producer in first if IS_CONTROL else new_producers():
+        for producer in first if IS_CONTROL else client.new_producers(20):
             data = batch([b"x"], producer=(*producer, turn if IS_CONTROL else 0))
             for topic, count in TOPICS.items():
                 client.send_batches(topic, dict.fromkeys(range(count), data))

@@ -27,8 +27,8 @@ PATIENCE_S = 150
 
 
 def need(value, what):
-    "Ends the script without a verdict if the value is None or False."
-    if value is None or value is False:
+    "Ends the script without a verdict unless the value is true."
+    if not value:
         print("the set-up failed:", what)
         sys.exit(2)
     return value
@@ -64,12 +64,13 @@ def call(port, path, body=None, headers=None, timeout=10):
 
 
 def until(test, seconds):
-    "How long it took, or None."
-    began = time.time()
-    while time.time() - began < seconds:
-        if test():
-            return round(time.time() - began, 1)
+    "Whether the test held within that time."
+    deadline = time.monotonic() + seconds
+    while not test():
+        if time.monotonic() > deadline:
+            return False
         time.sleep(0.1)
+    return True
 
 
 def transfer(id, payer, payee, amount):
@@ -140,11 +141,18 @@ class Rig:
         if not os.environ.get("KEEP"):
             shutil.rmtree(self.dir, ignore_errors=True)
 
-    def spawn(self, name, *words):
+    def spawn(self, name, *words, clock_s=0):
+        "With `clock_s`, the process's calendar is so many seconds ahead."
+        environment = os.environ | (self.shifted_clock(clock_s) if clock_s else {})
         log = open(self.dir / f"{name}.log", "a")
         self.running[name] = subprocess.Popen(
-            [self.binary, *map(str, words)], stdout=log, stderr=log, group=group_of(name)
+            [self.binary, *map(str, words)], stdout=log, stderr=log, group=group_of(name), env=environment
         )
+
+    def shifted_clock(self, seconds):
+        if not (library := self.dir / "clock.so").exists():
+            subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("clock.c"), "-o", library], check=True)
+        return {"LD_PRELOAD": str(library), "CLOCK_AHEAD_S": str(seconds)}
 
     def log(self, name):
         return (self.dir / f"{name}.log").read_text()
@@ -172,7 +180,7 @@ class Rig:
         )
         return ["--from", self.dir / "tables"]
 
-    def serve(self, *words, memory_mib=512, folder="e"):
+    def serve(self, *words, memory_mib=512, folder="e", clock_s=0):
         "Starts an embedded ledger, as the process `serve`."
         self.config = self.dir / folder / "ledgerline.toml"
         self.spawn(
@@ -185,6 +193,7 @@ class Rig:
             "--memory-mib",
             memory_mib,
             *words,
+            clock_s=clock_s,
         )
         eventually(lambda: self.has_ended("serve") or are_ready(0), "the ledger is ready")
         need(not self.has_ended("serve"), self.log("serve"))

@@ -41,10 +41,7 @@ with Rig() as rig:
     rig.write(shards=(0, 1, 0, 1), tuning="memory_mib = 512\ncheckpoint_interval_ms = 60000")
     cli("init", "--config", rig.config)
     rig.start("log0", "log1", "log2", *(f"node{node}" for node in NODES))
-    if (
-        until(lambda: all(map(is_answered, NODES)), 120) is None
-        or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200
-    ):
+    if not until(lambda: all(map(is_answered, NODES)), 120) or call(PORT, "/v1/checkpoints", "", timeout=120)[0] != 200:
         print("the ledger did not start")
         sys.exit(2)
     hotfix = rig.rebuild()
@@ -52,7 +49,7 @@ with Rig() as rig:
     roll_out(rig, hotfix)
     for node in NODES:
         threading.Thread(target=keep_posting, args=(node,), daemon=True).start()
-    if until(lambda: all(map(is_answered, NODES)), 120) is None:
+    if not until(lambda: all(map(is_answered, NODES)), 120):
         print("the hotfix did not take over")
         sys.exit(0)
     del os.environ["DESK_HOTFIX"]

@@ -5,9 +5,13 @@ import struct
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from rig import PORT
+from rig import PORT, varint
 
 STAND_IN = PORT + 90
+FIELDS = {"id": "string", "time": "long", "from": "long", "to": "long", "amount": "long", "currency": "string"}
+TRANSFER = json.dumps(
+    {"type": "record", "name": "Transfer", "fields": [{"name": name, "type": kind} for name, kind in FIELDS.items()]}
+)
 
 
 def serve_http(answer):
@@ -29,12 +33,17 @@ def serve_http(answer):
 
 
 class Registry:
-    "A schema registry in which every id is the Avro schema of one number."
+    "A schema registry in which every id is the Avro schema of a transfer."
 
     def __init__(self):
-        self.is_up = True
-        url = serve_http(lambda _: (200, json.dumps({"schema": '"int"'})) if self.is_up else (503, ""))
+        self.is_up, self.has_schemas = True, True
+        url = serve_http(self.answer)
         self.section = f'\n[schema_registry]\nurl = "{url}"\n[streams.transfers]\nregistry = true\n'
 
+    def answer(self, _):
+        if not self.is_up:
+            return 503, ""
+        return (200, json.dumps({"schema": TRANSFER})) if self.has_schemas else (404, '{"error_code": 40403}')
+
     def event(self, schema_id):
-        return struct.pack(">bib", 0, schema_id, 0)
+        return struct.pack(">bi", 0, schema_id) + b"\2t" + b"".join(map(varint, (0, 1, 2, 1))) + b"\6USD"

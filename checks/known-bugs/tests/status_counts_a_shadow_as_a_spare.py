@@ -24,11 +24,11 @@ with Rig() as rig:
     part, name, claim = (
         ("nodes", "node0", "safe_to_restart") if "restart" in sys.argv else ("zones", "a", "loss_is_borne")
     )
-    if until(lambda: any(entry["name"] == name and entry[claim] for entry in rig.overview()[part]), 20) is None:
+    if not until(lambda: any(entry["name"] == name and entry[claim] for entry in rig.overview()[part]), 20):
         verdict(False, "`status` warns of it")
     if "restart" in sys.argv:
         rig.kill("node0", how=signal.SIGTERM)
     else:
         rig.kill("log0", "node0", "node2")
-    flows = until(lambda: is_answered(1, 3), 25) is not None
+    flows = until(lambda: is_answered(1, 3), 25)
     verdict(not flows, f"`status` said `{claim}` of {name}; results flowed within 25 s without it: {flows}")

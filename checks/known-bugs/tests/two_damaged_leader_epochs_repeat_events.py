@@ -41,7 +41,7 @@ with Ledger() as rig:
     rig.start_kafka("broker0")
     rig.start("node0")
     need(until(lambda: rig.has_run("d") or rig.holds("source_damaged"), 180), "the log was neither read nor held")
-    is_bug = rig.has_run("d") and until(lambda: len(results()) > 4, 60) is not None
+    is_bug = rig.has_run("d") and until(lambda: len(results()) > 4, 60)
     print(*results(), sep="\n")
     print("BUG: an event has run twice" if is_bug else "no event has run twice")
     exit(int(is_bug))

@@ -19,8 +19,8 @@ with Rig() as rig:
     rig.spawn("apply", "layout", "apply", "--config", rig.config)
 
     def is_stalled():
-        return until(lambda: is_answered(0, 1), 30) is None
+        return not until(lambda: is_answered(0, 1), 30)
 
-    is_bug = until(is_stalled, 40) is not None
+    is_bug = until(is_stalled, 40)
     print(rig.log("apply"))
     verdict(is_bug, "no event was answered for 30 s" if is_bug else "events are answered")

@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use ledgerline::{Application, BuildError, Event, Keys, Output, Rejection, Table, Timers, Transaction};
+use ledgerline::{
+    Application, BuildError, Event, Keys, Output, Rejection, Table, Timers, Transaction,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -17,7 +19,8 @@ struct Account {
     charged: u64,
 }
 
-const LINES: Table<(String, u64), Line> = Table::new("lines", &["owner", "number"]).ordered_under(1);
+const LINES: Table<(String, u64), Line> =
+    Table::new("lines", &["owner", "number"]).ordered_under(1);
 const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
 const NARROW: Output<Line> = Output::new("narrow");
 const WIDE: Output<Line> = Output::new("wide");
@@ -75,8 +78,30 @@ impl Event for Mailing {
     }
 }
 
+/// Answers with its own fields, unless it `crashes` the node.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Probe {
+    number: f64,
+    crashes: bool,
+}
+
+impl Event for Probe {
+    type Output = Self;
+
+    fn declare(&self, _: &mut Keys) {}
+
+    fn apply(&self, _: &mut Transaction) -> Result<Self, Rejection> {
+        if self.crashes {
+            std::process::abort();
+        }
+        Ok(self.clone())
+    }
+}
+
 /// With `SPECIMEN_HOTFIX` set, a copy of this binary stands for a build with corrected logic.
-static FEE: LazyLock<u64> = LazyLock::new(|| if std::env::var_os("SPECIMEN_HOTFIX").is_some() { 1 } else { 10 });
+static FEE: LazyLock<u64> =
+    LazyLock::new(|| if std::env::var_os("SPECIMEN_HOTFIX").is_some() { 1 } else { 10 });
 
 /// Charges a fee, and sets a timer for another charge if it has `next_ms`. Two streams take these.
 #[derive(Serialize, Deserialize)]
@@ -100,7 +125,8 @@ impl<const IS_FINE: bool> Event for Charge<IS_FINE> {
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Account, Rejection> {
-        let account = Account { charged: transaction.get_or_default(ACCOUNTS, &self.account).charged + *FEE };
+        let account =
+            Account { charged: transaction.get_or_default(ACCOUNTS, &self.account).charged + *FEE };
         transaction.put(ACCOUNTS, &self.account, &account);
         if let Some(delay_ms) = self.next_ms {
             let due = transaction.now() + Duration::from_millis(delay_ms);
@@ -119,6 +145,7 @@ fn main() -> Result<ExitCode, BuildError> {
         .output(WIDE, 64)
         .stream::<Fill>("fills", 1)
         .stream::<Mailing>("mailings", 1)
+        .stream::<Probe>("probes", 1)
         .stream::<Charge<false>>(Charge::<false>::STREAM, 4)
         .stream::<Charge<true>>(Charge::<true>::STREAM, 4)
         .timers(Charge::<false>::NEXT)

@@ -200,6 +200,7 @@ impl CheckpointStore {
             starts,
             replacements,
             indexes,
+            checked: None,
         };
         let histories = with_next_history(past, contents.manifest.epoch()).await;
         let own = [

@@ -20,6 +20,8 @@
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
 //! configurations/ each proposed reconfiguration, its verdict and its indexing, and each change of the log servers
+//!                or the settings
+//! ages.json      for how long the ledger has run since some earlier checkpoints
 //! creator.json   a random mark, with which the ledger claims its results topics
 //! created/       the topics that the ledger has asked Kafka to create
 //! ordered/       how far the sources had been ordered at some earlier times
@@ -31,7 +33,7 @@
 //! poison/        verdicts on events that hang or crash the application
 //! answers/       how often an operator has let a replay change results, and the histories
 //! placements/    which build is known to find the rows of tables that the application places
-//! forms/         only if the identity is too old to say so: how the columns are stored
+//! forms/         each version's defaults, and how columns are stored if the identity is too old to say
 //! samples/       one per node: some events of each stream, on which a new version is tried
 //! builds/        which executable each node runs
 //! depositions/   one per node: whether it reads the order log, and in which timelines
@@ -54,6 +56,7 @@
 #[macro_use]
 extern crate ledgerline_planted;
 
+mod ages;
 mod answers;
 mod cases;
 mod columns;
@@ -62,6 +65,7 @@ mod contents;
 mod coordinators;
 mod credentials;
 mod damage;
+mod defaults;
 mod delta;
 mod depositions;
 mod disputes;
@@ -99,6 +103,7 @@ mod row_file;
 mod rows;
 mod samples;
 mod scratch;
+mod settings;
 mod sharing;
 mod sightings;
 mod sorter;
@@ -121,12 +126,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::ages::Ages;
 pub use self::cases::{Case, Finding};
-pub use self::configurations::{Proposal, Verdict};
+pub use self::configurations::{Checked, Proposal, Verdict};
 pub use self::contents::{Contents, DataFile, Documents, Hold, Index, KnownIndexes};
 pub use self::coordinators::SeenCoordinators;
 use self::damage::Damage;
 pub use self::damage::Salvage;
+pub use self::defaults::{CutRow, Defaults};
 pub use self::delta::Delta;
 pub use self::depositions::{Deposition, KnownDepositions};
 pub use self::error::{CheckpointStoreError, Result};
@@ -204,6 +211,7 @@ pub struct CheckpointStore {
     damage: Arc<Mutex<Damage>>,
     spares: Arc<Mutex<Spares>>,
     topic_notes: Arc<Mutex<topics::TopicNotes>>,
+    ages: Arc<Mutex<Ages>>,
     indexer: Option<Arc<Indexer>>,
     /// For uploading parts, and for merging.
     threads: usize,
@@ -238,6 +246,7 @@ impl CheckpointStore {
             damage,
             spares,
             topic_notes: Arc::default(),
+            ages: Arc::default(),
             indexer: None,
             threads: 1,
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
@@ -33,6 +34,7 @@ pub(super) struct View {
 
 #[derive(PartialEq)]
 struct Facts {
+    retention_seconds: u64,
     configuration: u32,
     history: u32,
     /// For each node, in the order of their ids.
@@ -95,7 +97,10 @@ impl View {
         let others = || configuration.members.iter().filter(|member| member.name != self.name);
         let is_last = (self.stopping.is_cancelled() || !names_itself)
             && !others().any(|member| presence.is_up(member.id));
+        let settings = self.gateway.settings.lock().clone();
+        let settings = settings.unwrap_or_else(|| self.config.ledger_settings());
         let facts = Facts {
+            retention_seconds: settings.retention_seconds,
             lists_all: is_last || presence.may_be_cut_off(),
             successor: self.successor(standing).map(|next| next.configuration.number),
             configuration: configuration.number,
@@ -134,7 +139,7 @@ impl View {
             fallbacks,
             topics: self.topics(standing, &numbers),
             history: facts.history,
-            retention: self.config.topic_retention().0,
+            retention: Duration::from_secs(facts.retention_seconds),
         }
     }
 

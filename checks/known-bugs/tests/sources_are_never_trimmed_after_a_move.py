@@ -31,7 +31,7 @@ with Ledger() as rig:
         old.start()
         verdict(not is_trimmed(old, "after", 45), "the old ledger was restarted")
     need(old.fence()[0] == 0, "the fence failed")
-    admin = AdminClient({"bootstrap.servers": f"127.0.0.1:{BROKER}"})
+    admin = AdminClient({"bootstrap.servers": f"127.0.0.1:{BROKER}", "log_level": 0})
 
     def written():
         return [name for name in admin.list_topics(timeout=60).topics if name.endswith((".results", ".posted"))]

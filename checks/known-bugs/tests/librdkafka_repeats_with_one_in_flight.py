@@ -25,7 +25,8 @@ SETTINGS = {
     "retry.backoff.ms": 10,
     "retry.backoff.max.ms": 50,
 }
-skips, is_over = [], threading.Event()
+skips: list[bytes] = []
+is_over = threading.Event()
 
 
 class Pointer(ctypes.c_void_p):

@@ -76,6 +76,7 @@ mod folder;
 mod forms;
 mod garbage;
 mod genesis;
+mod handovers;
 mod indexes;
 mod joining;
 mod keys;

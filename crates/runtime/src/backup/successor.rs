@@ -87,7 +87,11 @@ impl Restore {
         start_afresh(&mut manifest.checkpoint, (&old.layout, &layout));
         (manifest.configuration, manifest.layout) = (CONFIGURATION, layout.clone());
         if let Some(starts) = starts {
-            let oldest = if republishes { store.oldest_results().await? } else { BTreeMap::new() };
+            let mut oldest =
+                if republishes { store.oldest_results().await? } else { BTreeMap::new() };
+            if self.backup.were_outputs_published_at(self.epoch()).await? {
+                oldest.retain(|partition, _| partition.output_id().is_none());
+            }
             move_to_kafka(manifest, starts, &oldest)?;
         }
         for withdrawal in withdrawals(version, &old.layout, &layout) {
@@ -108,8 +112,12 @@ impl Restore {
         let drawn = Identity::draw(version, config, topics);
         let mut identity = Identity { ledger, layout, ..drawn };
         identity.configuration.number = CONFIGURATION;
-        identity.configuration.ancestry =
-            Some(Ancestry { parent: old.ledger, epoch: self.epoch(), founder: old.founder() });
+        identity.configuration.ancestry = Some(Ancestry {
+            parent: old.ledger,
+            epoch: self.epoch(),
+            founder: old.founder(),
+            has_taken_over: self.takes_over(),
+        });
         if self.takes_over() {
             self.backup.appoint_heir(target).await?;
         }

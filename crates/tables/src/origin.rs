@@ -11,13 +11,14 @@ use ledgerline_protocol::topics::EarlierProducers;
 use ledgerline_protocol::{Checkpoint, KeyWindow};
 use serde::{Deserialize, Serialize};
 
-/// The ledger that some tables were taken from.
+/// The ledger that some tables were taken from. An export's checksum covers its serialized form, so a
+/// field that older exports lack must be left out while it has its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// Its id, in hexadecimal.
     pub ledger: String,
     /// The version of the application that it ran. Exports of earlier releases do not say.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<u32>,
     /// Whether it is a cluster whose nodes have run.
     pub has_log_servers: bool,
@@ -26,7 +27,7 @@ pub struct Origin {
     /// The `Idempotency-Time`s of the requests that it has run, as spans of milliseconds.
     pub request_times: Vec<(u64, u64)>,
     /// The ids that it and its forerunners have given to producers of native topics.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "are_unknown")]
     pub producers: EarlierProducers,
     /// When the tables were taken, in milliseconds since 1970.
     pub taken_ms: u64,
@@ -35,6 +36,10 @@ pub struct Origin {
     /// Its settings, if it has ended. Its successor inherits those that its own file leaves out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settings: Option<LedgerSettings>,
+}
+
+fn are_unknown(producers: &EarlierProducers) -> bool {
+    *producers == EarlierProducers::default()
 }
 
 impl Origin {
@@ -104,6 +109,13 @@ pub(crate) fn now_ms() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_origin_in_an_older_export_is_written_as_it_was_read() {
+        let text = r#"{"ledger":"1","has_log_servers":true,"is_final":true,"request_times":[],"taken_ms":5,"key_window_left_ms":0}"#;
+        let origin: Origin = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::to_string(&origin).unwrap(), text);
+    }
 
     #[test]
     fn an_export_whose_clock_was_behind_does_not_shorten_the_wait_for_retries() {

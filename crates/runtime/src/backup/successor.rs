@@ -78,6 +78,8 @@ impl Restore {
         let manifest = store.manifest(self.epoch()).await?;
         let version = old.version_in(&self.application)?;
         crate::node::array_keys::check_widths(version, &old, store).await?;
+        crate::defaults::check(store, version).await?;
+        target.note_defaults(version, &store.defaults_of(version).await?).await?;
         Positions::at(&manifest.checkpoint, &old, version).save(target).await?;
         let (mut contents, _hold) =
             store.contents(manifest, republishes, &mut KnownIndexes::default()).await?;

@@ -290,8 +290,10 @@ def check(ledger, registry, follower):
         clients.send_many(5, [*known, second, third])
         check_bad_records(clients, second)
     registry.delay_s = 4
-    clients.send_bytes(1, b"\0\2\0\0\0", {"reason": "malformed"})
-    clients.send_bytes(2, b"\0\2\0\0\1", {"reason": "malformed"}, clients.plain_producer)
+    clients.send_bytes(1, b"\0\0\1\0\0", {"reason": "malformed"})
+    clients.send_bytes(2, b"\0\0\1\0\1", {"reason": "malformed"}, clients.plain_producer)
+    # The registry must first deny these ids for that long.
+    time.sleep(90)
     clients.await_results()
     print("A slow registry's word that it lacks an id has counted.")
     registry.delay_s = 0

@@ -12,7 +12,8 @@ its own file, and acted on them for the whole ledger. One outdated file
 | A record in the store, which only a command changes. | An operator who raises the retention by a restart, as earlier manuals said, would lose records at the old limit. |
 | **That record, which a file can also change toward keeping more.** | Chosen. Only the command can lose anything. |
 
-The record remembers the values that it has left, so an old file cannot undo a deliberate shortening either. No order
+The record remembers the values that it has left, so one old file among several cannot undo a deliberate shortening
+either. No order
 says which of two registries is safer, so that changes by restarts only once every node's file agrees. The same rules
 take over an older ledger's settings: each node shows its file, and nothing is deleted until all have.
 

@@ -51,9 +51,8 @@ impl SettingsRecord {
 
     /// Takes note of the file with which one of the `members` runs.
     ///
-    /// One file can only make the ledger keep more, or name its first registry. The files of all
-    /// members together can also change the registry and the accepted risks. None brings a former
-    /// value back, except to end a risk.
+    /// One file can only lengthen a limit to a new value, or name the first registry. The files of all
+    /// members together can also return to a longer limit, end a risk, or name a new registry or risk.
     pub fn note_file(&mut self, node: &str, file: &LedgerSettings, members: &[&str]) {
         let (earlier, before) =
             (self.files.insert(node.into(), file.clone()), self.current.clone());
@@ -61,9 +60,10 @@ impl SettingsRecord {
         let has_all = self.files.len() == members.len();
         for limit in &LIMITS {
             let wanted = (limit.of)(file);
-            if wanted > (limit.of)(&before)
-                && self.former.iter().all(|old| (limit.of)(old) != wanted)
-            {
+            let differs = |other: &LedgerSettings| (limit.of)(other) != wanted;
+            let all_agree =
+                has_all && earlier.iter().any(differs) && !self.files.values().any(differs);
+            if wanted > (limit.of)(&before) && (all_agree || self.former.iter().all(differs)) {
                 (limit.copy)(&mut self.current, file);
             }
         }
@@ -123,11 +123,14 @@ impl SettingsRecord {
         current.is_some() && named != current && (named.is_none() || is_former)
     }
 
-    /// Whether some node's file names a registry that the ledger has never had. That may be the right
-    /// one, so it proves nothing if the ledger's lacks a schema.
+    /// Whether some node's file names a registry that the ledger has never had, or none names the
+    /// ledger's. Another may be the right one, so it proves nothing if the ledger's lacks a schema.
     pub fn is_registry_disputed(&self) -> bool {
         let known = || self.former.iter().chain([&self.current]);
-        let mut named = self.files.values().filter(|file| file.schema_registry.is_some());
-        named.any(|file| known().all(|had| had.schema_registry != file.schema_registry))
+        let named = || self.files.values().filter(|file| file.schema_registry.is_some());
+        let is_deserted = named().all(|file| file.schema_registry != self.current.schema_registry);
+        named().any(|file| {
+            is_deserted || known().all(|had| had.schema_registry != file.schema_registry)
+        })
     }
 }

@@ -47,11 +47,22 @@ fn one_file_lengthens_the_limits_unless_a_command_has_shortened_them_since() {
     record.note_file("b", &settings(50, "first", false), &NODES);
     assert_eq!(record.current, settings(200, "first", false));
     record.replace(settings(10, "first", true));
-    for limit in [50, 100, 200] {
-        NODES
-            .iter()
-            .for_each(|node| record.note_file(node, &settings(limit, "first", false), &NODES));
+    for limit in [200, 100, 200] {
+        record.note_file("a", &settings(limit, "first", false), &NODES);
+        record.note_file("b", &settings(50, "first", false), &NODES);
         assert_eq!(record.current, settings(10, "first", true));
+    }
+}
+
+#[test]
+fn all_files_together_return_to_a_longer_limit_but_only_by_changing() {
+    let mut record = created();
+    record.replace(settings(10, "first", false));
+    for (limit, kept) in [(100, 10), (10, 10), (100, 100)] {
+        for node in NODES {
+            record.note_file(node, &settings(limit, "first", false), &NODES);
+        }
+        assert_eq!(record.current, settings(kept, "first", false));
     }
 }
 
@@ -64,6 +75,8 @@ fn the_registry_changes_once_all_files_agree_and_never_back() {
     assert_eq!(record.current, next);
     NODES.iter().for_each(|node| record.note_file(node, &settings(100, "first", false), &NODES));
     assert_eq!(record.current, settings(100, "second", false));
+    assert!(record.is_registry_disputed());
+    record.note_file("a", &next, &NODES);
     assert!(!record.is_registry_disputed());
     assert!(record.is_registry_outdated_in(&settings(100, "first", false)));
     assert!(!record.is_registry_outdated_in(&settings(100, "third", false)));
